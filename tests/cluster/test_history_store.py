@@ -1,12 +1,14 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from exactring.checkpoint.manifest import hash_manifest
 from exactring.cluster.disk.history import DamagedHistoryError, HistoryStore
 from exactring.cluster.protocol import Commit, Promise
 from exactring.cluster.record import CheckpointId, CommitRecord
-from exactring.job.spec import hash_job, hash_job_settings
+from exactring.cluster.run_reader import DirectoryReader
+from exactring.job.spec import Exclusion, hash_job, hash_job_settings
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 
@@ -15,7 +17,7 @@ LEDGER = build_ledger(JOB)
 MANIFEST = bytes(64)
 
 
-def commit_entries(store, sequence, entries, epoch=1, leader_id="leader"):
+def commit_entries(store, sequence, entries, epoch=1, leader_id="leader", jobs=(JOB,)):
     """Return whether the store accepted a record that ends with entries."""
     record = CommitRecord(
         run_id="run",
@@ -23,13 +25,13 @@ def commit_entries(store, sequence, entries, epoch=1, leader_id="leader"):
         sequence=sequence,
         members=(),
         settings_hash=hash_job_settings(JOB),
-        job_hashes=(hash_job(JOB),),
+        job_hashes=tuple(map(hash_job, jobs)),
         step=entries[-1].step,
         data_cursor=0,
         chain_hash=entries[-1].chain_hash,
         recent_saves=(CheckpointId(entries[-1].step, hash_manifest(MANIFEST)),),
     )
-    store.store_commit(Commit(record, leader_id, JOB, [MANIFEST]), entries)
+    store.store_commit(Commit(record, leader_id, jobs[-1], [MANIFEST]), entries)
     return store.read_machine_state().record == record
 
 
@@ -47,6 +49,18 @@ def test_reader_sees_only_published_entries(store):
     assert commit_entries(store, 2, LEDGER[5:9])
     assert store.read_history(is_published=True).entries == LEDGER[:5]
     assert store.read_history(is_published=False).entries == LEDGER[:9]
+
+
+def test_reader_sees_only_the_published_job_revision(store, tmp_path):
+    reader, jobs = DirectoryReader(tmp_path), [JOB]
+    for sequence in (2, 3):
+        exclusion = Exclusion(start=0, stop=sequence, from_step=9)
+        jobs.append(replace(JOB, exclusions=(*jobs[-1].exclusions, exclusion)))
+        assert commit_entries(store, sequence, LEDGER[:5], jobs=jobs)
+        assert reader.read_history().job == JOB
+        assert store.read_history(is_published=False).job == jobs[-1]
+    store.mark_published((1, 3))
+    assert reader.read_history().job == jobs[-1]
 
 
 def test_stale_or_unlinked_commits_are_refused(store):

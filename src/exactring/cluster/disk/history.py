@@ -6,6 +6,7 @@ either the old or the new history. Several processes may share a directory.
 
 import secrets
 import zlib
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -19,7 +20,7 @@ from exactring.cluster.record import CommitRecord, History, find_first_missing_s
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.files import create_directory, sync_directory, sync_file, write_durably
-from exactring.job.spec import Job
+from exactring.job.spec import Job, hash_job
 from exactring.ledger.entry import LedgerEntry, decode_entries, encode_entries
 from exactring.locks import wait_for_lock
 
@@ -113,6 +114,8 @@ class HistoryStore:
             if record is None or state.job is None or state.ledger is None:
                 return None
             job = msgspec.json.decode(self._read_blob(state.job), type=Job)
+            if state.record and state.record.job_hashes[-1] != record.job_hashes[-1]:
+                job = self._read_job_revision(record.job_hashes[-1])
             ledger = self._read_blob(state.ledger)
             if is_head_only:  # `status` has no time to decode a long ledger
                 ledger = ledger.split(b"\n")[record.step]
@@ -224,6 +227,15 @@ class HistoryStore:
         )
         write_durably(self._directory / "state.json", msgspec.json.encode(envelope))
         self._durable_state = state
+
+    def _read_job_revision(self, job_hash: str) -> Job:
+        """Return a replaced revision. Its file is deleted only when a later record is published."""
+        for path in self._directory.glob("job-*.json"):
+            with suppress(FileNotFoundError, *DECODE_ERRORS):
+                job = msgspec.json.decode(path.read_bytes(), type=Job)
+                if hash_job(job) == job_hash:
+                    return job
+        raise DamagedHistoryError(f"{self._directory} has no job file with {job_hash=}")
 
     def _read_blob(self, blob: _Blob) -> bytes:
         path = self._directory / blob.name
