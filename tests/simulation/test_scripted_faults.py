@@ -33,6 +33,10 @@ def run_for(world, duration_s):
     world.clock.run_until(world.clock.now_s + duration_s)
 
 
+def list_leaders(world):
+    return [coordinator.leader for coordinator in world.coordinators.values() if coordinator.leader]
+
+
 def read_saved_step(world):
     world.stopped_status = None
     run_for(world, 1)
@@ -164,3 +168,18 @@ def test_full_disk_does_not_fill_the_other_disk_with_abandoned_saves():
     world.full_disks.clear()
     run_for(world, 80)
     assert world.final_status.saved_step == STEP_COUNT
+
+
+def test_start_up_reason_counts_the_connected_machines():
+    world, reasons = create_world(2), set()
+    name = max(world.workers)
+    for worker in world.workers[name]:
+        worker.connects_after_s = 0.5
+
+    def record_reason():
+        reasons.update(leader.get_status(False).reason for leader in list_leaders(world))
+        return world.published
+
+    world.clock.run_until(5, record_reason)
+    assert "a new run needs 2 machines, and 1 connected" in reasons
+    assert "a new run needs 2 machines, and 2 connected" not in reasons

@@ -33,6 +33,7 @@ class Worker(Process):
         self._world, self._index, self._worker_count = world, index, worker_count
         self.disk, self.port = world.disks[machine], world.create_port(self)
         self._connection, self._heard_at_s, self._disk_free_at_s = None, 0.0, 0.0
+        self.connects_after_s = 0.0  # until then, an attempt to connect is timing out
         self.step = self.first_entry_step = self.pending_generation = None
         self.step_generation, self.chunks = -1, set()
         self.start = self.plan = self.reporter = None
@@ -54,7 +55,7 @@ class Worker(Process):
             self._disconnect()
         if self._connection:
             self._connection.send(protocol.Heartbeat(self._world.measure_stall_s(self.host)))
-        else:
+        elif self.clock.now_s >= self.connects_after_s:
             self._connect()
         self.call_later(timeout_s / 8, self._beat)
 

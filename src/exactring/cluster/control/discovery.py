@@ -153,7 +153,9 @@ class Discovery:
         context = self._context
         quiet_s = context.now_s - self._roster.changed_at_s
         is_quiet = quiet_s >= NEW_RUN_QUIET_PERIOD * context.timeout_s
-        self.reason = f"a new run needs 2 machines, and {len(machines)} connected"
+        connected_count = len(self._roster.machines)
+        shortage = f"a new run needs 2 machines, and {connected_count} connected"
+        self.reason = shortage if connected_count < 2 else "checking the machines for a saved run"
         return len(machines) >= 2 and (is_quiet or bool(context.run.expected_machines))
 
     def _load_history(self, record: CommitRecord, machines: list[Machine]) -> History | None:
