@@ -113,8 +113,8 @@ the second. A drawn fault counts even if it hit a follower or a quarantined mach
 - Of 136 generations, one was the first, 133 started from memory and two from disk. One of those followed
   the outage. The other followed a 4 s partition of the leader from all machines: it started 0.6 s after the
   heal with 21 of 30 workers, from the saved step 5,151. The remaining live workers joined 0.6 s later. That is within
-  promise 2, but discards the steps trained during the partition. The likely cause is that the wait for
-  reconnecting workers (T/10 without a change) ended before a holder of every chunk was back.
+  promise 2, but discards the steps trained during the partition. The wait for
+  reconnecting workers (T/10 without a change) ended before a holder of every chunk was back (reconnection.md).
 - After the last power loss, one `events.jsonl` ended in zero bytes, where unsynced `saved` lines had been.
   The product drops an incomplete last line; a script that reads the file directly must do so too.
 

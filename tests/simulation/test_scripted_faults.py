@@ -1,14 +1,16 @@
 """Fault sequences that random histories are too unlikely to contain."""
 
 import gc
+from itertools import product
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.control import roster
+from exactring.cluster.control import pacing, roster
 from exactring.cluster.control.blame import MAX_ERRORS_WITHOUT_PROGRESS
 from exactring.cluster.record import MachineId
+from exactring.cluster.worker.connection import CONNECT_TIMEOUT
 from exactring.job.spec import Exclusion, hash_job
 from tests.simulation.world import STEP_COUNT, Scenario, World
 
@@ -183,3 +185,50 @@ def test_start_up_reason_counts_the_connected_machines():
     world.clock.run_until(5, record_reason)
     assert "a new run needs 2 machines, and 1 connected" in reasons
     assert "a new run needs 2 machines, and 2 connected" not in reasons
+
+
+def partition_exclusive_leader(duration_s):
+    """Return a world at the end of a partition during which its ring trained on."""
+    worlds = (World(Random(seed), Scenario()) for seed in range(1000))
+    world = next(w for w in worlds if w.is_exclusive and [*map(len, w.workers.values())] == [2] * 3)
+    world.clock.run_until(5, lambda: world.published and world.published.record.step > 0)
+    world.cut_links |= {*product(world.coordinators, world.disks)}
+    world.cut_links |= {*product(world.disks, world.coordinators)}
+    run_for(world, duration_s)
+    world.cut_links.clear()
+    return world
+
+
+def split_workers(world):
+    """Return the workers that have chunk 0 in memory, and the others."""
+    workers = [worker for machine in world.workers.values() for worker in machine]
+    return [w for w in workers if 0 in w.chunks], [w for w in workers if 0 not in w.chunks]
+
+
+def wait_for_next_plan(world, worker, timeout_s):
+    previous = worker.plan
+    world.clock.run_until(world.clock.now_s + timeout_s, lambda: worker.plan is not previous)
+    assert worker.plan is not previous
+    return worker.plan
+
+
+@pytest.mark.parametrize("partition_s", [1.5, 2 * pacing.MAX_SETTLE_WAIT])
+def test_unsaved_steps_survive_staggered_reconnections(partition_s):
+    world = partition_exclusive_leader(partition_s)
+    holders, others = split_workers(world)
+    for workers, delay_s in ((others, 1), (holders, 1 + CONNECT_TIMEOUT)):
+        for worker in workers:
+            worker.connects_after_s = world.clock.now_s + delay_s
+    trained_step = others[0].step
+    assert trained_step > world.published.record.step
+    assert wait_for_next_plan(world, others[0], 3).step >= trained_step
+
+
+def test_unsaved_steps_are_recomputed_if_their_holders_do_not_return():
+    world = partition_exclusive_leader(1.5)
+    holders, others = split_workers(world)
+    for worker in holders:
+        worker.kill()
+    trained_step = others[0].step
+    plan = wait_for_next_plan(world, others[0], 2)
+    assert plan.step == world.published.record.step < trained_step

@@ -6,7 +6,7 @@ from exactring.cluster.control.roster import Roster
 
 # Durations, as multiples of the failure timeout.
 RESTART_WAIT = 0.1  # for a killed worker to come back, or for more joiners
-RECONNECT_WAIT = 0.5  # the same before a term's first generation
+RECONNECT_WAIT = 0.5  # the same before a term's first generation, or to keep unsaved steps
 MAX_SETTLE_WAIT = 12
 MISSING_CHUNK_WAIT = 2  # before recomputing
 FIRST_RETRY_DELAY = 0.01
@@ -30,12 +30,19 @@ class Pacing:
         retry_delay = min(1, FIRST_RETRY_DELAY * 2 ** min(self._failed_start_count, 9))
         if self._failed_start_count > 1 and waited < retry_delay:
             return False
-        machines = roster.machines.values()
-        declared_count = sum(m.choose_worker().hello.machine_worker_count for m in machines)
         quiet = (context.now_s - roster.changed_at_s) / context.timeout_s
-        is_everyone_here = worker_count >= max(declared_count, roster.largest_ring_size)
         is_quiet = quiet >= (RESTART_WAIT if has_started else RECONNECT_WAIT)
-        return is_everyone_here or is_quiet or waited >= MAX_SETTLE_WAIT
+        return self._has_all_workers(worker_count) or is_quiet or waited >= MAX_SETTLE_WAIT
+
+    def may_discard_unsaved_steps(self, worker_count: int) -> bool:
+        """Return whether to stop waiting for the workers that hold the rest of an unsaved step.
+
+        After a partition they return up to one connect timeout apart (journal/reconnection.md).
+        """
+        context = self._context
+        quiet_s = context.now_s - max(self._roster.changed_at_s, self._idle_since_s)
+        is_quiet = quiet_s >= RECONNECT_WAIT * context.timeout_s
+        return self._has_all_workers(worker_count) or is_quiet or self.poll_missing_chunk_timeout()
 
     def is_join_due(self, generation: Generation) -> bool:
         context = self._context
@@ -52,3 +59,8 @@ class Pacing:
 
     def reset_missing_chunk_timeout(self) -> None:
         self._incomplete_since_s = None
+
+    def _has_all_workers(self, worker_count: int) -> bool:
+        machines = self._roster.machines.values()
+        declared_count = sum(m.choose_worker().hello.machine_worker_count for m in machines)
+        return worker_count >= max(declared_count, self._roster.largest_ring_size)

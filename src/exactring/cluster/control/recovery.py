@@ -176,7 +176,7 @@ class Recovery:
             last_step = self._get_last_step()
             memories = [survey.get_usable_memory(worker, last_step) for worker in workers]
             point = self._choose_point(usable, memories)
-            if self._is_ready(point, usable):
+            if self._is_ready(point, usable) and not self._expects_later_step(point, memories):
                 survey.request_missing_entries(self._number, point.step, workers, memories)
                 if not survey.is_loading_entries:
                     self._launch_generation(point, workers)
@@ -226,6 +226,11 @@ class Recovery:
         is_recomputing = any(point.in_memory)
         is_everyone_here = not self.list_absent_machines()
         return is_recomputing or is_everyone_here or is_overdue
+
+    def _expects_later_step(self, point: RestorePoint, memories: list[MemoryState | None]) -> bool:
+        """Part of a step past point is in memory, and the holders of the rest may reconnect."""
+        has_later_step = any(memory and memory.step > point.step for memory in memories)
+        return has_later_step and not self._pacing.may_discard_unsaved_steps(len(memories))
 
     def _launch_generation(self, point: RestorePoint, workers: list[Worker]) -> None:
         generation = Generation(self._context, self._publisher, self._ledger, self._number, workers)
