@@ -3,6 +3,7 @@ import pytest
 
 from exactring.cluster.control.placement import place_on_workers
 from exactring.cluster.protocol import Member
+from exactring.cluster.settings import RunOptions
 from exactring.job.layout import Layout
 from tests.support.jobs import build_job
 
@@ -24,7 +25,7 @@ def list_held(holders, member_count):
 
 
 def place_fresh(members):
-    return place_on_workers(LAYOUT, members, [set() for _ in members], {}, 3)
+    return place_on_workers(LAYOUT, members, [set() for _ in members], {}, RunOptions())
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -35,7 +36,7 @@ def test_holders_are_on_distinct_machines_and_stay(seed):
     machines = np.array([member.machine for member in members])
     assert {len(set(row)) for row in machines[holders].tolist()} == {min(3, len(set(machines)))}
     held = list_held(holders, len(members))
-    again = list_held(place_on_workers(LAYOUT, members, held, {}, 3), len(members))
+    again = list_held(place_on_workers(LAYOUT, members, held, {}, RunOptions()), len(members))
     assert sum(len(new - old) for new, old in zip(again, held, strict=True)) <= holders.size // 50
 
 
@@ -43,7 +44,7 @@ def test_losing_one_of_sixteen_machines_moves_few_chunks():
     members = build_members([2] * 16)
     holders = place_fresh(members)
     held = list_held(holders, len(members))[2:]
-    placed = list_held(place_on_workers(LAYOUT, members[2:], held, {}, 3), len(held))
+    placed = list_held(place_on_workers(LAYOUT, members[2:], held, {}, RunOptions()), len(held))
     assert sum(len(new - old) for new, old in zip(placed, held, strict=True)) < holders.size // 6
     assert max(map(len, placed)) < 1.15 * holders.size / len(placed)
 
@@ -51,3 +52,10 @@ def test_losing_one_of_sixteen_machines_moves_few_chunks():
 def test_owner_computes_where_it_can():
     members = [Member("a", "host", 0, 1, False), Member("b", "host", 1, 1, True)]
     assert (place_fresh(members) == [1, 0]).all()
+
+
+@pytest.mark.parametrize(("replicas", "expected_count"), [(2, 2), (5, 3), ("all", 6)])
+def test_placement_has_the_replica_count_that_a_new_leader_expects(replicas, expected_count):
+    members, options = build_members([1, 2, 3]), RunOptions(replicas=replicas)
+    holders = place_on_workers(LAYOUT, members, [set() for _ in members], {}, options)
+    assert holders.shape[1] == options.count_replicas(3, len(members)) == expected_count

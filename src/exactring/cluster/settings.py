@@ -27,6 +27,10 @@ class RunOptions:
     # as a baseline (journal/ring-shape.md).
     ring_shape: RingShape = "auto"
 
+    def count_replicas(self, machine_count: int, holder_count: int) -> int:
+        """Return the copies of a chunk that holder_count workers or disks keep."""
+        return holder_count if self.replicas == "all" else min(self.replicas, machine_count)
+
 
 @dataclass(frozen=True)
 class Origin:

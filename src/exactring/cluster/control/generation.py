@@ -54,11 +54,8 @@ class Generation:
         self._is_publishing = False
 
     def start(self, point: RestorePoint, last_step: int, waits_for_first_save: bool) -> None:
-        replicas = self._context.run.options.replicas
-        replica_count = None if replicas == "all" else replicas
-        holders = place_on_workers(
-            self._context.layout, self.members, point.in_memory, point.on_disk, replica_count
-        )
+        layout, options = self._context.layout, self._context.run.options
+        holders = place_on_workers(layout, self.members, point.in_memory, point.on_disk, options)
         self._assign_chunks(holders)
         self.uses_memory = any(point.in_memory)
         self._checked_step = min(point.step, len(self._ledger.entries) - 1)
@@ -80,9 +77,8 @@ class Generation:
         matches = (r and r.number == self.number and r.save_step >= published_step for r in running)
         if not all(matches):
             return False
-        replicas = self._context.run.options.replicas
         machine_count = len({member.machine for member in self.members})
-        replica_count = len(self.members) if replicas == "all" else min(replicas, machine_count)
+        replica_count = self._context.run.options.count_replicas(machine_count, len(self.members))
         try:
             plan = protocol.decode_plan(running[0].plan if running[0] else b"")
             holders = np.frombuffer(plan.holders, "<i4")

@@ -11,6 +11,7 @@ from collections.abc import Collection, Mapping, Sequence
 import numpy as np
 
 from exactring.cluster.protocol import Member
+from exactring.cluster.settings import RunOptions
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import Layout
 
@@ -41,10 +42,10 @@ def place_on_workers(
     members: Sequence[Member],
     in_memory: Sequence[Collection[int]],
     on_disk: Mapping[str, Collection[int]],
-    replica_count: int | None,
+    options: RunOptions,
 ) -> Int32Array:
-    """Return each chunk's holder ranks, owner first. replica_count None means every worker."""
-    if replica_count is None:
+    """Return each chunk's holder ranks, owner first."""
+    if options.replicas == "all":
         ranks = np.add.outer(np.arange(layout.chunk_count), np.arange(len(members)))
         return (ranks % len(members)).astype(np.int32)
     ranks_by_name: dict[str, list[int]] = {}
@@ -56,7 +57,7 @@ def place_on_workers(
         for name, ranks in ranks_by_name.items()
     ]
     computes = [any(members[rank].computes for rank in ranks) for ranks in machines]
-    groups = place_on_machines(layout, present, min(replica_count, len(machines)))
+    groups = place_on_machines(layout, present, options.count_replicas(len(machines), len(members)))
     columns: list[dict[int, int]] = [{} for _ in machines]
     for chunk, group in enumerate(groups):
         # An owner that computes saves sending the sums to a holder-only machine and back.

@@ -63,8 +63,7 @@ class Repair:
         self, checkpoint: CheckpointId, manifest: bytes
     ) -> list[tuple[Machine, protocol.Fetch]]:
         machines, layout = self._machines, self._context.layout
-        replicas = self._context.run.options.replicas
-        replica_count = len(machines) if replicas == "all" else min(replicas, len(machines))
+        replica_count = self._context.run.options.count_replicas(len(machines), len(machines))
         on_disk = list_disk_chunks(machines, checkpoint)
         present = [{c for c in on_disk[m.id.name] if c < layout.chunk_count} for m in machines]
         planner = FetchPlanner(manifest)
