@@ -4,6 +4,8 @@ import numpy as np
 
 from exactring.job.arrays import UNIT_SAMPLE_WEIGHT, Batch, Int64Array
 
+RECORDS_PER_TASK = 128  # when several threads read a batch
+
 
 def allocate_batch(row_count: int, numeric_count: int, categorical_count: int) -> Batch:
     """Return a batch with unit weights and all other values uninitialized."""

@@ -3,17 +3,20 @@
 import os
 import weakref
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numba import types
 
-from exactring.data.batches import allocate_batch, check_indices
+from exactring.data.batches import RECORDS_PER_TASK, allocate_batch, check_indices
 from exactring.data.manifest import INDEX_NAME, RECORDS_NAME, read_manifest, read_verified_file
 from exactring.data.pages import plan_pages
 from exactring.errors import InputError
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, Batch, Bytes, Int8Array, Int32Array, Int64Array
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
+from exactring.kernels.job_queue import SERIAL_CONTEXT
 from exactring.kernels.memory import copy_bytes, get_address
+from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.sha256 import DIGEST_BYTES, allocate_address_table, hash_scattered_messages
 
 _BUFFER_BYTES = 1 << 16  # pages are hashed and unpacked while they are in the L2 cache
@@ -100,10 +103,7 @@ def _unpack_record(
     return bool(is_valid & (labels[row] <= 1) & (weights[row] <= MAX_SAMPLE_WEIGHT))
 
 
-@compile_kernel(
-    "int64(int64, uint8[:, ::1], int64, int64, int64, int64[::1], int64[::1], int64[::1],"
-    " int8[:, ::1], int32[:, ::1], uint8[::1], int32[::1])"
-)
+@helper_kernel
 def _read_records(
     descriptor: int,
     roots: Bytes,
@@ -150,6 +150,36 @@ def _read_records(
     return _NO_FAILURE
 
 
+@parallel_kernel
+def _read_part(
+    _context: int,
+    part: int,
+    file: tuple[Any, ...],
+    indices: Int64Array,
+    batch: tuple[Int8Array, Int32Array, Bytes, Int32Array],
+    bad_pages: Int64Array,
+) -> None:
+    rows = slice(part * RECORDS_PER_TASK, (part + 1) * RECORDS_PER_TASK)
+    outputs = batch[0][rows], batch[1][rows], batch[2][rows], batch[3][rows]
+    bad_pages[part] = _read_records(*(*file, indices[rows], *outputs))
+
+
+@compile_kernel(
+    "int64(int64, Tuple((int64, uint8[:, ::1], int64, int64, int64, int64[::1], int64[::1])),"
+    " int64[::1], Tuple((int8[:, ::1], int32[:, ::1], uint8[::1], int32[::1])))"
+)
+def _read_parts(
+    context: int, file: tuple[Any, ...], indices: Int64Array, batch: tuple[Any, ...]
+) -> int:
+    """file has the leading arguments of _read_records. Returns a bad page, or _NO_FAILURE."""
+    bad_pages = np.empty(divide_up(len(indices), RECORDS_PER_TASK), np.int64)
+    _read_part(context, len(bad_pages), (file, indices, batch, bad_pages))
+    for page in bad_pages:
+        if page != _NO_FAILURE:
+            return int(page)
+    return _NO_FAILURE
+
+
 class DatasetSource:
     """Reads the dataset in directory, which must have dataset_hash. Thread-safe."""
 
@@ -176,11 +206,11 @@ class DatasetSource:
         columns = manifest.preprocessing.categorical_columns
         self._cardinalities = np.array([column.cardinality for column in columns], np.int64)
 
-    def read_batch(self, indices: Int64Array) -> Batch:
+    def read_batch(self, indices: Int64Array, context: int = SERIAL_CONTEXT) -> Batch:
         layout = self._layout
         indices = check_indices(indices, layout.record_count)
         batch = allocate_batch(len(indices), layout.numeric_count, len(self._widths))
-        bad_page = _read_records(
+        file = (
             self._descriptor,
             self._roots,
             layout.record_bytes,
@@ -188,9 +218,8 @@ class DatasetSource:
             layout.tree_depth,
             self._widths,
             self._cardinalities,
-            indices,
-            *batch,
         )
+        bad_page = _read_parts(context, file, indices, tuple(batch))
         if bad_page != _NO_FAILURE:
             first = bad_page << layout.page_shift
             raise InputError(

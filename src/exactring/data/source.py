@@ -8,12 +8,14 @@ from exactring.data.synthetic import SyntheticSource
 from exactring.errors import InputError
 from exactring.job.arrays import Batch, Int64Array
 from exactring.job.spec import Job
+from exactring.kernels.job_queue import SERIAL_CONTEXT
 
 
 class RecordSource(Protocol):
-    def read_batch(self, indices: Int64Array) -> Batch:
+    def read_batch(self, indices: Int64Array, context: int = SERIAL_CONTEXT) -> Batch:
         """Return the records with these global indices. Thread-safe.
 
+        context is that of a ThreadPool whose threads may share the work.
         Raises InputError if a stored byte differs from the dataset hash.
         """
 

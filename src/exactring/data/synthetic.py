@@ -2,10 +2,12 @@
 
 import numpy as np
 
-from exactring.data.batches import allocate_batch, check_indices
+from exactring.data.batches import RECORDS_PER_TASK, allocate_batch, check_indices
 from exactring.job.arrays import MISSING_LEVEL, Batch, Int8Array, Int32Array, Int64Array
 from exactring.job.spec import SyntheticSpec
-from exactring.kernels.jit import compile_kernel, inline_kernel
+from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
+from exactring.kernels.job_queue import SERIAL_CONTEXT
+from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import Stream, derive_key, draw_bits
 
 # The label depends on this many leading columns; the others are noise.
@@ -52,7 +54,7 @@ def _score_levels(levels: Int8Array, row: int) -> int:
     )
 
 
-@compile_kernel("void(uint64, int64[::1], int64[::1], int8[:, ::1], int32[:, ::1], int32[::1])")
+@helper_kernel
 def _generate_records(
     key: np.uint64,
     cardinalities: Int64Array,
@@ -86,6 +88,36 @@ def _generate_records(
             scores[row] += effect + interaction
 
 
+@parallel_kernel
+def _generate_part(
+    _context: int,
+    part: int,
+    key: np.uint64,
+    cardinalities: Int64Array,
+    indices: Int64Array,
+    outputs: tuple[Int8Array, Int32Array, Int32Array],
+) -> None:
+    rows = slice(part * RECORDS_PER_TASK, (part + 1) * RECORDS_PER_TASK)
+    levels, categories, scores = outputs
+    _generate_records(
+        key, cardinalities, indices[rows], levels[rows], categories[rows], scores[rows]
+    )
+
+
+@compile_kernel(
+    "void(int64, uint64, int64[::1], int64[::1], Tuple((int8[:, ::1], int32[:, ::1], int32[::1])))"
+)
+def _generate_parts(
+    context: int,
+    key: np.uint64,
+    cardinalities: Int64Array,
+    indices: Int64Array,
+    outputs: tuple[Int8Array, Int32Array, Int32Array],
+) -> None:
+    part_count = divide_up(len(indices), RECORDS_PER_TASK)
+    _generate_part(context, part_count, (key, cardinalities, indices, outputs))
+
+
 class SyntheticSource:
     """Generates records on demand. Thread-safe."""
 
@@ -95,22 +127,25 @@ class SyntheticSource:
         self._cardinalities = np.array(spec.categorical_cardinalities, np.int64)
         self._threshold = self._calibrate_threshold()
 
-    def read_batch(self, indices: Int64Array) -> Batch:
+    def read_batch(self, indices: Int64Array, context: int = SERIAL_CONTEXT) -> Batch:
         indices = check_indices(indices, self._spec.record_count)
         batch, scores = self._generate(
-            indices, self._spec.numeric_column_count, len(self._cardinalities)
+            indices, self._spec.numeric_column_count, len(self._cardinalities), context
         )
         np.greater_equal(scores, self._threshold, out=batch.labels.view(np.bool_))
         return batch
 
     def _generate(
-        self, indices: Int64Array, numeric_count: int, categorical_count: int
+        self,
+        indices: Int64Array,
+        numeric_count: int,
+        categorical_count: int,
+        context: int = SERIAL_CONTEXT,
     ) -> tuple[Batch, Int32Array]:
         batch = allocate_batch(len(indices), numeric_count, categorical_count)
         scores = np.empty(len(indices), np.int32)
-        _generate_records(
-            self._key, self._cardinalities, indices, batch.levels, batch.categories, scores
-        )
+        outputs = batch.levels, batch.categories, scores
+        _generate_parts(context, self._key, self._cardinalities, indices, outputs)
         return batch, scores
 
     def _calibrate_threshold(self) -> int:

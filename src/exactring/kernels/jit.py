@@ -25,6 +25,8 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 
 _PACKAGE_ROOT = Path(__file__).parent.parent
 _OPTIONS = {"nogil": True, "error_model": "numpy"}
+# Besides its own package and kernels/, these have kernels that a package's kernels call.
+_CALLED_PACKAGES = {"ring": ("model", "optimizer", "training")}
 _pending_kernels: "list[PendingKernel] | None" = None
 
 
@@ -109,7 +111,8 @@ def _checksum_files(directory: Path, pattern: str) -> bytes:
 @functools.cache
 def _find_cache_directory(package_directory: Path) -> Path:
     digest = hashlib.sha256(f"{numba.__version__} {llvmlite.__version__}".encode())
-    directories = {package_directory, _PACKAGE_ROOT / "kernels"}
+    names = "kernels", *_CALLED_PACKAGES.get(package_directory.name, ())
+    directories = {package_directory, *(_PACKAGE_ROOT / name for name in names)}
     constants = [_PACKAGE_ROOT / "job" / name for name in ("arrays.py", "layout.py")]
     for path in constants + sorted(path for item in directories for path in item.glob("*.py")):
         digest.update(path.read_bytes())

@@ -55,3 +55,9 @@ def copy_bytes(site: CallSite, target: Value, source: Value, byte_count: Value) 
 def fetch_and_add(site: CallSite, counters: Value, index: Value, amount: Value) -> Value:
     """Add amount to counters[index] atomically, and return the value before."""
     return site.builder.atomic_rmw("add", site.get_pointer(counters, index), amount, "monotonic")
+
+
+@define_intrinsic(types.CPointer(types.uint8))
+def to_byte_pointer(site: CallSite, address: Value) -> Value:
+    """Return address as the pointer that numba.carray takes."""
+    return to_pointer(site.builder, address, INT8)

@@ -108,6 +108,7 @@ def _round_lower_deltas(
 
 @compile_kernel(
     types.void(
+        types.int64,
         NETWORK_TYPE,
         describe_tuple(Workspace),
         describe_tuple(PackedOperands),
@@ -121,6 +122,7 @@ def _round_lower_deltas(
     )
 )
 def run_backward_block(
+    context: int,
     network: Network,
     workspace: Workspace,
     operands: PackedOperands,
@@ -153,5 +155,5 @@ def run_backward_block(
                 row_starts = network.table_row_starts
                 record_keys(embeddings.keys, block.first_sample, categories, row_starts)
             first_column = 0 if index else embeddings.first_column
-            multiply_deltas(network.backend, layer, deltas.mantissas, first_column, totals)
+            multiply_deltas(context, network.backend, layer, deltas.mantissas, first_column, totals)
         _round_lower_deltas(network, workspace, embeddings, block, index, row_count, totals)

@@ -15,6 +15,7 @@ from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS, UNSIGNED_OFFSET, mult
 from exactring.kernels.jit import helper_kernel, inline_kernel
 from exactring.kernels.lanes import LANE_COUNT
 from exactring.kernels.memory import get_address
+from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import draw_bits
 from exactring.kernels.vectors import (
     broadcast_lanes,
@@ -40,7 +41,7 @@ from exactring.model.formats import (
 )
 from exactring.model.forward import draw_unit_words
 from exactring.model.loss import SIGMOID_TABLE, SOFTPLUS_TABLE
-from exactring.model.network import Layer
+from exactring.model.network import Layer, choose_task_width
 
 
 class Deltas(NamedTuple):
@@ -87,13 +88,35 @@ def propagate_errors(
     return loss_sum, clipped_count
 
 
-@helper_kernel
+@inline_kernel
 def multiply_deltas(
-    backend: int, layer: Layer, mantissas: Int8Array, column_start: int, totals: Int32Array
+    context: int,
+    backend: int,
+    layer: Layer,
+    mantissas: Int8Array,
+    column_start: int,
+    totals: Int32Array,
 ) -> None:
     """Multiply by the unsigned weights. totals starts at column_start, the start of a panel."""
+    width = choose_task_width(len(mantissas), layer.fan_out)
+    task_count = divide_up(layer.fan_in - column_start, width)
+    _multiply_columns(context, task_count, (width, backend, layer, mantissas, column_start, totals))
+
+
+@parallel_kernel
+def _multiply_columns(
+    _context: int,
+    task_index: int,
+    task_width: int,
+    backend: int,
+    layer: Layer,
+    mantissas: Int8Array,
+    column_start: int,
+    totals: Int32Array,
+) -> None:
     row_count, quad_count = len(mantissas), (layer.fan_out + 3) // 4
-    for column in range(column_start, layer.fan_in, PANEL_WIDTH):
+    first_column = column_start + task_index * task_width
+    for column in range(first_column, min(first_column + task_width, layer.fan_in), PANEL_WIDTH):
         address = layer.backward_address + column // PANEL_WIDTH * layer.backward_stride
         for row in range(0, row_count, TILE_ROWS):
             multiply_tile(

@@ -16,7 +16,8 @@ from exactring.kernels.gemm import (
 )
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.lanes import LANE_COUNT
-from exactring.kernels.memory import CACHE_LINE_BYTES, get_address, prefetch
+from exactring.kernels.memory import CACHE_LINE_BYTES, fetch_and_add, get_address, prefetch
+from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import draw_bits
 from exactring.kernels.signatures import describe_input
 from exactring.kernels.vectors import (
@@ -34,7 +35,7 @@ from exactring.kernels.vectors import (
 )
 from exactring.model import formats
 from exactring.model.formats import ACTIVATION_LIMIT, DROPOUT_FRACTION, LOGIT_FRACTION
-from exactring.model.network import NETWORK_TYPE, Layer, Network
+from exactring.model.network import NETWORK_TYPE, Layer, Network, choose_task_width
 from exactring.model.statistics import FIRST_SATURATION_INDEX, LAYER_STRIDE
 
 UNIT_INCREMENT = 0x9E3779B9  # consecutive units add this to a sample's 32 random bits
@@ -97,8 +98,11 @@ def _encode_inputs(
     return True
 
 
-@helper_kernel
-def _run_hidden_layer(
+@parallel_kernel
+def _run_hidden_columns(
+    _context: int,
+    task_index: int,
+    task_width: int,
     network: Network,
     layer: Layer,
     inputs: Bytes,
@@ -106,8 +110,9 @@ def _run_hidden_layer(
     dropout_key: np.uint64,
     first_position: int,
     outputs: Bytes,
-) -> int:
-    """Return the count of outputs at ACTIVATION_LIMIT."""
+    saturation_count: Int64Array,
+) -> None:
+    """Compute some columns of outputs, and count those at ACTIVATION_LIMIT."""
     backend, keep_limit, dropout_scale = network.backend, network.keep_limit, network.dropout_scale
     biases = network.words[layer.bias_index :]
     is_first, is_residual = layer.first_input == 0, layer.is_residual
@@ -118,7 +123,9 @@ def _run_hidden_layer(
     tile_address, quad_count = get_address(tile, (0, 0)), (layer.fan_in + 3) // 4
     row_count = len(input_sums)
     saturation_counts = broadcast_lanes(0)
-    for panel in range((layer.fan_out + PANEL_WIDTH - 1) // PANEL_WIDTH):
+    first_column = task_index * task_width
+    stop_column = min(first_column + task_width, layer.fan_out)
+    for panel in range(first_column // PANEL_WIDTH, divide_up(stop_column, PANEL_WIDTH)):
         address = layer.forward_address + panel * layer.forward_stride
         next_address = address + layer.forward_stride
         for start in range(0, row_count, TILE_ROWS):
@@ -153,7 +160,7 @@ def _run_hidden_layer(
                     saturation_counts += (values + 1) >> 8
                     store_lanes(outputs, (row, column), values)
                     prefetch(get_address(outputs, (row, column + CACHE_LINE_BYTES)))
-    return int(sum_lanes(saturation_counts))
+    fetch_and_add(saturation_count, 0, np.int64(sum_lanes(saturation_counts)))
 
 
 @helper_kernel
@@ -172,6 +179,7 @@ def _run_output_layer(
 
 @compile_kernel(
     types.boolean(
+        types.int64,
         NETWORK_TYPE,
         describe_input(types.int8, 2),
         describe_input(types.int32, 2),
@@ -182,7 +190,8 @@ def _run_output_layer(
         types.int64[::1],
     )
 )
-def _run_layers(
+def run_forward_block(
+    context: int,
     network: Network,
     levels: Int8Array,
     categories: Int32Array,
@@ -192,45 +201,38 @@ def _run_layers(
     logits: Int32Array,
     statistics: Int64Array,
 ) -> bool:
+    """Fill logits, fill activations[i] with the input of layer i, and add to statistics.
+
+    activations has whole tiles of rows, each of network.row_stride bytes. Return false for a
+    category out of range.
+    """
     input_sums = np.empty(len(logits), np.int32)
     if not _encode_inputs(network, levels, categories, activations[0], input_sums):
         return False
     for index in range(len(network.layers)):
-        statistics[FIRST_SATURATION_INDEX + LAYER_STRIDE * index] += _run_hidden_layer(
-            network,
-            network.layers[index],
-            activations[index],
-            input_sums,
-            draw_bits(dropout_key, index),
-            first_position,
+        layer = network.layers[index]
+        width = choose_task_width(len(logits), layer.fan_in)
+        inputs = activations[index], input_sums, draw_bits(dropout_key, index), first_position
+        outputs = (
             activations[index + 1],
+            statistics[FIRST_SATURATION_INDEX + LAYER_STRIDE * index :],
+        )
+        _run_hidden_columns(
+            context, divide_up(layer.fan_out, width), (width, network, layer, *inputs, *outputs)
         )
     weights, bias = network.output_weights, network.output_bias[0]
     _run_output_layer(activations[-1], weights, bias, network.output_fraction, logits)
     return True
 
 
-def run_forward_block(
-    network: Network,
-    batch: Batch,
-    dropout_key: np.uint64,
-    positions: range,
-    activations: Bytes,
-    statistics: Int64Array,
-) -> Int32Array:
-    """Return the logits, fill activations[i] with the input of layer i, and add to statistics.
-
-    activations has whole tiles of rows, each of network.row_stride bytes.
-    """
-    row_count = len(positions)
+def check_batch_shapes(network: Network, batch: Batch, row_count: int) -> None:
     shapes = [array.shape for array in batch]
     column_counts = network.numeric_column_count, len(network.table_widths)
     expected_shapes = [*((row_count, count) for count in column_counts), (row_count,), (row_count,)]
     if shapes != expected_shapes:
         raise ValueError(f"the batch's arrays have shapes {shapes}, expected {expected_shapes}")
-    logits = np.empty(row_count, np.int32)
-    inputs = batch.levels, batch.categories, dropout_key, positions.start
-    if not _run_layers(network, *inputs, activations, logits, statistics):
-        cardinalities = np.diff(network.table_row_starts)
-        raise ValueError(f"a category is outside the cardinalities {cardinalities}")
-    return logits
+
+
+def build_category_error(network: Network) -> ValueError:
+    cardinalities = np.diff(network.table_row_starts)
+    return ValueError(f"a category is outside the cardinalities {cardinalities}")

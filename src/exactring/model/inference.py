@@ -7,10 +7,11 @@ from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.buffers import allocate_arrays, round_up
 from exactring.kernels.gemm import TILE_ROWS
+from exactring.kernels.job_queue import SERIAL_CONTEXT
 from exactring.kernels.threads import ThreadPool
 from exactring.model.compute_weights import ComputeWeights
 from exactring.model.formats import NO_DROPOUT
-from exactring.model.forward import run_forward_block
+from exactring.model.forward import build_category_error, check_batch_shapes, run_forward_block
 from exactring.model.loss import compute_probabilities
 from exactring.model.network import describe_network, split_rows
 from exactring.model.statistics import get_statistic_count
@@ -24,6 +25,7 @@ def compute_logits(
     """Return one unclipped logit per record at formats.LOGIT_FRACTION, without dropout."""
     network = describe_network(job, layout, weights, NO_DROPOUT)
     logits = np.empty(len(batch.levels), np.int32)
+    check_batch_shapes(network, batch, len(logits))
     blocks = split_rows(network, len(logits), pool.thread_count)
 
     def run_thread(thread_index: int) -> None:
@@ -32,11 +34,11 @@ def compute_logits(
             [(shape, np.uint8), ((get_statistic_count(layout),), np.int64)]
         )
         for rows in blocks[thread_index :: pool.thread_count]:
-            block = Batch._make(array[rows.start : rows.stop] for array in batch)
-            block_logits = run_forward_block(
-                network, block, np.uint64(0), rows, activations, counts
-            )
-            logits[rows.start : rows.stop] = block_logits
+            block = slice(rows.start, rows.stop)
+            inputs = batch.levels[block], batch.categories[block], np.uint64(0), rows.start
+            outputs = activations, logits[block], counts
+            if not run_forward_block(SERIAL_CONTEXT, network, *inputs, *outputs):
+                raise build_category_error(network)
 
     pool.run_tasks(run_thread, min(pool.thread_count, len(blocks)))
     return logits

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from exactring.job.arrays import Batch, Int32Array, Int64Array
+from exactring.job.arrays import Batch, Int64Array
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.buffers import allocate_arrays, compute_row_stride, round_up
@@ -12,11 +12,11 @@ from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS
 from exactring.kernels.random import Stream, derive_key
 from exactring.kernels.threads import ThreadPool
 from exactring.model import formats, weight_gradients
-from exactring.model.backward import Block, Workspace, run_backward_block
 from exactring.model.compute_weights import ComputeWeights
 from exactring.model.embedding_gradients import EmbeddingDeltas
-from exactring.model.forward import run_forward_block
+from exactring.model.forward import build_category_error, check_batch_shapes
 from exactring.model.network import describe_network, split_rows
+from exactring.model.row_blocks import LayerRun, Workspaces, run_blocks
 from exactring.model.statistics import get_statistic_count
 
 ReadBatch = Callable[[int, int], Batch]
@@ -33,7 +33,8 @@ class MicroBatch:
         self._input_count = int(top["first_input"]) + round_up(int(top["fan_in"]), PANEL_WIDTH)
         self.packed_bytes_per_row = self._unit_count + self._input_count
         self.workspace_bytes_per_row = (layout.layer_count + 2) * self._network.row_stride
-        self.lowest_layer = layout.layer_count  # the layers from this one up are finished
+        self.lowest_layer = 0  # the layers from this one up are finished
+        self._active_count = 0  # of workspaces
         self._vector_sums = np.zeros(self._unit_count + len(weights.output_weights) + 1, np.int64)
         self._allocate_operands(0)
         self._allocate_workspaces(0, 0)
@@ -54,100 +55,55 @@ class MicroBatch:
         """
         blocks = split_rows(self._network, len(positions), self._pool.thread_count)
         self._reserve_buffers(blocks, is_layered)
-        dropout_key = derive_key(self._seed, Stream.DROPOUT, step)
-        rounding_key = int(derive_key(self._seed, Stream.DELTA_ROUNDING, step).view(np.int64))
-        top_layer = self._layout.layer_count - 1
-        bottom_layer = top_layer if is_layered else 0
-        self._embeddings = embeddings
-        self._waiting_blocks: dict[int, tuple[Block, Int32Array, Batch]] = {}
-
-        def run_block(index: int, thread_index: int) -> None:
-            rows = blocks[index]
-            block_positions = positions[rows.start : rows.stop]
-            batch = read_batch(block_positions.start, block_positions.stop)
-            workspace = self._workspaces[index if is_layered else thread_index]
-            outputs = workspace.activations, workspace.statistics
-            logits = run_forward_block(self._network, batch, dropout_key, block_positions, *outputs)
-            block = Block(
-                block_positions.start,
-                first_sample + rows.start,
-                rounding_key,
-                top_layer,
-                bottom_layer,
-            )
-            self._run_block_backward(workspace, thread_index, block, logits, batch)
-            if is_layered:
-                self._waiting_blocks[index] = block, logits, batch
-
+        self._batch, self._embeddings = read_batch(positions.start, positions.stop), embeddings
+        check_batch_shapes(self._network, self._batch, len(positions))
+        rounding_key, dropout_key = (
+            int(derive_key(self._seed, stream, step).view(np.int64))
+            for stream in (Stream.DELTA_ROUNDING, Stream.DROPOUT)
+        )
         self.lowest_layer = self._layout.layer_count
-        self._run_blocks(run_block, len(blocks), bottom_layer)
+        self._run = LayerRun(
+            first_position=positions.start,
+            first_sample=first_sample,
+            rounding_key=rounding_key,
+            dropout_key=dropout_key,
+            top_layer=self.lowest_layer,
+            bottom_layer=self.lowest_layer,
+            workspace_count=self._active_count,
+            thread_count=self._pool.thread_count,
+            block_starts=np.array([0, *(rows.stop for rows in blocks)], np.int64),
+            logits=np.empty(len(positions), np.int32),
+            vector_sums=self._vector_sums,
+        )
+        self.run_backward(self.lowest_layer - 1 if is_layered else 0)
 
     def run_backward(self, layer_index: int) -> None:
         """Finish the layers from layer_index up."""
+        if layer_index >= self.lowest_layer:
+            return
+        run = self._run._replace(top_layer=self.lowest_layer - 1, bottom_layer=layer_index)
+        buffers = self._workspaces, self._operands, self._embeddings
+        if not run_blocks(self._pool.get_context(), self._network, *buffers, run, *self._batch):
+            raise build_category_error(self._network)
+        self.lowest_layer = layer_index
 
-        def run_block(index: int, thread_index: int) -> None:
-            block, logits, batch = self._waiting_blocks[index]
-            block = block._replace(top_layer=self.lowest_layer - 1, bottom_layer=layer_index)
-            self._run_block_backward(self._workspaces[index], thread_index, block, logits, batch)
-
-        if layer_index < self.lowest_layer:
-            self._run_blocks(run_block, len(self._waiting_blocks), layer_index)
-
-    def compute_gradients(self, chunk_indices: Int64Array, add: bool, sums: Int64Array) -> None:
-        """Write (or add) the sums of dense chunks whose layers are finished."""
+    def describe_gradients(self, earlier_sums: Int64Array) -> weight_gradients.GradientInputs:
+        """Return what compute_gradients needs for the finished layers, until the next start."""
         operands = self._operands
         plans = operands.segments, operands.passes, operands.pass_counts
-        weight_gradients.compute_gradients(
-            self._network.backend, self._chunks, *plans, self._vector_sums, chunk_indices, add, sums
+        return weight_gradients.GradientInputs(
+            self._network.backend, self._chunks, *plans, self._vector_sums, earlier_sums
         )
+
+    def clear_gradients(self) -> None:
+        """Become a finished micro-batch without samples."""
+        self._operands.pass_counts.fill(0)
+        self._vector_sums.fill(0)
+        self._active_count = self.lowest_layer = 0
 
     def get_statistics(self) -> Int64Array:
-        totals: Int64Array = self._workspace_statistics[: self._active_count].sum(axis=0)
+        totals: Int64Array = self._workspaces.statistics[: self._active_count].sum(axis=0)
         return totals
-
-    def _run_blocks(
-        self, run_block: Callable[[int, int], None], block_count: int, bottom_layer: int
-    ) -> None:
-        """Call run_block(block index, thread index), then finish the layers to bottom_layer."""
-        indices = iter(range(block_count))
-
-        def run_thread(thread_index: int) -> None:
-            for index in indices:
-                run_block(index, thread_index)
-
-        self._pool.run_tasks(run_thread, min(block_count, self._pool.thread_count))
-        layers = self._network.layers
-        start, stop = (
-            layers[index]["first_unit"] if index < len(layers) else self._unit_count
-            for index in (bottom_layer, self.lowest_layer)
-        )
-        units = slice(start, None if self.lowest_layer > len(layers) else stop)
-        self._workspace_sums[: self._active_count, units].sum(axis=0, out=self._vector_sums[units])
-        weight_gradients.plan_passes(
-            self._operands, bottom_layer, min(self.lowest_layer, len(layers))
-        )
-        self.lowest_layer = bottom_layer
-
-    def _run_block_backward(
-        self,
-        workspace: Workspace,
-        thread_index: int,
-        block: Block,
-        logits: Int32Array,
-        batch: Batch,
-    ) -> None:
-        run_backward_block(
-            self._network,
-            workspace,
-            self._operands,
-            self._embeddings,
-            block,
-            logits,
-            batch.labels,
-            batch.weights,
-            batch.categories,
-            self._totals[thread_index],
-        )
 
     def _reserve_buffers(self, blocks: list[range], is_layered: bool) -> None:
         padding_count = weight_gradients.EXPONENT_COUNT  # each exponent fills whole quads
@@ -159,12 +115,11 @@ class MicroBatch:
             len(blocks) if is_layered else min(len(blocks), self._pool.thread_count)
         )
         row_count = round_up(max(map(len, blocks)), TILE_ROWS)
-        if self._active_count > len(self._workspaces) or row_count > self._workspace_rows:
-            workspace_count = max(self._active_count, len(self._workspaces))
-            self._allocate_workspaces(workspace_count, max(row_count, self._workspace_rows))
-        self._operands.quad_counts.fill(0)
-        self._workspace_statistics[: self._active_count] = 0
-        self._workspace_sums[: self._active_count] = 0
+        workspace_count = len(self._workspaces.statistics)
+        if self._active_count > workspace_count or row_count > self._workspace_rows:
+            self._allocate_workspaces(
+                max(self._active_count, workspace_count), max(row_count, self._workspace_rows)
+            )
 
     def _allocate_operands(self, quad_count: int) -> None:
         layer_count = len(self._network.layers)
@@ -189,15 +144,15 @@ class MicroBatch:
         row_count += 1  # a zero row pads quads, and a row of totals holds the column sums
         row_stride = self._network.row_stride
         totals_shape = row_count, compute_row_stride(4 * row_stride) // 4
-        self._totals, *fields = allocate_arrays(
-            [
-                ((min(count, self._pool.thread_count), *totals_shape), np.int32),
-                ((count, self._layout.layer_count, row_count, row_stride), np.uint8),
-                ((count, 2, row_count, row_stride), np.int8),
-                *[((count, 2, row_count), np.int32)] * 2,
-                ((count, get_statistic_count(self._layout)), np.int64),
-                ((count, len(self._vector_sums)), np.int64),
-            ]
+        self._workspaces = Workspaces._make(
+            allocate_arrays(
+                [
+                    ((count, self._layout.layer_count, row_count, row_stride), np.uint8),
+                    ((count, 2, row_count, row_stride), np.int8),
+                    *[((count, 2, row_count), np.int32)] * 2,
+                    ((count, get_statistic_count(self._layout)), np.int64),
+                    ((count, len(self._vector_sums)), np.int64),
+                    ((min(count, self._pool.thread_count), *totals_shape), np.int32),
+                ]
+            )
         )
-        self._workspace_statistics, self._workspace_sums = fields[-2:]
-        self._workspaces = [Workspace._make(arrays) for arrays in zip(*fields, strict=True)]

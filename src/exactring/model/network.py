@@ -10,6 +10,8 @@ from exactring.job.spec import Job
 from exactring.kernels.backend import get_backend_index
 from exactring.kernels.buffers import compute_row_stride, round_up
 from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS
+from exactring.kernels.jit import inline_kernel
+from exactring.kernels.parallel import divide_up
 from exactring.kernels.signatures import (
     Bytes1D,
     Int16s1D,
@@ -23,7 +25,10 @@ from exactring.model.compute_weights import ComputeWeights
 
 _BLOCK_BYTES = 1 << 19  # a row block's inputs stay in L2 while the weights stream past
 _MAX_BLOCK_ROWS = 256
-_MIN_BLOCK_ROWS = 32
+_BLOCK_ROW_MULTIPLE = 32
+_MIN_BLOCK_ROWS = 64  # smaller blocks wait for the weights; threads share a block's columns instead
+_MIN_TASK_PANELS = 4
+_MIN_TASK_PRODUCTS = 1 << 23  # about 30 us
 
 Layer: TypeAlias = Any  # a record of _LAYER_DTYPE
 _LAYER_FIELDS = (
@@ -70,7 +75,7 @@ def describe_network(
         first_unit += round_up(layer.fan_out, PANEL_WIDTH)
         first_input += round_up(layer.fan_in, PANEL_WIDTH)
     row_stride = compute_row_stride(max(layout.input_size, *job.model.hidden_sizes))
-    block_rows = round_up(_BLOCK_BYTES // row_stride + 1, _MIN_BLOCK_ROWS)
+    block_rows = round_up(_BLOCK_BYTES // row_stride + 1, _BLOCK_ROW_MULTIPLE)
     return Network(
         backend=get_backend_index(),
         layers=np.array(records, _LAYER_DTYPE),
@@ -91,8 +96,17 @@ def describe_network(
 
 
 def split_rows(network: Network, row_count: int, thread_count: int) -> list[range]:
-    """Cut rows into blocks of whole tiles, the same number of blocks for each thread."""
-    tile_count = -(-row_count // TILE_ROWS)
-    block_count = min(round_up(-(-row_count // network.max_block_rows), thread_count), tile_count)
+    """Cut rows into blocks of whole tiles: the same number for each thread, if rows suffice."""
+    tile_count, block_count = -(-row_count // TILE_ROWS), -(-row_count // network.max_block_rows)
+    block_count = max(
+        block_count, min(round_up(block_count, thread_count), row_count // _MIN_BLOCK_ROWS)
+    )
     starts = [tile_count * index // block_count * TILE_ROWS for index in range(block_count)]
     return list(map(range, starts, [*starts[1:], row_count]))
+
+
+@inline_kernel
+def choose_task_width(row_count: int, depth: int) -> int:
+    """Return the columns per task, in whole panels, of a product that sums over depth."""
+    panel_count = divide_up(_MIN_TASK_PRODUCTS, row_count * depth * PANEL_WIDTH)
+    return max(panel_count, _MIN_TASK_PANELS) * PANEL_WIDTH

@@ -24,12 +24,15 @@ from exactring.kernels.gemm import (
 )
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.lanes import LANE_COUNT
-from exactring.kernels.memory import fetch_and_add, get_address, prefetch
+from exactring.kernels.memory import copy_bytes, fetch_and_add, get_address, prefetch
+from exactring.kernels.parallel import parallel_kernel
 from exactring.kernels.signatures import (
     Int8s2D,
     Int32s3D,
     Int64s1D,
+    Int64s2D,
     Int64s3D,
+    Integer,
     describe_tuple,
 )
 from exactring.kernels.vectors import load_lanes, store_lanes, store_wide_lanes
@@ -41,7 +44,7 @@ _WINDOW_QUAD_COUNT = 288  # both operands of a chunk's pass and its int64 sums f
 _PASS_PRODUCT_COUNT = INT32_LIMIT // (ACTIVATION_LIMIT * MANTISSA_LIMIT)
 
 SEGMENT_FIELD_COUNT = 3  # see multiply_packed_tile
-_CHUNK_FIELD_COUNT = 7
+_CHUNK_FIELD_COUNT = 8
 PASS_FIELD_COUNT = 5
 _FIRST_QUAD, _QUAD_COUNT, _FIRST_SEGMENT, _SEGMENT_COUNT, _EXPONENT = range(PASS_FIELD_COUNT)
 
@@ -56,6 +59,19 @@ class PackedOperands(NamedTuple):
     segments: Int64s3D  # there are never more segments or passes than quads
     passes: Int64s3D
     pass_counts: Int64s1D
+
+
+class GradientInputs(NamedTuple):
+    backend: Integer
+    chunks: Int64s2D  # from describe_chunks
+    segments: Int64s3D  # these three are those of PackedOperands
+    passes: Int64s3D
+    pass_counts: Int64s1D
+    vector_sums: Int64s1D
+    earlier_sums: Int64s1D  # all dense values' sums over earlier micro-batches, or empty
+
+
+GRADIENT_INPUTS_TYPE = describe_tuple(GradientInputs)
 
 
 @helper_kernel
@@ -137,7 +153,7 @@ def _plan_layer(exponents: Int8Array, segments: Int64Array, passes: Int64Array) 
     return last + 1
 
 
-@compile_kernel(types.void(describe_tuple(PackedOperands), types.int64, types.int64))
+@helper_kernel
 def plan_passes(operands: PackedOperands, start_layer: int, stop_layer: int) -> None:
     """Plan those layers, after all blocks have been packed."""
     for index in range(start_layer, stop_layer):
@@ -216,10 +232,10 @@ def _multiply_pass(
 
 
 def describe_chunks(layout: Layout, network: Network, operands: PackedOperands) -> Int64Array:
-    """Return the argument `chunks` of compute_gradients, valid as long as operands lives."""
+    """Return GradientInputs.chunks, valid as long as operands lives."""
     chunks = np.zeros((layout.dense_chunk_count, _CHUNK_FIELD_COUNT), np.int64)
     panel_stride = operands.deltas.strides[0]
-    output_start = len(operands.deltas) * PANEL_WIDTH
+    output_start, value_start = len(operands.deltas) * PANEL_WIDTH, 0
     for index, chunk in enumerate(layout.chunks[: len(chunks)]):
         layer_index, is_bias = divmod(chunk.tensor_index, 2)
         deltas = inputs = 0
@@ -233,51 +249,51 @@ def describe_chunks(layout: Layout, network: Network, operands: PackedOperands) 
             deltas = operands.deltas.ctypes.data + first_sum // PANEL_WIDTH * panel_stride
             inputs = operands.inputs.ctypes.data + first_input // PANEL_WIDTH * panel_stride
         shape = chunk.row_count, chunk.column_count
-        chunks[index] = layer_index, *shape, first_sum, deltas, inputs, panel_stride
+        chunks[index] = layer_index, *shape, first_sum, deltas, inputs, panel_stride, value_start
+        value_start += chunk.row_count * chunk.column_count
     return chunks
 
 
-# This runs once per chunk, so it takes plain arrays: named tuples cost 6 us a call under the GIL.
-@compile_kernel(
-    "void(i8, i8[:, ::1], i8[:, :, ::1], i8[:, :, ::1], i8[::1], i8[::1], "
-    "Array(i8, 1, 'A', readonly=True), b1, i8[::1])"
-)
-def compute_gradients(
-    backend: int,
-    chunks: Int64Array,
-    segments: Int64Array,
-    passes: Int64Array,
-    pass_counts: Int64Array,
-    vector_sums: Int64Array,
-    chunk_indices: Int64Array,
-    add: bool,
-    sums: Int64Array,
-) -> None:
-    """Write (or add) the gradient sums of those dense chunks."""
-    stop = 0
-    for chunk_index in chunk_indices:
-        layer, row_count, column_count, first_sum, deltas, inputs, panel_stride = chunks[
-            chunk_index
-        ]
-        chunk_sums = sums[stop : stop + row_count * column_count]
-        stop += len(chunk_sums)
-        if deltas == 0:  # a bias or the output layer
-            for column in range(column_count):
-                previous = chunk_sums[column] if add else 0
-                chunk_sums[column] = previous + vector_sums[first_sum + column]
-            continue
-        for index in range(pass_counts[layer]):
-            start = passes[layer, index, _FIRST_QUAD] * QUAD_BYTES
-            next_start = passes[layer, (index + 1) % pass_counts[layer], _FIRST_QUAD] * QUAD_BYTES
-            _multiply_pass(
-                backend,
-                (deltas + start, inputs + start, deltas + next_start, inputs + next_start),
-                panel_stride,
-                passes[layer, index],
-                segments[layer],
-                vector_sums[first_sum : first_sum + row_count],
-                UNSIGNED_OFFSET if layer == index == 0 else 0,
-                column_count,
-                add or index > 0,
-                chunk_sums,
-            )
+@compile_kernel(types.void(GRADIENT_INPUTS_TYPE, types.int64, types.int64[::1]))
+def compute_gradients(gradients: GradientInputs, chunk_index: int, sums: Int64Array) -> None:
+    """Write a dense chunk's gradient sums to the start of sums, which may be its earlier sums."""
+    backend, chunks, segments, passes, pass_counts, vector_sums, earlier_sums = gradients
+    layer, row_count, column_count, first_sum, deltas, inputs, panel_stride, value_start = chunks[
+        chunk_index
+    ]
+    value_count, add = row_count * column_count, len(earlier_sums) > 0
+    if add and get_address(sums, 0) != get_address(earlier_sums, value_start):
+        source = get_address(earlier_sums, value_start)
+        copy_bytes(get_address(sums, 0), source, value_count * sums.itemsize)
+    if deltas == 0:  # a bias or the output layer
+        for column in range(column_count):
+            sums[column] = (sums[column] if add else 0) + vector_sums[first_sum + column]
+        return
+    if not add and pass_counts[layer] == 0:
+        sums[:value_count].fill(0)
+    for index in range(pass_counts[layer]):
+        start = passes[layer, index, _FIRST_QUAD] * QUAD_BYTES
+        next_start = passes[layer, (index + 1) % pass_counts[layer], _FIRST_QUAD] * QUAD_BYTES
+        _multiply_pass(
+            backend,
+            (deltas + start, inputs + start, deltas + next_start, inputs + next_start),
+            panel_stride,
+            passes[layer, index],
+            segments[layer],
+            vector_sums[first_sum : first_sum + row_count],
+            UNSIGNED_OFFSET if layer == index == 0 else 0,
+            column_count,
+            add or index > 0,
+            sums,
+        )
+
+
+@parallel_kernel
+def _store_chunk(_context: int, index: int, gradients: GradientInputs, sums: Int64Array) -> None:
+    compute_gradients(gradients, index, sums[gradients.chunks[index, -1] :])
+
+
+@compile_kernel(types.void(types.int64, GRADIENT_INPUTS_TYPE, types.int64[::1]))
+def store_all_gradients(context: int, gradients: GradientInputs, sums: Int64Array) -> None:
+    """Write the gradient sums of all dense chunks to sums, which may be the earlier sums."""
+    _store_chunk(context, len(gradients.chunks), (gradients, sums))

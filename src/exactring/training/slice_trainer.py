@@ -13,6 +13,7 @@ from exactring.model.compute_weights import ComputeWeights
 from exactring.model.embedding_gradients import NO_ROWS, EmbeddingGradients, merge_row_sums
 from exactring.model.micro_batch import MicroBatch, ReadBatch
 from exactring.model.statistics import get_statistic_count
+from exactring.model.weight_gradients import GradientInputs, compute_gradients, store_all_gradients
 
 _MICRO_BATCH_BYTES = 128 << 20  # of packed operands, per thread
 _MICRO_BATCH_SIZE_RANGE = (256, 65_536)
@@ -21,6 +22,7 @@ _EMBEDDING_DELTA_BYTES = 256 << 20
 # A layer with this many products per thread runs for about 15 ms, which repays a barrier.
 _LAYERED_PRODUCT_COUNT = 1 << 32
 _LAYERED_BYTES = 256 << 20  # of workspaces
+_NO_SUMS = np.empty(0, np.int64)
 
 
 class SliceTrainer:
@@ -45,15 +47,13 @@ class SliceTrainer:
         smallest, largest = _MICRO_BATCH_SIZE_RANGE
         row_count = _MICRO_BATCH_BYTES * pool.thread_count // self._micro_batch.packed_bytes_per_row
         self._micro_batch_size = micro_batch_size or min(max(row_count, smallest), largest)
-        dense_counts = layout.chunk_value_counts[: layout.dense_chunk_count]
-        self._value_starts: list[int] = np.cumsum([0, *dense_counts]).tolist()
-        self._dense_sums = np.empty(0, np.int64)  # of all micro-batches but the last
+        self._dense_sums = _NO_SUMS  # of all micro-batches but the last
         self._embeddings = EmbeddingGradients(layout, pool, 0)
         self._embedding_lock = threading.Lock()
         self._reset(sample_count=0)
 
     def run_forward(self, step: int, start: int, stop: int, read_batch: ReadBatch) -> None:
-        """Start the positions start to stop of a step's batch. read_batch must be thread-safe."""
+        """Start the positions start to stop of a step's batch."""
         self._reset(stop - start)
         count = -(-(stop - start) // self._micro_batch_size)
         for index in range(count):
@@ -67,22 +67,27 @@ class SliceTrainer:
 
     def run_backward(self, layer_index: int) -> None:
         """Finish the layers from layer_index up; this step reads their weights no more."""
-        if self._sample_count:
-            self._micro_batch.run_backward(layer_index)
+        self._micro_batch.run_backward(layer_index)
+
+    def describe_gradients(self, layer_index: int) -> GradientInputs:
+        """Return the inputs of compute_gradients, for the chunks of layer_index and above."""
+        self._check_layer_finished(layer_index)
+        earlier_sums = self._dense_sums if self._has_dense_sums else _NO_SUMS
+        return self._micro_batch.describe_gradients(earlier_sums)
 
     def compute_dense_gradients(self, chunk_indices: Int64Array, sums: Int64Array) -> None:
         """Overwrite sums with those chunks' gradient sums. Single-threaded and thread-safe."""
-        indices, starts = chunk_indices.tolist(), self._value_starts
-        value_count = sum(starts[index + 1] - starts[index] for index in indices)
-        if len(sums) != value_count:
-            raise ValueError(f"the chunks have {value_count} values, but sums has {len(sums)}")
-        if self._sample_count == 0 or not indices:
-            sums.fill(0)
-            return
-        self._check_layer_finished(self._layout.chunks[min(indices)].tensor_index // 2)
-        if self._has_dense_sums:
-            np.concatenate([self._dense_sums[starts[i] : starts[i + 1]] for i in indices], out=sums)
-        self._micro_batch.compute_gradients(chunk_indices, self._has_dense_sums, sums)
+        layout = self._layout
+        value_counts = layout.chunk_value_counts[: layout.dense_chunk_count][chunk_indices]
+        if len(sums) != value_counts.sum():
+            raise ValueError(
+                f"the chunks have {value_counts.sum()} values, but sums has {len(sums)}"
+            )
+        for index, stop, count in zip(
+            chunk_indices, value_counts.cumsum(), value_counts, strict=True
+        ):
+            gradients = self.describe_gradients(layout.chunks[index].tensor_index // 2)
+            compute_gradients(gradients, index, sums[stop - count : stop])
 
     def get_embedding_gradients(self) -> SparseRows:
         """Return the sums after run_backward(0). The next step overwrites the arrays.
@@ -97,10 +102,12 @@ class SliceTrainer:
     def get_statistics(self) -> Int64Array:
         """Return the slice's statistics after run_backward(0); see model.statistics."""
         self._check_layer_finished(0)
-        return self._statistics + (self._micro_batch.get_statistics() if self._sample_count else 0)
+        return self._statistics + self._micro_batch.get_statistics()
 
     def _reset(self, sample_count: int) -> None:
         self._sample_count = sample_count
+        if not sample_count:
+            self._micro_batch.clear_gradients()
         self._has_dense_sums = False
         self._statistics = np.zeros(get_statistic_count(self._layout), np.int64)
         self._embedding_sums = NO_ROWS
@@ -116,19 +123,15 @@ class SliceTrainer:
         )
 
     def _check_layer_finished(self, layer_index: int) -> None:
-        if self._sample_count and layer_index < self._micro_batch.lowest_layer:
+        if layer_index < self._micro_batch.lowest_layer:
             raise RuntimeError(f"run_backward has not reached layer {layer_index}")
 
     def _accumulate_micro_batch(self) -> None:
-        starts, chunk_count = self._value_starts, self._layout.dense_chunk_count
         if len(self._dense_sums) == 0:
-            [self._dense_sums] = allocate_arrays([((starts[-1],), np.int64)])
-
-        def accumulate_chunk(index: int) -> None:
-            sums = self._dense_sums[starts[index] : starts[index + 1]]
-            self._micro_batch.compute_gradients(np.array([index]), self._has_dense_sums, sums)
-
-        self._pool.run_tasks(accumulate_chunk, chunk_count)
+            [self._dense_sums] = allocate_arrays(
+                [((self._layout.dense_parameter_count,), np.int64)]
+            )
+        store_all_gradients(self._pool.get_context(), self.describe_gradients(0), self._dense_sums)
         self._statistics += self._micro_batch.get_statistics()
         self._has_dense_sums = True
 

@@ -5,19 +5,27 @@ import time
 import numpy as np
 
 from exactring.cluster.worker.engine import Engine
-from exactring.cluster.worker.watchdog import Watchdog
+from exactring.cluster.worker.resources import Resources
 from exactring.data.schedule import compute_index_digest
 from exactring.job.arrays import Batch
+
+# A slow disk is not a stuck one, so the watchdog sees progress at least this often.
+_WATCHED_RECORDS_PER_THREAD = 256
 
 
 class SlicePass:
     def __init__(
-        self, engine: Engine, watchdog: Watchdog, step: int, cursor: int, positions: tuple[int, int]
+        self,
+        engine: Engine,
+        resources: Resources,
+        step: int,
+        cursor: int,
+        positions: tuple[int, int],
     ) -> None:
         """Run the batch positions (start, stop) of step. cursor is that of the step before."""
-        self._source, self._watchdog, self._first_position = engine.source, watchdog, positions[0]
+        self._source, self._first_position = engine.source, positions[0]
+        self._pool, self._watchdog = resources.pool, resources.watchdog
         self.samples = engine.schedule.select_samples(step, cursor)
-        # Expanded and digested once, because every kernel call on a pool thread queues for the GIL.
         self._indices = self.samples.get_indices(*positions)
         self._read_indices = [self._indices[:0]]
         started_at_s = time.monotonic()
@@ -33,5 +41,12 @@ class SlicePass:
         assert self._source is not None
         indices = self._indices[start - self._first_position : stop - self._first_position]
         self._read_indices.append(indices)
-        with self._watchdog.watch_operation():
-            return self._source.read_batch(indices)
+        parts, size = [], _WATCHED_RECORDS_PER_THREAD * self._pool.thread_count
+        for first in range(0, len(indices), size):
+            with self._watchdog.watch_operation():
+                parts.append(
+                    self._source.read_batch(indices[first : first + size], self._pool.get_context())
+                )
+        return (
+            parts[0] if len(parts) == 1 else Batch(*map(np.concatenate, zip(*parts, strict=True)))
+        )

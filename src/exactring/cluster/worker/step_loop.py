@@ -156,7 +156,7 @@ class StepLoop:
 
     def _start_slice(self, step: int, cursor: int) -> SlicePass:
         positions = self._split.get_slice(self._start.rank)
-        return SlicePass(self._engine, self._resources.watchdog, step, cursor, positions)
+        return SlicePass(self._engine, self._resources, step, cursor, positions)
 
     def _exchange_step(self, step: int, slice_pass: SlicePass) -> StepOutcome:
         def write_note() -> Int64Array:

@@ -1,0 +1,202 @@
+"""A queue of parallel loops (jobs) that kernels post and helper threads serve without the GIL.
+
+Any number of threads may post jobs at once, from inside a task too. The poster runs its own job's
+tasks, so a job ends even if no helper ever comes. Helpers prefer the oldest job. They therefore
+join a nested job only when they would otherwise be idle (journal/native-tasks.md).
+
+A *context* is the address of one thread's record: its queue, its depth and its scratch memory.
+"""
+
+from llvmlite import ir
+from numba import types
+
+from exactring.kernels.atomics import (
+    SEMAPHORE_BYTES,
+    WORD_BYTES,
+    add_to_word,
+    initialize_semaphore,
+    keep_word_bits,
+    load_word,
+    pause_processor,
+    post_semaphore,
+    set_word_bits,
+    store_word,
+    wait_for_semaphore,
+)
+from exactring.kernels.intrinsics import INT64, CallSite, Value, define_intrinsic, to_pointer
+from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
+from exactring.kernels.memory import CACHE_LINE_BYTES
+from exactring.kernels.vectors import count_trailing_zeros
+
+SERIAL_CONTEXT = 0  # runs every job on the caller, and has no scratch memory
+TASK_FUNCTION_TYPE = ir.FunctionType(INT64, [INT64] * 3)  # (arguments, context, index) -> failed
+
+_SLOT_COUNT = 63  # one bit each in a positive mask; further jobs run on their posters alone
+_SPIN_COUNT = 2000  # about 50 us, which is what waking a thread costs in a virtual machine
+
+# Byte offsets in a context. Scratch memory follows the first cache line.
+CONTEXT_QUEUE, _DEPTH = 0, WORD_BYTES
+CONTEXT_SCRATCH = CACHE_LINE_BYTES
+# Byte offsets in a queue. _OPEN has a bit for each slot that may have unclaimed tasks.
+_OPEN, _IS_CLOSED = 0, WORD_BYTES
+_USED, _JOB_COUNT, _SLEEPER_COUNT = (CACHE_LINE_BYTES + i * WORD_BYTES for i in range(3))
+_WAKE_SEMAPHORE = 2 * CACHE_LINE_BYTES
+_SLOTS = _WAKE_SEMAPHORE + SEMAPHORE_BYTES
+# Byte offsets in a slot. _UNFINISHED counts the tasks, plus 1 until the poster goes to sleep.
+_UNCLAIMED, _UNFINISHED, _TASK_COUNT, _FUNCTION, _ARGUMENTS, _NUMBER, _IS_NESTED, _HAS_FAILED = (
+    i * WORD_BYTES for i in range(8)
+)
+_END_SEMAPHORE = CACHE_LINE_BYTES
+_SLOT_BYTES = _END_SEMAPHORE + SEMAPHORE_BYTES
+QUEUE_BYTES = _SLOTS + _SLOT_COUNT * _SLOT_BYTES
+
+
+@define_intrinsic(types.int64)
+def _call_task(
+    site: CallSite, function: Value, arguments: Value, context: Value, index: Value
+) -> Value:
+    pointer = to_pointer(site.builder, function, TASK_FUNCTION_TYPE)
+    return site.builder.call(pointer, [arguments, context, index])
+
+
+@inline_kernel
+def _locate_slot(queue: int, slot_index: int) -> int:
+    return queue + _SLOTS + slot_index * _SLOT_BYTES
+
+
+@inline_kernel
+def _wait_for_post(semaphore: int) -> None:
+    while wait_for_semaphore(semaphore) != 0:
+        pass
+
+
+@helper_kernel
+def _wake_helpers(queue: int, count: int) -> None:
+    while count > 0 and load_word(queue + _SLEEPER_COUNT) > 0:
+        if add_to_word(queue + _SLEEPER_COUNT, -1) > 0:
+            post_semaphore(queue + _WAKE_SEMAPHORE)
+            count -= 1
+        else:
+            add_to_word(queue + _SLEEPER_COUNT, 1)
+
+
+@helper_kernel
+def _run_next_task(context: int, queue: int, slot_index: int) -> bool:
+    """Return false if the slot has no unclaimed task. A claim keeps the slot's job alive."""
+    slot = _locate_slot(queue, slot_index)
+    unclaimed_count = add_to_word(slot + _UNCLAIMED, -1)
+    if unclaimed_count <= 0:
+        return False
+    if unclaimed_count == 1:
+        keep_word_bits(queue + _OPEN, ~(1 << slot_index))
+    else:  # each woken thread wakes others, which spreads the system calls
+        _wake_helpers(queue, min(unclaimed_count - 1, 3))
+    index, depth = load_word(slot + _TASK_COUNT) - unclaimed_count, load_word(context + _DEPTH)
+    store_word(context + _DEPTH, depth + 1)
+    if _call_task(load_word(slot + _FUNCTION), load_word(slot + _ARGUMENTS), context, index):
+        store_word(slot + _HAS_FAILED, 1)
+    store_word(context + _DEPTH, depth)
+    if add_to_word(slot + _UNFINISHED, -1) == 1:
+        post_semaphore(slot + _END_SEMAPHORE)
+    return True
+
+
+@helper_kernel
+def _help_oldest_job(context: int, queue: int, is_nested_only: bool) -> bool:
+    """Run one task of any job; return false if there was none."""
+    mask, oldest_index, oldest_number = load_word(queue + _OPEN), -1, 0
+    while mask:
+        index = count_trailing_zeros(mask)
+        mask &= mask - 1
+        slot = _locate_slot(queue, index)
+        number = load_word(slot + _NUMBER)
+        is_eligible = not is_nested_only or load_word(slot + _IS_NESTED) != 0
+        if is_eligible and (oldest_index < 0 or number < oldest_number):
+            oldest_index, oldest_number = index, number
+    return oldest_index >= 0 and _run_next_task(context, queue, oldest_index)
+
+
+@inline_kernel
+def _acquire_slot(queue: int) -> int:
+    """Return the index of a slot that is now the caller's, or -1."""
+    while True:
+        index = int(count_trailing_zeros(~load_word(queue + _USED)))
+        if index >= _SLOT_COUNT:
+            return -1
+        if not set_word_bits(queue + _USED, 1 << index) >> index & 1:
+            return index
+
+
+@inline_kernel
+def _wait_for_job(context: int, queue: int, slot: int) -> None:
+    """Inside a task the scratch memory is in use, so only an outermost poster helps meanwhile."""
+    may_help, spin_count = load_word(context + _DEPTH) == 0, 0
+    while load_word(slot + _UNFINISHED) > 1:
+        spin_count = 0 if may_help and _help_oldest_job(context, queue, True) else spin_count + 1
+        pause_processor()
+        if spin_count > _SPIN_COUNT:
+            if add_to_word(slot + _UNFINISHED, -1) > 1:
+                _wait_for_post(slot + _END_SEMAPHORE)
+            return
+
+
+@compile_kernel("void(int64, int64, int64, int64)")
+def run_job(context: int, task_count: int, function: int, arguments: int) -> None:
+    """Call function(arguments, a context, index) for each index below task_count."""
+    queue = load_word(context + CONTEXT_QUEUE) if context and task_count > 1 else 0
+    slot_index, has_failed = _acquire_slot(queue) if queue else -1, 0
+    if slot_index < 0:
+        depth = add_to_word(context + _DEPTH, 1) if context else 0
+        for index in range(task_count):
+            has_failed |= _call_task(function, arguments, context, index)
+        if context:
+            store_word(context + _DEPTH, depth)
+    else:
+        slot = _locate_slot(queue, slot_index)
+        store_word(slot + _UNFINISHED, task_count + 1)
+        store_word(slot + _TASK_COUNT, task_count)
+        store_word(slot + _FUNCTION, function)
+        store_word(slot + _ARGUMENTS, arguments)
+        store_word(slot + _NUMBER, add_to_word(queue + _JOB_COUNT, 1))
+        store_word(slot + _IS_NESTED, load_word(context + _DEPTH))
+        store_word(slot + _HAS_FAILED, 0)
+        store_word(slot + _UNCLAIMED, task_count)
+        set_word_bits(queue + _OPEN, 1 << slot_index)
+        while _run_next_task(context, queue, slot_index):
+            pass
+        keep_word_bits(queue + _OPEN, ~(1 << slot_index))
+        _wait_for_job(context, queue, slot)
+        has_failed = load_word(slot + _HAS_FAILED)
+        keep_word_bits(queue + _USED, ~(1 << slot_index))
+    if has_failed:
+        raise RuntimeError("a parallel task raised an exception, probably for lack of memory")
+
+
+@compile_kernel("void(int64)")
+def initialize_queue(queue: int) -> None:
+    """queue is the address of QUEUE_BYTES zeros, aligned to a cache line."""
+    initialize_semaphore(queue + _WAKE_SEMAPHORE, 0, 0)
+    for index in range(_SLOT_COUNT):
+        initialize_semaphore(_locate_slot(queue, index) + _END_SEMAPHORE, 0, 0)
+
+
+@compile_kernel("void(int64)")
+def serve_jobs(context: int) -> None:
+    """Be a helper until close_queue."""
+    queue, spin_count = load_word(context + CONTEXT_QUEUE), 0
+    while not load_word(queue + _IS_CLOSED):
+        spin_count = 0 if _help_oldest_job(context, queue, False) else spin_count + 1
+        pause_processor()
+        if spin_count > _SPIN_COUNT:
+            add_to_word(queue + _SLEEPER_COUNT, 1)
+            if load_word(queue + _OPEN):  # its poster may have seen no sleeper
+                _wake_helpers(queue, 1)
+            _wait_for_post(queue + _WAKE_SEMAPHORE)
+            spin_count = 0
+
+
+@compile_kernel("void(int64, int64)")
+def close_queue(queue: int, helper_count: int) -> None:
+    store_word(queue + _IS_CLOSED, 1)
+    for _ in range(helper_count):
+        post_semaphore(queue + _WAKE_SEMAPHORE)

@@ -1,0 +1,85 @@
+"""Parallel loops inside kernels, on the threads of a kernels.threads.ThreadPool."""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from llvmlite import ir
+from numba import carray, typeof, types
+from numba.core import cgutils
+from numba.extending import intrinsic
+
+from exactring.job.arrays import Bytes
+from exactring.kernels.intrinsics import INT64, Value, to_pointer
+from exactring.kernels.jit import helper_kernel, inline_kernel
+from exactring.kernels.job_queue import CONTEXT_SCRATCH, TASK_FUNCTION_TYPE, run_job
+from exactring.kernels.memory import to_byte_pointer
+
+CONTEXT_BYTES = 2 << 20  # one huge page, so that scratch memory uses all sets of the L2 cache
+SCRATCH_BYTES = CONTEXT_BYTES - CONTEXT_SCRATCH
+
+_RUN_JOB_SIGNATURE = types.void(*[types.int64] * 4)
+
+
+def parallel_kernel(run_task: Callable[..., None]) -> Callable[[int, int, tuple[Any, ...]], None]:
+    """Turn run_task(context, index, *arguments) into run(context, task_count, arguments).
+
+    Only kernels can call the result. It returns when the tasks of all indices have ended. Each
+    task gets the context of the thread that runs it.
+    """
+    task: Any = helper_kernel(run_task)
+
+    def resolve_signature(typing_context: Any, context: Any, task_count: Any, bundle: Any) -> Any:
+        bundle = types.BaseTuple.from_types([types.unliteral(member) for member in bundle])
+        task_signature = typeof(task).get_call_type(
+            typing_context, (types.int64, types.int64, *bundle), {}
+        )
+
+        def generate_code(target: Any, builder: Any, _signature: Any, values: Any) -> Value:
+            compiled = task.overloads[task_signature.args]
+            target.add_linking_libs([compiled.library])
+            adapter = _emit_adapter(target, builder.module, compiled, values[2].type)
+            arguments = cgutils.alloca_once_value(builder, values[2])
+            addresses = [builder.ptrtoint(pointer, INT64) for pointer in (adapter, arguments)]
+            job_type = typeof(run_job)
+            job_type.get_call_type(typing_context, _RUN_JOB_SIGNATURE.args, {})
+            target.get_function(job_type, _RUN_JOB_SIGNATURE)(builder, [*values[:2], *addresses])
+            return target.get_dummy_value()
+
+        return types.void(types.int64, types.int64, bundle), generate_code
+
+    function: Callable[[int, int, tuple[Any, ...]], None] = intrinsic(resolve_signature)
+    return function
+
+
+def _emit_adapter(target: Any, module: Any, compiled: Any, bundle_type: Any) -> Any:
+    """Return a function of TASK_FUNCTION_TYPE that unpacks the arguments and calls compiled."""
+    adapter = ir.Function(module, TASK_FUNCTION_TYPE, module.get_unique_name("run_task"))
+    adapter.linkage = "internal"
+    builder = ir.IRBuilder(adapter.append_basic_block())
+    address, context, index = adapter.args
+    arguments = cgutils.unpack_tuple(
+        builder, builder.load(to_pointer(builder, address, bundle_type))
+    )
+    status, _ = target.call_conv.call_function(
+        builder,
+        target.declare_function(module, compiled.fndesc),
+        compiled.signature.return_type,
+        compiled.signature.args,
+        [context, index, *arguments],
+    )
+    builder.ret(builder.zext(status.is_error, INT64))
+    return adapter
+
+
+@inline_kernel
+def get_scratch(context: int) -> Bytes:
+    """Return the running thread's own memory. A task of a nested loop must not use it."""
+    scratch: Bytes = carray(to_byte_pointer(context + CONTEXT_SCRATCH), SCRATCH_BYTES, np.uint8)
+    return scratch
+
+
+@inline_kernel
+def divide_up(count: int, size: int) -> int:
+    """Return the number of tasks that cover count items, with size items each."""
+    return (count + size - 1) // size

@@ -1,0 +1,89 @@
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import numba
+import numpy as np
+import pytest
+
+from exactring.kernels.job_queue import SERIAL_CONTEXT
+from exactring.kernels.memory import fetch_and_add
+from exactring.kernels.parallel import get_scratch, parallel_kernel
+from exactring.kernels.threads import ThreadPool
+from tests.support.waiting import wait_until
+
+
+@parallel_kernel
+def count_visit(context, column, counts, row):
+    fetch_and_add(counts, (row, column), 1)
+
+
+@parallel_kernel
+def visit_row(context, row, counts, failing_row):
+    if row == failing_row:
+        raise ValueError("injected")
+    marker = counts.ctypes.data + row
+    if context != SERIAL_CONTEXT:
+        get_scratch(context).view(np.int64)[-1] = marker
+    count_visit(context, counts.shape[1], (counts, row))
+    if context != SERIAL_CONTEXT and get_scratch(context).view(np.int64)[-1] != marker:
+        counts[row] = -1
+
+
+@numba.njit(nogil=True)
+def visit_cells(context, counts, failing_row):
+    visit_row(context, len(counts), (counts, failing_row))
+
+
+@parallel_kernel
+def wait_for_other_tasks(context, index, arrivals, task_count):
+    fetch_and_add(arrivals, 0, 1)
+    while fetch_and_add(arrivals, 0, 0) < task_count:
+        pass
+
+
+@numba.njit(nogil=True)
+def meet_in_tasks(context, arrivals, task_count):
+    wait_for_other_tasks(context, task_count, (arrivals, task_count))
+
+
+@pytest.mark.parametrize(("thread_count", "poster_count"), [(1, 2), (2, 1), (5, 4), (3, 70)])
+def test_each_task_of_concurrent_nested_jobs_runs_once(thread_count, poster_count):
+    def post_jobs(seed):
+        generator = np.random.default_rng(seed)
+        for _ in range(1000 // poster_count):
+            counts = np.zeros(generator.integers(0, 40, 2), np.int64)
+            visit_cells(pool.get_context(), counts, -1)
+            assert (counts == 1).all()
+
+    with closing(ThreadPool(thread_count)) as pool, ThreadPoolExecutor(poster_count) as executor:
+        list(executor.map(post_jobs, range(poster_count)))
+
+
+def test_all_threads_take_part():
+    with closing(ThreadPool(6)) as pool:
+        for _ in range(5):
+            arrivals = np.zeros(1, np.int64)
+            meet_in_tasks(pool.get_context(), arrivals, 6)
+            assert arrivals[0] == 6
+
+
+@pytest.mark.parametrize("thread_count", [0, 1, 3])
+def test_a_failing_task_fails_its_job_after_the_others_have_ended(thread_count):
+    with closing(ThreadPool(max(1, thread_count))) as pool:
+        context = pool.get_context() if thread_count else SERIAL_CONTEXT
+        counts = np.zeros((9, 4), np.int64)
+        with pytest.raises(RuntimeError, match="parallel task"):
+            visit_cells(context, counts, 3)
+        assert counts.sum(axis=1).tolist() == [4, 4, 4, 0, 4, 4, 4, 4, 4]
+        visit_cells(context, counts, -1)
+        assert counts[3].sum() == 4
+
+
+def test_a_dropped_pool_ends_its_helpers():
+    threads_before = set(threading.enumerate())
+    pool = ThreadPool(4)
+    pool.get_context()
+    assert len(set(threading.enumerate()) - threads_before) == 3
+    del pool
+    wait_until(lambda: set(threading.enumerate()) <= threads_before)
