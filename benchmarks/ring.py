@@ -118,7 +118,6 @@ def parse_options():
     parser.add_argument("--replicas", default="3", help='a count, or "all"')
     parser.add_argument("--shape", choices=["auto", "flat"], default="auto")
     parser.add_argument("--ring-size", type=int, default=routes.RING_SIZE)
-    parser.add_argument("--segment-chunks", type=int, default=dense_flow.MAX_SEGMENT_CHUNK_COUNT)
     parser.add_argument("--waves", type=int, default=dense_flow.WAVE_COUNT)
     parser.add_argument("--learning-rate", help="a small one keeps all units active: more bytes")
     parser.add_argument("--link-mbit", type=int, help="caps what each worker receives; needs root")
@@ -129,7 +128,7 @@ def parse_options():
 
 def main():
     options = parse_options()
-    routes.RING_SIZE, dense_flow.MAX_SEGMENT_CHUNK_COUNT = options.ring_size, options.segment_chunks
+    routes.RING_SIZE = options.ring_size
     dense_flow.WAVE_COUNT = options.waves
     if options.link_mbit:
         enter_network_namespace()

@@ -30,26 +30,19 @@ def keep_one_copy():
 
 
 def apply_step_twice():
+    """Every holder moves its weights twice as far, so all of the product's checksums agree."""
+    from exactring.optimizer.coefficients import Coefficients
     from exactring.training.held_state import HeldState
 
-    real_apply = HeldState.apply_dense
+    real_describe = HeldState.describe_arrays
 
-    def apply_dense(self, step, chunk_indices, totals, differences):
-        first_differences = None if differences is None else differences * 0
-        if step == FAULTY_STEP:
-            scratch = HeldState(self._job, self._layout)
-            scratch.set_chunks(chunk_indices)
-            for index in chunk_indices:
-                scratch.load_chunk(index, self.export_chunk(index))
-            real_apply(scratch, step, chunk_indices, totals, first_differences)
-            scratch.commit()
-            for index in chunk_indices:
-                self.load_chunk(index, scratch.export_chunk(index))
-        real_apply(self, step, chunk_indices, totals, differences)
-        if differences is not None:
-            differences += first_differences
+    def describe_arrays(self, step):
+        arrays = real_describe(self, step)
+        table = arrays.coefficient_table.copy()
+        table[:, Coefficients._fields.index("step_shift")] -= step == FAULTY_STEP
+        return arrays._replace(coefficient_table=table)
 
-    HeldState.apply_dense = apply_dense
+    HeldState.describe_arrays = describe_arrays
 
 
 def answer_with_stale_head():
@@ -73,21 +66,27 @@ def answer_with_stale_head():
 
 def double_segment():
     """Add one worker's sums of one chunk twice, before the product's own checksum covers them."""
+    import numpy as np
+
+    from exactring.model.weight_gradients import compute_gradients
     from exactring.training.slice_trainer import SliceTrainer
 
-    real_forward, real_compute = SliceTrainer.run_forward, SliceTrainer.compute_dense_gradients
+    real_forward, real_describe = SliceTrainer.run_forward, SliceTrainer.describe_gradients
 
     def run_forward(self, step, start, *arguments):
         self.is_faulty = step == FAULTY_STEP and start > 0
         real_forward(self, step, start, *arguments)
 
-    def compute_dense_gradients(self, chunk_indices, sums):
-        real_compute(self, chunk_indices, sums)
-        if self.is_faulty and 0 in chunk_indices[:1]:
-            sums[:4096] *= 2
+    def describe_gradients(self, layer_index):
+        gradients = real_describe(self, layer_index)
+        if layer_index == 0 and self.is_faulty:
+            sums = np.zeros(self._layout.dense_parameter_count, np.int64)
+            compute_gradients(gradients, 0, sums)
+            return gradients._replace(earlier_sums=sums)
+        return gradients
 
     SliceTrainer.run_forward = run_forward
-    SliceTrainer.compute_dense_gradients = compute_dense_gradients
+    SliceTrainer.describe_gradients = describe_gradients
 
 
 def keep_every_checkpoint():

@@ -11,7 +11,7 @@ from exactring.job.layout import Layout
 from exactring.ring.checksums import checksum_bytes
 from exactring.ring.packing import (
     MalformedFrame,
-    add_and_pack,
+    add_packed,
     checksum_sums,
     compute_packed_limit,
     pack_values,
@@ -82,8 +82,9 @@ def test_partials_and_their_checksums_add_up(partial_count):
     generator = np.random.default_rng(1)
     own, *partials = (draw_sums(generator, 777, 40, 0.7) for _ in range(1 + partial_count))
     sums, total = own.copy(), np.empty_like(own)
-    checksum, packed = add_and_pack(sums, [pack_values(p) for p in partials], 9, True)
-    unpack_values(packed, total)
+    checksum = checksum_sums(sums, 9)
+    assert all(add_packed(sums, pack_values(partial)) for partial in partials)
+    unpack_values(pack_values(sums), total)
     assert np.array_equal(total, own + sum(partials))
     assert np.array_equal(sums, total)
     assert (checksum + sum(checksum_sums(p, 9) for p in partials)) % 2**64 == checksum_sums(

@@ -189,13 +189,9 @@ def test_a_peer_that_leaves_on_purpose_is_not_blamed(cluster):
 
 
 def test_no_holder_updates_before_a_holder_only_worker_enters_the_step(cluster, expected_digest):
-    updates = []
-    for worker in cluster.workers:
-        apply_dense = worker.held_state.apply_dense
-        worker.held_state.apply_dense = lambda *a, f=apply_dense: updates.append(1) or f(*a)
     futures = [cluster.executor.submit(worker.run_step, 1) for worker in cluster.workers[:-1]]
     wait(futures, timeout=1.0)
-    assert not updates
+    assert not any(len(w.held_state._find_pending_dense_chunks()) for w in cluster.workers)
     assert cluster.workers[-1].run_step(1).digest == expected_digest
 
 

@@ -11,7 +11,7 @@ from exactring.cluster.settings import RingShape
 from exactring.job.spec import Job
 from exactring.ledger.entry import LedgerEntry
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2  # it covers the ring's frames too
 WORKER_PATH = "/v1/worker"
 MAX_MESSAGE_BYTES = 128 << 20
 ENTRIES_PER_PAGE = 2000

@@ -161,7 +161,8 @@ def _read_part(
 ) -> None:
     rows = slice(part * RECORDS_PER_TASK, (part + 1) * RECORDS_PER_TASK)
     outputs = batch[0][rows], batch[1][rows], batch[2][rows], batch[3][rows]
-    bad_pages[part] = _read_records(*(*file, indices[rows], *outputs))
+    arguments: Any = (*file, indices[rows], *outputs)
+    bad_pages[part] = _read_records(*arguments)
 
 
 @compile_kernel(

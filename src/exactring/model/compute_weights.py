@@ -62,21 +62,21 @@ class ComputeWeights:
 
         assert arrays[0].base is not None
         self.storage: Bytes = arrays[0].base
-        self._locations = self._locate_chunks(dict(zip(plain_tensors, plain_arrays, strict=True)))
+        self.locations = self._locate_chunks(dict(zip(plain_tensors, plain_arrays, strict=True)))
         # Embedding table t is row-major at storage[embedding_offsets[t]].
         table_chunks = layout.tensor_chunk_starts[layout.dense_tensor_count : -1]
-        self.embedding_offsets: Int64Array = self._locations[table_chunks, _OFFSET].copy()
+        self.embedding_offsets: Int64Array = self.locations[table_chunks, _OFFSET].copy()
 
     def get_chunks(self, chunk_indices: Int64Array) -> Bytes:
         """Return the concatenated compute bytes of those chunks."""
-        locations = self._locations[chunk_indices]
+        locations = self.locations[chunk_indices]
         compute_bytes = np.empty(locations[:, _BYTE_COUNT].sum(), np.uint8)
         _read_chunks(self.storage, locations, compute_bytes)
         return compute_bytes
 
     def set_chunks(self, chunk_indices: Int64Array, compute_bytes: Bytes) -> None:
         start = 0
-        if len(compute_bytes) != self._locations[chunk_indices, _BYTE_COUNT].sum():
+        if len(compute_bytes) != self.locations[chunk_indices, _BYTE_COUNT].sum():
             raise ValueError(f"chunks {chunk_indices} do not have {len(compute_bytes)} bytes")
         for index in np.reshape(chunk_indices, (-1, 1)):  # one at a time bounds the temporaries
             previous = self.get_chunks(index)
@@ -87,7 +87,7 @@ class ComputeWeights:
 
     def add_dense_differences(self, chunk_indices: Int64Array, differences: Bytes) -> None:
         """Add differences to the compute bytes of those chunks, modulo 256."""
-        if not _add_to_chunks(self.storage, self._locations, chunk_indices, differences):
+        if not add_to_chunks(self.storage, self.locations, chunk_indices, differences):
             raise ValueError(f"chunks {chunk_indices} do not have {len(differences)} bytes")
 
     def add_embedding_differences(self, differences: SparseRows) -> None:
@@ -211,7 +211,7 @@ def _scatter_to_matrix(storage: Bytes, location: Int64Array, differences: Bytes)
 @compile_kernel(
     "b1(u1[::1], i8[:, ::1], Array(i8, 1, 'A', readonly=True), Array(u1, 1, 'C', readonly=True))"
 )
-def _add_to_chunks(
+def add_to_chunks(
     storage: Bytes, locations: Int64Array, chunk_indices: Int64Array, differences: Bytes
 ) -> bool:
     """Return false, with nothing added, if chunk_indices and differences are inconsistent."""

@@ -82,8 +82,9 @@ class MicroBatch:
         if layer_index >= self.lowest_layer:
             return
         run = self._run._replace(top_layer=self.lowest_layer - 1, bottom_layer=layer_index)
-        buffers = self._workspaces, self._operands, self._embeddings
-        if not run_blocks(self._pool.get_context(), self._network, *buffers, run, *self._batch):
+        inputs = self._network, self._workspaces, self._operands, self._embeddings, run
+        levels, categories, labels, weights = self._batch
+        if not run_blocks(self._pool.get_context(), *inputs, levels, categories, labels, weights):
             raise build_category_error(self._network)
         self.lowest_layer = layer_index
 

@@ -70,7 +70,10 @@ def _run_thread(
 ) -> None:
     levels, categories, labels, sample_weights = batch
     block_count = len(run.block_starts) - 1
-    while (block_index := fetch_and_add(counters, _NEXT_BLOCK, 1)) < block_count:
+    while True:
+        block_index = fetch_and_add(counters, _NEXT_BLOCK, 1)
+        if block_index >= block_count:
+            return
         index = block_index if run.workspace_count == block_count else thread_index
         workspace = Workspace(
             workspaces.activations[index],

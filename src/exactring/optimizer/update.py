@@ -1,14 +1,16 @@
 """Kernels that apply the update to whole dense chunks and to single embedding rows."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
+from numba import types
 from numba.np.unsafe.ndarray import to_fixed_tuple
 
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.kernels.jit import compile_kernel, helper_kernel
 from exactring.kernels.lanes import LANE_COUNT
 from exactring.kernels.memory import CACHE_LINE_BYTES, get_address, order_stores, prefetch
+from exactring.kernels.signatures import Bytes2D, Int32s1D, Int64s1D, Int64s2D, describe_tuple
 from exactring.optimizer.adamw import (
     COEFFICIENT_COUNT,
     MAX_STREAMING_MASTER_LIMIT,
@@ -37,6 +39,20 @@ _COMPUTE_SHIFT = Coefficients._fields.index("compute_shift")
 _MASTER_LIMIT = Coefficients._fields.index("master_limit")
 _PREFETCH_ROW_COUNT = 12
 _PREFETCH_BYTES = 2048
+
+
+class StateArrays(NamedTuple):
+    """A holder's state, and the coefficients of one step."""
+
+    words: Int32s1D
+    placements: Int64s2D
+    coefficient_table: Int64s2D  # by tensor
+    counts: Int64s2D  # by chunk: overflowing totals, and updated weights at the constraint
+    changed_leaves: Bytes2D  # by slot
+    newest_offsets: Int64s1D  # by chunk: where its state is with the pending update
+
+
+STATE_ARRAYS_TYPE = describe_tuple(StateArrays)
 
 
 @helper_kernel
@@ -70,26 +86,16 @@ def _write_wide_differences(
             differences[start + index * width + byte] = (new >> 8 * byte) - (old >> 8 * byte)
 
 
-@compile_kernel(
-    "UniTuple(int64, 2)(int32[::1], int64[:, ::1], int64[::1], int64[:, ::1], int64[::1],"
-    " uint8[::1], int64[:, ::1], uint8[:, ::1], int64[::1])"
-)
+@compile_kernel((STATE_ARRAYS_TYPE, types.int64[::1], types.int64[::1], types.uint8[::1]))
 def update_chunks(
-    words: Int32Array,
-    placements: Int64Array,
-    chunk_indices: Int64Array,
-    coefficient_table: Int64Array,
-    totals: Int64Array,
-    differences: Bytes,
-    counts: Int64Array,
-    changed_leaves: Bytes,
-    newest_offsets: Int64Array,
+    state: StateArrays, chunk_indices: Int64Array, totals: Int64Array, differences: Bytes
 ) -> tuple[int, int]:
     """Write the new state of dense chunks to their spare buffers. differences may be empty.
 
     Return the required sizes of totals and differences, or -1 if a chunk is not dense or not held.
     Nothing is written unless the arguments fit. All bookkeeping is here, outside the GIL.
     """
+    words, placements, coefficient_table, counts, changed_leaves, newest_offsets = state
     value_count = byte_count = 0
     for chunk_index in chunk_indices:
         if not 0 <= chunk_index < len(placements) or placements[chunk_index, SPARE_OFFSET] < 0:
@@ -153,25 +159,28 @@ def locate_rows(
 
 
 @compile_kernel(
-    "void(int32[::1], int64[:, ::1], int64[:, ::1], int64[:, ::1], int64[::1], uint8[::1],"
-    " int32[:, ::1], int64[:, ::1], uint8[:, ::1], int64)"
+    types.void(
+        STATE_ARRAYS_TYPE,
+        types.int64[:, ::1],
+        types.int64[::1],
+        types.uint8[::1],
+        types.int32[:, ::1],
+        types.int64,
+    )
 )
 def update_rows(
-    words: Int32Array,
-    placements: Int64Array,
+    state_arrays: StateArrays,
     row_table: Int64Array,
-    coefficient_table: Int64Array,
     totals: Int64Array,
     differences: Bytes,
     old_state: Int32Array,
-    counts: Int64Array,
-    changed_leaves: Bytes,
     leaf_shift: int,
 ) -> None:
     """Update in place the rows whose totals are not all zero, and add to their chunks' counts.
 
     old_state receives the masters and the moments of every row from before the update.
     """
+    words, placements, coefficient_table, counts, changed_leaves, _ = state_arrays
     for index in range(len(row_table)):
         ahead = min(index + _PREFETCH_ROW_COUNT, len(row_table) - 1)
         chunk_index = row_table[ahead, ROW_CHUNK]

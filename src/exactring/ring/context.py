@@ -9,6 +9,7 @@ import numpy as np
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import Layout
 from exactring.kernels.sha256 import DIGEST_BYTES
+from exactring.kernels.threads import ThreadPool
 from exactring.model.compute_weights import ComputeWeights
 from exactring.ring.dataflow import Dataflow
 from exactring.ring.frames import FrameKey
@@ -36,6 +37,15 @@ class StepRecords:
     applied_difference_checksums: list[int] = field(default_factory=list)
     busy_seconds: list[float] = field(default_factory=list)
 
+    def list_checksums(self) -> tuple[list[int], ...]:
+        return (
+            self.gradient_checksums,
+            self.reported_total_checksums,
+            self.replica_total_checksums,
+            self.reported_difference_checksums,
+            self.applied_difference_checksums,
+        )
+
 
 @dataclass
 class RingContext:
@@ -46,6 +56,7 @@ class RingContext:
     weights: ComputeWeights
     trainer: SliceTrainer
     held_state: HeldState
+    pool: ThreadPool
     dataflow: Dataflow
     send: Callable[[FrameKey, Bytes], None]
     records: StepRecords = field(default_factory=StepRecords)
@@ -57,8 +68,11 @@ class RingContext:
         self._digests: list[tuple[Int64Array, Bytes]] = []
 
     def hash_chunks(self, chunk_indices: Int64Array) -> None:
+        self.record_digests(chunk_indices, self.held_state.hash_chunks(chunk_indices))
+
+    def record_digests(self, chunk_indices: Int64Array, digests: Bytes) -> None:
         # Assigning into an array would release the GIL, and waiting for it costs more.
-        self._digests.append((chunk_indices, self.held_state.hash_chunks(chunk_indices)))
+        self._digests.append((chunk_indices, digests))
 
     def take_digests(self) -> tuple[Int64Array, Bytes]:
         """Return the chunks hashed since the last call, in any order, and their digests."""

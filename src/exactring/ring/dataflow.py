@@ -10,6 +10,9 @@ from exactring.ring.errors import LinkError
 from exactring.ring.frames import Frame, FrameKey, Header
 from exactring.ring.packing import MalformedFrame
 
+# Large tasks spread over the pool inside their kernels, so more threads only queue for the GIL.
+MAX_THREAD_COUNT = 4
+
 
 class Decoded(NamedTuple):
     """The event that frame has been taken apart."""
@@ -61,6 +64,7 @@ class Dataflow:
         self.payload_limits: dict[tuple[int, int], int] = {}
         self.collective = self.finished_collective = self.step = 0
         self._pool, self._on_failure = pool, on_failure
+        self._thread_count = min(pool.thread_count, MAX_THREAD_COUNT)
         self._changed = threading.Condition(threading.Lock())
         self._error: BaseException | None = None
         self._deferred_error: tuple[int, BaseException] | None = None
@@ -87,7 +91,7 @@ class Dataflow:
         try:
             self._start_graph(step, graph)
             for caller_task in caller_tasks:
-                while task := self._take_task(minimum_ready_count=self._pool.thread_count):
+                while task := self._take_task(minimum_ready_count=self._thread_count):
                     self._run_task(*task)
                 self.raise_error()
                 caller_task()
@@ -193,7 +197,7 @@ class Dataflow:
         if self._is_caller_waiting:
             self._is_caller_waiting = False
             self._changed.notify_all()
-        elif self._helper_count < self._pool.thread_count - 1 and self._error is None:
+        elif self._helper_count < self._thread_count - 1 and self._error is None:
             self._helper_count += 1
             self._pool.start_task(self._run_helper)
 

@@ -71,7 +71,7 @@ class Ring:
         self._links = Links(endpoint, plan, rank, dataflow)
         routes = compute_routes(plan, rank)
         self._context = context = RingContext(
-            plan, rank, layout, routes, weights, trainer, held_state, dataflow, self._send
+            plan, rank, layout, routes, weights, trainer, held_state, pool, dataflow, self._send
         )
         self._tree = SummaryTree(context)
         self._synchronizer = Synchronizer(context, self._tree)
@@ -186,13 +186,7 @@ class Ring:
     def _summarize_step(self) -> Summary:
         context, records = self._context, self._context.records
         self._updated_step = self._dataflow.step
-        checksums = (
-            records.gradient_checksums,
-            records.reported_total_checksums,
-            records.replica_total_checksums,
-            records.reported_difference_checksums,
-            records.applied_difference_checksums,
-        )
+        checksums = records.list_checksums()
         if context.computes:
             statistics = context.trainer.get_statistics()
         else:

@@ -30,7 +30,6 @@ _WORD_BYTES = 8
 # A mask costs 64 bits and extra work, so it has to save clearly more than that.
 _MIN_SAVED_BITS = 96
 _CHECKSUM_MULTIPLIER = 0x2545F4914F6CDD1D
-_NO_BYTES = np.empty(0, np.uint8)
 
 
 class MalformedFrame(ValueError):
@@ -42,24 +41,6 @@ def compute_packed_limit(value_count: int, value_bytes: int) -> int:
     return _WORD_BYTES + -(-value_count // BLOCK_SIZE) * (
         2 + _WORD_BYTES + BLOCK_SIZE * value_bytes
     )
-
-
-def add_and_pack(
-    sums: Int64Array, partials: list[Bytes], key: int, should_pack: bool
-) -> tuple[int, Bytes]:
-    """Add packed partials to sums in place. Return the checksum of sums before, and sums packed.
-
-    It is one kernel call in the common case, because each call has to win the GIL back.
-    """
-    first, *others = partials or [_NO_BYTES]
-    is_valid, checksum, packed = _add_and_pack(
-        sums, bool(partials), first, key, should_pack and not others
-    )
-    for partial in others:
-        is_valid &= _add_packed(sums, partial)
-    if not is_valid:
-        raise MalformedFrame(f"a partial is not {len(sums)} packed sums")
-    return checksum, pack_values(sums) if should_pack and others else packed
 
 
 def unpack_values(packed: Bytes, values: NDArray[Any]) -> None:
@@ -176,13 +157,17 @@ def _scatter_lanes(target: Pointer, source: Pointer, mask: int) -> None:
         mask = blocks.clear_lowest_one(mask)
 
 
-@compile_kernel(["uint8[::1](int64[::1])", "uint8[::1](uint8[::1])"])
-def pack_values(values: NDArray[Any]) -> Bytes:
-    """Pack int64 sums, or uint8 differences that are small when read as signed."""
-    block_count = (len(values) + BLOCK_SIZE - 1) // BLOCK_SIZE
-    # Only the pages that get written cost anything.
-    capacity = (block_count + 1) * (2 + _WORD_BYTES + BLOCK_SIZE * values.itemsize)
-    buffer = np.empty(2 * capacity, np.uint8)
+@inline_kernel
+def _compute_capacity(values: NDArray[Any]) -> int:
+    return (len(values) // BLOCK_SIZE + 2) * (2 + _WORD_BYTES + BLOCK_SIZE * values.itemsize)
+
+
+@compile_kernel(["uint8[::1](int64[::1], uint8[::1])", "uint8[::1](uint8[::1], uint8[::1])"])
+def pack_with_buffer(values: NDArray[Any], buffer: Bytes) -> Bytes:
+    """Return pack_values(values). buffer is scratch memory of about twice their size."""
+    block_count, capacity = (len(values) + BLOCK_SIZE - 1) // BLOCK_SIZE, _compute_capacity(values)
+    if len(buffer) < 2 * capacity:
+        raise ValueError("buffer is too small for values")
     packed, data = blocks.get_pointer(buffer), blocks.get_pointer(values)
     tail = blocks.allocate_block(data)
     whole_count = _split_blocks(data, len(values), tail)
@@ -221,12 +206,18 @@ def pack_values(values: NDArray[Any]) -> Bytes:
         blocks.get_pointer(buffer[capacity:]),
         pool_offset - capacity,
     )
-    buffer[0] = 0  # keeps buffer alive until here
     return result
 
 
+@compile_kernel(["uint8[::1](int64[::1])", "uint8[::1](uint8[::1])"])
+def pack_values(values: NDArray[Any]) -> Bytes:
+    """Pack int64 sums, or uint8 differences that are small when read as signed."""
+    # Only the pages that get written cost anything.
+    return pack_with_buffer(values, np.empty(2 * _compute_capacity(values), np.uint8))
+
+
 @compile_kernel(["boolean(int64[::1], uint8[::1])", "boolean(uint8[::1], uint8[::1])"])
-def _add_packed(values: NDArray[Any], payload: Bytes) -> bool:
+def add_packed(values: NDArray[Any], payload: Bytes) -> bool:
     """Add payload to values with wraparound. Return false if payload is malformed."""
     block_count, max_width = (len(values) + BLOCK_SIZE - 1) // BLOCK_SIZE, 8 * values.itemsize
     packed, data = blocks.get_pointer(payload), blocks.get_pointer(values)
@@ -267,7 +258,7 @@ def _add_packed(values: NDArray[Any], payload: Bytes) -> bool:
 @compile_kernel(["boolean(uint8[::1], int64[::1])", "boolean(uint8[::1], uint8[::1])"])
 def _unpack_values(packed: Bytes, values: NDArray[Any]) -> bool:
     values[:] = 0
-    return _add_packed(values, packed)
+    return add_packed(values, packed)
 
 
 @compile_kernel("uint64(int64[::1], int64)")
@@ -283,12 +274,3 @@ def checksum_sums(sums: Int64Array, key: int) -> int:
     for lane in range(CHECKSUM_LANE_COUNT):
         checksum += blocks.get_lane(lanes, lane) * (draw_bits(np.uint64(key), lane) | np.uint64(1))
     return checksum  # type: ignore[return-value]
-
-
-@compile_kernel("(int64[::1], boolean, uint8[::1], int64, boolean)")
-def _add_and_pack(
-    sums: Int64Array, has_partial: bool, partial: Bytes, key: int, should_pack: bool
-) -> tuple[bool, int, Bytes]:
-    checksum = checksum_sums(sums, key)
-    is_valid = not has_partial or _add_packed(sums, partial)
-    return is_valid, checksum, pack_values(sums) if should_pack else partial[:0]

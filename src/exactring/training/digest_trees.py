@@ -1,6 +1,9 @@
 """The SHA-256 trees of chunks (docs/hashes.md), rehashed only above the leaves that changed."""
 
+from typing import NamedTuple
+
 import numpy as np
+from numba import types
 
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
@@ -11,6 +14,7 @@ from exactring.kernels.sha256 import (
     allocate_address_table,
     hash_scattered_messages,
 )
+from exactring.kernels.signatures import Bytes2D, Bytes3D, Int64s1D, describe_tuple
 
 _MESSAGE_BYTES = 512
 LEAF_VALUE_COUNT = _MESSAGE_BYTES // 4
@@ -23,16 +27,28 @@ _LEAVES_PER_NODE = tuple(_FAN_OUT**level for level in range(len(_LEVEL_STARTS)))
 _TREE_DIGEST_COUNT = _LEVEL_STARTS[-1] + 2  # whole cache lines
 
 
+class TreeArrays(NamedTuple):
+    nodes: Bytes3D  # by slot
+    changed_leaves: Bytes2D  # by slot; whoever changes a master weight sets its leaf's flag to 1
+    slots: Int64s1D  # by chunk
+    leaf_counts: Int64s1D
+
+
+TREE_ARRAYS_TYPE = describe_tuple(TreeArrays)
+
+
 class DigestTrees:
     """One cached tree for each held chunk. Calls on distinct chunks may run concurrently."""
 
     def __init__(self, slots: Int64Array, value_counts: Int64Array) -> None:
         """slots numbers the held chunks from 0, and is -1 for the others."""
-        self._slots, self._leaf_counts = slots, -(-value_counts // LEAF_VALUE_COUNT)
         slot_count = slots.max() + 1
-        self._nodes = np.zeros((slot_count, _TREE_DIGEST_COUNT, DIGEST_BYTES), np.uint8)
-        # By slot. Whoever changes a master weight sets the flag of its leaf to 1.
-        self.changed_leaves: Bytes = np.ones((slot_count, _MAX_LEAF_COUNT), np.uint8)
+        self.arrays = TreeArrays(
+            np.zeros((slot_count, _TREE_DIGEST_COUNT, DIGEST_BYTES), np.uint8),
+            np.ones((slot_count, _MAX_LEAF_COUNT), np.uint8),
+            slots,
+            -(-value_counts // LEAF_VALUE_COUNT),
+        )
 
     def compute_roots(
         self, chunk_indices: Int64Array, words: Int32Array, offsets: Int64Array
@@ -42,27 +58,23 @@ class DigestTrees:
         The values of chunk i start at words[offsets[i]], and zeros follow them up to a whole leaf.
         """
         roots = np.empty((len(chunk_indices), DIGEST_BYTES), np.uint8)
-        trees = self._nodes, self.changed_leaves, self._slots, self._leaf_counts
-        if not _update_trees(*trees, chunk_indices, words, offsets, roots):
+        if not update_trees(self.arrays, chunk_indices, words, offsets, roots):
             raise ValueError(f"chunk_indices = {chunk_indices} must be held")
         return roots
 
 
 @compile_kernel(
-    "boolean(uint8[:, :, ::1], uint8[:, ::1], int64[::1], int64[::1], int64[::1], int32[::1],"
-    " int64[::1], uint8[:, ::1])"
+    (TREE_ARRAYS_TYPE, types.int64[::1], types.int32[::1], types.int64[::1], types.uint8[:, ::1])
 )
-def _update_trees(
-    nodes: Bytes,
-    changed_leaves: Bytes,
-    slots: Int64Array,
-    leaf_counts: Int64Array,
+def update_trees(
+    trees: TreeArrays,
     chunk_indices: Int64Array,
     words: Int32Array,
     offsets: Int64Array,
     roots: Bytes,
 ) -> bool:
     """Hash level by level across all trees, so that the upper levels fill the lanes too."""
+    nodes, changed_leaves, slots, leaf_counts = trees
     capacity = 0
     for chunk in chunk_indices:
         if not 0 <= chunk < len(slots) or slots[chunk] < 0:

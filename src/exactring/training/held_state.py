@@ -26,6 +26,7 @@ from exactring.optimizer.update import (
     SPARE_OFFSET,
     TENSOR,
     VALUE_COUNT,
+    StateArrays,
     locate_rows,
     restore_rows,
     update_chunks,
@@ -104,20 +105,26 @@ class HeldState:
         ]
         return np.concatenate(parts) if parts else np.empty(0, np.uint8)
 
+    def describe_arrays(self, step: int) -> StateArrays:
+        """Return what the update kernels need, until the next set_chunks."""
+        return StateArrays(
+            self._words,
+            self._placements,
+            self._get_coefficients(step),
+            self._counts,
+            self.trees.arrays.changed_leaves,
+            self._newest_offsets,
+        )
+
     def apply_dense(
         self, step: int, chunk_indices: Int64Array, totals: Int64Array, differences: Bytes | None
     ) -> None:
         """Compute the pending update of dense chunks, and their differences if requested."""
         value_count, byte_count = update_chunks(
-            self._words,
-            self._placements,
+            self.describe_arrays(step),
             np.ascontiguousarray(chunk_indices, np.int64),
-            self._get_coefficients(step),
             totals,
             _NO_DIFFERENCES if differences is None else differences,
-            self._counts,
-            self._trees.changed_leaves,
-            self._newest_offsets,
         )
         if value_count < 0:
             raise ValueError(f"chunk_indices = {chunk_indices} must be dense and held")
@@ -137,25 +144,15 @@ class HeldState:
         _check_size("totals.values", totals.values, value_count)
         differences = np.zeros(value_count, np.uint8) if with_differences else _NO_DIFFERENCES
         old_state = np.empty((2, value_count), np.int32)
-        update_rows(
-            self._words,
-            self._placements,
-            row_table,
-            self._get_coefficients(step),
-            totals.values,
-            differences,
-            old_state,
-            self._counts,
-            self._trees.changed_leaves,
-            _LEAF_SHIFT,
-        )
+        arrays = self.describe_arrays(step)
+        update_rows(arrays, row_table, totals.values, differences, old_state, _LEAF_SHIFT)
         self._undo_log.append(_UndoRecord(row_table, old_state))
         return SparseRows(totals.rows, differences) if with_differences else None
 
     def hash_chunks(self, chunk_indices: Int64Array) -> Bytes:
         """Return the digests, of shape (n, 32), of the master weights with any pending update."""
         chunk_indices = np.ascontiguousarray(chunk_indices, np.int64)
-        return self._trees.compute_roots(chunk_indices, self._words, self._newest_offsets)
+        return self.trees.compute_roots(chunk_indices, self._words, self._newest_offsets)
 
     def get_pending_counts(self, chunk_indices: Int64Array) -> Int64Array:
         """Return for each tensor (overflowing totals, updated weights at the constraint)."""
@@ -175,7 +172,7 @@ class HeldState:
         for record in reversed(self._undo_log):
             restore_rows(self._words, 0, self._placements, *record)
             changed_chunks.append(np.unique(record.row_table[:, ROW_CHUNK]))
-        self._trees.changed_leaves[self._placements[np.concatenate(changed_chunks), SLOT]] = 1
+        self.trees.arrays.changed_leaves[self._placements[np.concatenate(changed_chunks), SLOT]] = 1
         self._forget_pending()
 
     def _allocate_chunks(self) -> None:
@@ -185,7 +182,7 @@ class HeldState:
         self._words = words[-words.ctypes.data % CACHE_LINE_BYTES // 4 :]
         # Where each chunk's state is with the pending update: a dense chunk's spare buffer.
         self._newest_offsets = self._placements[:, COMMITTED_OFFSET].copy()
-        self._trees = DigestTrees(self._placements[:, SLOT].copy(), self._layout.chunk_value_counts)
+        self.trees = DigestTrees(self._placements[:, SLOT].copy(), self._layout.chunk_value_counts)
 
     def _find_pending_dense_chunks(self) -> Int64Array:
         return np.flatnonzero(self._newest_offsets != self._placements[:, COMMITTED_OFFSET])
@@ -227,7 +224,7 @@ class HeldState:
         _check_size("master", master, self._layout.chunk_value_counts[chunk_index])
         state = self._get_state(chunk_index)
         state[0, : master.size], state[1, : master.size] = master, moments
-        self._trees.changed_leaves[self._placements[chunk_index, SLOT]] = 1
+        self.trees.arrays.changed_leaves[self._placements[chunk_index, SLOT]] = 1
 
     def _forget_pending(self) -> None:
         self._newest_offsets[:] = self._placements[:, COMMITTED_OFFSET]

@@ -1,0 +1,168 @@
+"""Everything that a worker does with a dense chunk, in one task, while it is in one core's cache.
+
+One kernel call runs a batch of chunks on all threads (journal/native-tasks.md).
+"""
+
+import enum
+from typing import Any, NamedTuple
+
+import numpy as np
+from numba import carray, types
+
+from exactring.job.arrays import Bytes, Int64Array
+from exactring.job.layout import CHUNK_VALUE_COUNT
+from exactring.kernels.clock import read_clock_ns
+from exactring.kernels.jit import compile_kernel, helper_kernel
+from exactring.kernels.memory import fetch_and_add, to_byte_pointer
+from exactring.kernels.parallel import get_scratch, parallel_kernel
+from exactring.kernels.sha256 import DIGEST_BYTES
+from exactring.kernels.signatures import Bytes1D, Int64s1D, Int64s2D, describe_tuple
+from exactring.model.compute_weights import add_to_chunks
+from exactring.model.weight_gradients import GRADIENT_INPUTS_TYPE, GradientInputs, compute_gradients
+from exactring.optimizer.update import STATE_ARRAYS_TYPE, StateArrays, update_chunks
+from exactring.ring.checksums import checksum_bytes
+from exactring.ring.packing import add_packed, checksum_sums, pack_with_buffer
+from exactring.training.digest_trees import TREE_ARRAYS_TYPE, TreeArrays, update_trees
+
+_DIFFERENCES_START = 8 * CHUNK_VALUE_COUNT  # in scratch memory, after the sums
+_BUFFER_START = _DIFFERENCES_START + 4 * CHUNK_VALUE_COUNT
+
+
+class Action(enum.IntEnum):
+    """Bits that select a chunk's stages. A payload is sums, unless GATHER is set."""
+
+    COMPUTE_GRADIENTS = 1
+    PACK_SUMS = 2
+    UPDATE = 4
+    REPORT = 8  # hash the update
+    PACK_DIFFERENCES = 16
+    GATHER = 32
+    ADD_DIFFERENCES = 64
+
+
+class Total(enum.IntEnum):
+    """The indices of a batch's totals. The checksums come as in StepRecords."""
+
+    GRADIENT_CHECKSUM = 0
+    REPORTED_TOTAL_CHECKSUM = 1
+    REPLICA_TOTAL_CHECKSUM = 2
+    REPORTED_DIFFERENCE_CHECKSUM = 3
+    APPLIED_DIFFERENCE_CHECKSUM = 4
+    GRADIENT_TIME_NS = 5
+    MALFORMED_COUNT = 6
+
+
+_TOTAL_COUNT = len(Total)
+
+
+class ChunkBatch(NamedTuple):
+    chunk_indices: Int64s1D
+    actions: Int64s1D
+    value_counts: Int64s1D
+    byte_counts: Int64s1D
+    weight_storage: Bytes1D  # these two are those of ComputeWeights
+    weight_locations: Int64s2D
+
+
+@helper_kernel
+def _add_payloads(values: Any, payloads: Int64Array, totals: Int64Array) -> bool:
+    for address, size in payloads:
+        if not add_packed(values, carray(to_byte_pointer(address), size)):
+            fetch_and_add(totals, Total.MALFORMED_COUNT.value, 1)
+            return False
+    return True
+
+
+@parallel_kernel
+def _process_chunk(
+    context: int,
+    index: int,
+    batch: ChunkBatch,
+    payload_table: Int64Array,
+    gradients: GradientInputs,
+    state: StateArrays,
+    trees: TreeArrays,
+    outputs: tuple[Int64Array, Bytes, list[Bytes], list[Bytes]],
+) -> None:
+    totals, digests, packed_sums, packed_differences = outputs
+    chunk, chunks = batch.chunk_indices[index], batch.chunk_indices[index : index + 1]
+    actions, scratch = batch.actions[index], get_scratch(context)
+    payloads = payload_table[index]
+    sums = scratch[: 8 * batch.value_counts[index]].view(np.int64)
+    differences = scratch[_DIFFERENCES_START : _DIFFERENCES_START + batch.byte_counts[index]]
+    checksum = np.int64(0)
+
+    if actions & Action.COMPUTE_GRADIENTS:
+        start_ns = read_clock_ns()
+        compute_gradients(gradients, chunk, sums)
+        fetch_and_add(totals, Total.GRADIENT_TIME_NS.value, read_clock_ns() - start_ns)
+        checksum = np.int64(checksum_sums(sums, chunk))
+        fetch_and_add(totals, Total.GRADIENT_CHECKSUM.value, checksum)
+    elif actions & Action.UPDATE:
+        sums.fill(0)
+    if actions & Action.GATHER:
+        differences.fill(0)
+        if not _add_payloads(differences, payloads, totals):
+            return
+    elif not _add_payloads(sums, payloads, totals):
+        return
+    if actions & Action.PACK_SUMS:
+        packed_sums[index] = pack_with_buffer(sums, scratch[_BUFFER_START:])
+
+    if actions & Action.UPDATE:
+        if len(payloads):
+            checksum = np.int64(checksum_sums(sums, chunk))
+        if actions & Action.REPORT:
+            fetch_and_add(totals, Total.REPORTED_TOTAL_CHECKSUM.value, checksum)
+        else:
+            fetch_and_add(totals, Total.REPLICA_TOTAL_CHECKSUM.value, checksum)
+        needs_differences = actions & (Action.REPORT | Action.ADD_DIFFERENCES)
+        counts = update_chunks(
+            state, chunks, sums, differences if needs_differences else scratch[:0]
+        )
+        if counts[0] < 0:
+            raise ValueError("a chunk to update is not held")
+        if actions & Action.REPORT:
+            update_trees(
+                trees, chunks, state.words, state.newest_offsets, digests[index : index + 1]
+            )
+    if actions & Action.PACK_DIFFERENCES:
+        packed_differences[index] = pack_with_buffer(differences, scratch[_BUFFER_START:])
+
+    if actions & (Action.REPORT | Action.ADD_DIFFERENCES):
+        checksum = np.int64(checksum_bytes(differences, chunk))
+    if actions & Action.REPORT:
+        fetch_and_add(totals, Total.REPORTED_DIFFERENCE_CHECKSUM.value, checksum)
+    if actions & Action.ADD_DIFFERENCES:
+        if not add_to_chunks(batch.weight_storage, batch.weight_locations, chunks, differences):
+            raise ValueError("a chunk does not match its differences")
+        fetch_and_add(totals, Total.APPLIED_DIFFERENCE_CHECKSUM.value, checksum)
+
+
+@compile_kernel(
+    (
+        types.int64,
+        describe_tuple(ChunkBatch),
+        types.int64[:, :, ::1],
+        GRADIENT_INPUTS_TYPE,
+        STATE_ARRAYS_TYPE,
+        TREE_ARRAYS_TYPE,
+    )
+)
+def process_chunks(
+    context: int,
+    batch: ChunkBatch,
+    payload_table: Int64Array,
+    gradients: GradientInputs,
+    state: StateArrays,
+    trees: TreeArrays,
+) -> tuple[Int64Array, Bytes, list[Bytes], list[Bytes]]:
+    """Return the totals, and by chunk its digest, packed sums and packed differences.
+
+    payload_table[chunk, i] is an address and a size. An output without its action is undefined.
+    """
+    count, nothing = len(batch.chunk_indices), np.empty(0, np.uint8)
+    digests = np.empty((count, DIGEST_BYTES), np.uint8)
+    outputs = np.zeros(_TOTAL_COUNT, np.int64), digests, [nothing] * count, [nothing] * count
+    _process_chunk(context, count, (batch, payload_table, gradients, state, trees, outputs))
+    return outputs
