@@ -51,6 +51,18 @@ def test_reader_sees_only_published_entries(store):
     assert store.read_history(is_published=False).entries == LEDGER[:9]
 
 
+@pytest.mark.parametrize(("published_step", "stored_step"), [(0, 0), (0, 3), (4, 4), (4, 8)])
+def test_head_is_the_last_published_entry(tmp_path, published_step, stored_step):
+    store = HistoryStore(tmp_path)
+    store.open_for_writing()
+    store.store_promise(Promise(1, "leader"))
+    assert commit_entries(store, 1, LEDGER[: published_step + 1])
+    store.mark_published((1, 1))
+    assert commit_entries(store, 2, LEDGER[: stored_step + 1])
+    history = store.read_history(is_published=True, is_head_only=True)
+    assert history.entries == [LEDGER[published_step]]
+
+
 def test_reader_sees_only_the_published_job_revision(store, tmp_path):
     reader, jobs = DirectoryReader(tmp_path), [JOB]
     for sequence in (2, 3):
