@@ -4,13 +4,14 @@ import os
 import re
 import subprocess
 import sys
+import tomllib
 import zipfile
 from pathlib import Path
 
 import pytest
 
 from exactring.cli.main import app
-from tests.support.commands import run_json_command, write_job_file
+from tests.support.commands import run_command, run_json_command, write_job_file
 
 ROOT = Path(__file__).parents[2]
 
@@ -24,6 +25,14 @@ def test_documented_job_file_is_valid(tmp_path):
 def test_every_command_is_documented():
     documented = re.findall(r"^\| `([a-z-]+)[ `]", (ROOT / "docs/commands.md").read_text(), re.M)
     assert {command.name for command in app.registered_commands} <= set(documented)
+
+
+def test_version_is_that_of_the_installed_package(tmp_path, monkeypatch):
+    metadata_directory = tmp_path / "exactring-7.8.9.dist-info"
+    metadata_directory.mkdir()
+    (metadata_directory / "METADATA").write_text("Name: exactring\nVersion: 7.8.9\n")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    assert run_command("--version").stdout == "exactring 7.8.9\n"
 
 
 @pytest.mark.slow
@@ -42,6 +51,8 @@ def test_wheel_trains_with_only_its_declared_dependencies(tmp_path):
         assert "exactring/py.typed" in archive.namelist()
     run(sys.executable, "-m", "venv", "venv")
     run("venv/bin/pip", "install", "--constraint", ROOT / "requirements-dev.txt", wheel)
+    version = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["version"]
+    assert run("venv/bin/exactring", "--version") == f"exactring {version}\n"
     job = write_job_file(tmp_path / "job.toml")
     expected_hash = run_json_command("train", job, "--run-dir", tmp_path / "source")["chain_hash"]
     run("venv/bin/exactring", "train", job, "--run-dir", "run", "--workers", "2")

@@ -35,6 +35,7 @@ from exactring.files import create_directory, replace_durably, write_durably
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_job, hash_json
 from exactring.ledger.entry import encode_entries
+from exactring.version import read_version
 
 COPY_THREAD_COUNT = 4
 _RECORDED_PACKAGES = ("llvmlite", "msgspec", "numba", "numpy", "pyarrow")
@@ -141,12 +142,8 @@ def _summarize_history(
 def _collect_versions() -> dict[str, str]:
     package = Path(exactring.__file__).parent
     sources = {str(path.relative_to(package)): hash_file(path) for path in package.rglob("*.py")}
-    try:
-        version = importlib.metadata.version("exactring")
-    except importlib.metadata.PackageNotFoundError:
-        version = "not installed"
     return {
-        "exactring": version,
+        "exactring": read_version(),
         "exactring_source_hash": hash_json(sources),
         "python": platform.python_version(),
         "platform": f"{platform.system()} {platform.machine()}",

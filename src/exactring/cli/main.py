@@ -5,6 +5,7 @@ Numba nor PyArrow.
 """
 
 import sys
+from typing import Annotated
 
 import typer
 
@@ -26,8 +27,23 @@ app = typer.Typer(
 )
 
 
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from exactring.version import read_version
+
+        print(f"exactring {read_version()}")
+        raise typer.Exit
+
+
 @app.callback()
-def describe_program() -> None:
+def describe_program(
+    _is_version_requested: Annotated[
+        bool,
+        typer.Option(
+            "--version", callback=_print_version, is_eager=True, help="Print the version."
+        ),
+    ] = False,
+) -> None:
     """Data-parallel CPU training whose weights are bit-identical on any number of workers.
 
     Exit codes: 0 success; 1 unexpected failure; 2 bad usage, job or data; 3 overflow; 4 hash
