@@ -140,9 +140,16 @@ def evaluate(
     *,
     dialect: Dialect | None = None,
     credentials: PathName | None = None,
+    weighted: bool = False,
 ) -> Metrics:
     """Return the saved model's metrics on labelled rows. run may also be a bundle."""
-    return evaluate_run(os.fspath(run), inputs, dialect=dialect, credentials=_to_path(credentials))
+    return evaluate_run(
+        os.fspath(run),
+        inputs,
+        dialect=dialect,
+        credentials=_to_path(credentials),
+        is_weighted=weighted,
+    )
 
 
 def predict(

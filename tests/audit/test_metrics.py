@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from sklearn import metrics as oracle
 
 from exactring.audit.metrics import ScoreHistogram
@@ -32,6 +33,24 @@ def test_metrics_equal_scikit_learn_with_ties(seed):
     assert (curves.roc[0], curves.roc[-1]) == ((0, 0), (1, 1))
     order = generator.permutation(700)
     assert evaluate_rows(scores[order], labels[order], 900) == (metrics, curves)
+
+
+def test_weights_equal_repeated_rows():
+    generator = np.random.default_rng(0)
+    scores, weights = generator.uniform(0.01, 0.99, 200), generator.integers(0, 5, 200, np.int32)
+    labels = (generator.random(200) < scores).astype(np.uint8)
+    histogram = ScoreHistogram()
+    histogram.add_rows(scores, labels, weights)
+    expected, _ = evaluate_rows(scores.repeat(weights), labels.repeat(weights))
+    expected = replace(expected, row_count=200, positive_count=labels.sum())
+    assert histogram.compute_evaluation(0, "").metrics == expected
+
+
+def test_only_zero_weights_are_bad_input():
+    histogram = ScoreHistogram()
+    histogram.add_rows(np.array([0.5]), np.ones(1, np.uint8), np.zeros(1, np.int32))
+    with pytest.raises(InputError, match="weight 0"):
+        histogram.compute_evaluation(0, "")
 
 
 def test_calibration_has_the_mean_probability_and_rate_of_each_bin():

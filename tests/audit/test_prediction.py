@@ -1,4 +1,6 @@
 import json
+import shutil
+from pathlib import Path
 
 import numpy as np
 import pyarrow.csv
@@ -6,9 +8,13 @@ import pyarrow.parquet
 import pytest
 from sklearn.metrics import log_loss, roc_auc_score
 
+from exactring import api
 from exactring.audit.bundle import Bundle
 from exactring.audit.prediction import evaluate_run, predict_probabilities, write_predictions
+from exactring.data.options import PrepareOptions
+from exactring.data.prepare import prepare_dataset
 from exactring.errors import InputError, MismatchError
+from tests.support.bundles import train_and_export
 from tests.support.commands import run_command, run_json_command
 
 
@@ -26,6 +32,26 @@ def test_evaluate_agrees_with_the_written_predictions(loan_run, holdout, tmp_pat
     assert metrics["log_loss"] == pytest.approx(log_loss(labels, scores))
     assert metrics["auc"] > 0.7
     np.testing.assert_array_equal(scores, predict_all(loan_run.bundle, holdout))
+
+
+def test_evaluate_uses_the_weight_column_only_on_request(loan_run, holdout, tmp_path):
+    table = pyarrow.parquet.read_table(holdout)
+    labels, weights = table["default"].to_numpy(), np.random.default_rng(0).integers(0, 9, 3000) / 4
+    path, options = tmp_path / "weighted.csv", PrepareOptions(label="default", weight="Share")
+    pyarrow.csv.write_csv(table.append_column("Share", [weights]), path)
+    prepare_dataset(path, tmp_path / "loans.dataset", options)
+    bundle = train_and_export(Path(shutil.copy(loan_run.job_path, tmp_path)), tmp_path).bundle
+    scores = predict_all(bundle, path)
+    metrics = run_json_command("evaluate", bundle, path, "--weighted")
+    for name, compute_expected in (("auc", roc_auc_score), ("log_loss", log_loss)):
+        expected = compute_expected(labels, scores, sample_weight=weights)
+        assert metrics[name] == pytest.approx(expected)
+    assert (metrics["row_count"], metrics["positive_count"]) == (3000, labels.sum())
+    assert api.evaluate(bundle, path) == api.evaluate(bundle, holdout)
+    with pytest.raises(InputError, match=r"(?i)no column 'share'"):
+        api.evaluate(bundle, holdout, weighted=True)
+    with pytest.raises(InputError, match="prepared with --weight"):
+        api.evaluate(loan_run.bundle, path, weighted=True)
 
 
 def test_a_probability_depends_on_its_row_alone(loan_run, holdout):

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from exactring.errors import InputError
-from exactring.job.arrays import Bytes
+from exactring.job.arrays import Bytes, Int32Array
 
 Float64Array = NDArray[np.float64]
 
@@ -42,23 +42,30 @@ class Evaluation(NamedTuple):
 
 
 class ScoreHistogram:
-    """The row count of each class at each distinct probability."""
+    """The total weight of each class at each distinct probability."""
 
     def __init__(self) -> None:
         self._probabilities: Float64Array = np.empty(0)  # ascending
         self._totals = np.zeros((2, 0), np.int64)
+        self._row_count = self._positive_count = 0
 
-    def add_rows(self, probabilities: Float64Array, labels: Bytes) -> None:
+    def add_rows(
+        self, probabilities: Float64Array, labels: Bytes, weights: Int32Array | int = 1
+    ) -> None:
         merged = np.union1d(self._probabilities, probabilities)
         totals = np.zeros((2, merged.size), np.int64)
         totals[:, np.searchsorted(merged, self._probabilities)] = self._totals
-        np.add.at(totals, (labels, np.searchsorted(merged, probabilities)), 1)
+        np.add.at(totals, (labels, np.searchsorted(merged, probabilities)), weights)
         self._probabilities, self._totals = merged, totals
+        self._row_count += len(labels)
+        self._positive_count += int(np.count_nonzero(labels))
 
     def compute_evaluation(self, step: int, weights_hash: str) -> Evaluation:
+        if self._row_count == 0:
+            raise InputError("the input has no row to evaluate")
         total = int(self._totals.sum())
         if total == 0:
-            raise InputError("the input has no row to evaluate")
+            raise InputError("every row of the input has weight 0")
         p, (negatives, positives) = self._probabilities, self._totals
         false_rates, true_rates = self._compute_rates()
         has_both_classes = false_rates.size > 0
@@ -68,8 +75,8 @@ class ScoreHistogram:
             log_loss=-math.fsum(positives * np.log(p) + negatives * np.log1p(-p)) / total,
             brier_score=math.fsum(positives * (1 - p) ** 2 + negatives * p**2) / total,
             ks_statistic=float(abs(true_rates - false_rates).max()) if has_both_classes else None,
-            row_count=total,
-            positive_count=int(positives.sum()),
+            row_count=self._row_count,
+            positive_count=self._positive_count,
             step=step,
             weights_hash=weights_hash,
         )

@@ -39,7 +39,13 @@ def require_dataset_hash(job: Job) -> str:
 
 
 def encode_rows(
-    source: Source, job: Job, inputs: Inputs, dialect: Dialect | None, *, with_labels: bool
+    source: Source,
+    job: Job,
+    inputs: Inputs,
+    dialect: Dialect | None,
+    *,
+    with_labels: bool,
+    with_weights: bool = False,
 ) -> Iterator[Batch]:
     """Yield inputs in order, encoded with the preprocessing of the run's dataset."""
     dataset_hash = require_dataset_hash(job)
@@ -49,6 +55,7 @@ def encode_rows(
             inputs,
             dataset_hash=dataset_hash,
             with_labels=with_labels,
+            with_weights=with_weights,
             dialect=dialect,
             warn=_logger.warning,
         )
@@ -61,11 +68,16 @@ def evaluate_run(
     dialect: Dialect | None = None,
     thread_count: int | None = None,
     credentials: Path | None = None,
+    is_weighted: bool = False,
 ) -> Metrics:
     source = open_saved_run(run, credentials)
     model = load_model(source)
-    batches = encode_rows(source, model.job, inputs, dialect, with_labels=True)
-    return evaluate_batches(model, batches, thread_count).metrics
+    if is_weighted and not model.job.data.has_weights:
+        raise InputError("weighted metrics need a run whose dataset was prepared with --weight")
+    batches = encode_rows(
+        source, model.job, inputs, dialect, with_labels=True, with_weights=is_weighted
+    )
+    return evaluate_batches(model, batches, thread_count, is_weighted=is_weighted).metrics
 
 
 def predict_probabilities(

@@ -49,9 +49,13 @@ def score_batches(
 
 
 def evaluate_batches(
-    model: SavedModel, batches: Iterable[Batch], thread_count: int | None = None
+    model: SavedModel,
+    batches: Iterable[Batch],
+    thread_count: int | None = None,
+    *,
+    is_weighted: bool = False,
 ) -> Evaluation:
     histogram = ScoreHistogram()
     for batch, probabilities in score_batches(model, batches, thread_count):
-        histogram.add_rows(probabilities, batch.labels)
+        histogram.add_rows(probabilities, batch.labels, batch.weights if is_weighted else 1)
     return histogram.compute_evaluation(model.entries[-1].step, model.entries[-1].weights_hash)

@@ -103,6 +103,10 @@ def print_replay_result(result: "ReplayResult", as_json: bool) -> None:
 def run_evaluate(
     run: options.RunArgument,
     inputs: InputsArgument,
+    is_weighted: Annotated[
+        bool,
+        Option("--weighted", help="Weight rows by the column of `prepare --weight`, not equally."),
+    ] = False,
     thread_count: ScoringThreadsOption = None,
     separator: SeparatorOption = None,
     decimal_mark: DecimalMarkOption = None,
@@ -118,7 +122,12 @@ def run_evaluate(
         separator=separator, decimal_mark=decimal_mark, header_rows=header_rows, encoding=encoding
     )
     metrics = evaluate_run(
-        run, inputs, dialect=dialect, thread_count=thread_count, credentials=credentials
+        run,
+        inputs,
+        dialect=dialect,
+        thread_count=thread_count,
+        credentials=credentials,
+        is_weighted=is_weighted,
     )
     print_result(metrics, as_json)
 

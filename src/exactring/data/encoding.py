@@ -79,19 +79,21 @@ def encode_inputs(
     *,
     dataset_hash: str | None,
     with_labels: bool,
+    with_weights: bool = False,
     dialect: Dialect | None = None,
     worker_count: int | None = None,
     warn: Warn = lambda message: None,
 ) -> Iterator[Batch]:
-    """Yield the rows of inputs in order, in bounded memory, each with unit weight.
+    """Yield the rows of inputs in order, in bounded memory.
 
-    directory holds the files of list_preprocessing_files. Columns that are not features, or the
-    label if with_labels is true, are not read.
+    directory holds the files of list_preprocessing_files. Only the features are read, the
+    label if with_labels is true, and the weight if with_weights is true; otherwise weights are 1.
     """
     preprocessing = read_manifest(directory, dataset_hash).preprocessing
     label = [preprocessing.label] if with_labels else []
+    weight = [preprocessing.weight] if with_weights and preprocessing.weight is not None else []
     request = ReadRequest(
-        required_columns=[*label, *preprocessing.list_feature_names()],
+        required_columns=[*label, *weight, *preprocessing.list_feature_names()],
         ignored_columns=None,
         label=preprocessing.label if with_labels else None,
         dialect=dialect or Dialect(),
@@ -101,7 +103,7 @@ def encode_inputs(
         encoder = Encoder(preprocessing, directory, pool)
         chunks = read_chunks(list_sources(inputs, warn), request, pool)
         yield from pool.map_chunks(
-            lambda chunk: encoder.encode_chunk(chunk, with_labels, with_weights=False), chunks
+            lambda chunk: encoder.encode_chunk(chunk, with_labels, with_weights), chunks
         )
 
 
