@@ -128,8 +128,8 @@ class ReplicatedCluster:
     def __init__(self, job_path: Path, options: argparse.Namespace, stack: contextlib.ExitStack):
         self._job_path, self._stack = job_path, stack
         self._credentials = observation.create_credentials(job_path.parent)
-        etcd = stack.enter_context(EtcdServers(job_path.with_name("etcd"), 3, self._credentials))
-        self._store_url = etcd.store_url
+        self.etcd = EtcdServers(job_path.with_name("etcd"), 3, self._credentials)
+        self._store_url = stack.enter_context(self.etcd).store_url
         self._ports = find_free_ports(COORDINATOR_COUNT)
         urls = ",".join(f"https://127.0.0.1:{port}" for port in self._ports)
         self.client = CoordinatorClient(urls, self._credentials)
@@ -162,16 +162,22 @@ class ReplicatedCluster:
         return self._stack.enter_context(observation.start_command(arguments, log_path))
 
 
-def time_leader_loss(cluster: ReplicatedCluster) -> float:
-    """Kill the leader, and return the time until another one publishes a later step."""
+def time_leader_loss(cluster: ReplicatedCluster, scenario: str) -> float:
+    """Kill or pause the leader, and return the time until another one publishes a later step."""
     index = cluster.read_events("leader_elected")[-1]["index"]
+    leader, etcd_index = cluster.coordinators[index], cluster.etcd.find_leader_index()
     fault_unix_s = time.time()
-    observation.kill_process_tree(cluster.coordinators[index])
+    leader.send_signal(signal.SIGSTOP if scenario == "leader-pause" else signal.SIGKILL)
+    if scenario == "leader-and-etcd":
+        cluster.etcd.kill_member(etcd_index)
     old_step = cluster.read_events("saved")[-1]["step"]
     saves = wait_until(
         lambda: [s for s in cluster.read_events("saved", fault_unix_s) if s["step"] > old_step]
     )
+    observation.kill_process_tree(leader)
     cluster.coordinators[index] = cluster.start_coordinator(index)
+    if scenario == "leader-and-etcd":
+        cluster.etcd.start_member(etcd_index)
     return saves[0]["time"] - fault_unix_s
 
 
@@ -181,7 +187,7 @@ def measure_leader_loss(job_path: Path, options: argparse.Namespace) -> None:
         wait_until_settled(cluster.client, options.workers)
         start_unix_s, times_s = time.time(), []
         for _ in range(options.trials):
-            times_s.append(time_leader_loss(cluster))
+            times_s.append(time_leader_loss(cluster, options.scenario))
             time.sleep(2 * SETTLED_AFTER_S)
         restarts = cluster.read_events("generation_started", start_unix_s)
         restart_times_s = [
@@ -189,7 +195,7 @@ def measure_leader_loss(job_path: Path, options: argparse.Namespace) -> None:
             for restart in restarts
             if (resumed := cluster.read_events("training_resumed", restart["time"]))
         ]
-    print_times("leader loss, until a later step is published", times_s)
+    print_times(f"{options.scenario}, until a later step is published", times_s)
     print(f"{len(restarts)} ring restarts")
     if restart_times_s:
         print_times("from a restart to the end of its first step", restart_times_s)
@@ -199,6 +205,8 @@ SCENARIOS = {
     "kill": measure_worker_faults,
     "pause": measure_worker_faults,
     "leader": measure_leader_loss,
+    "leader-pause": measure_leader_loss,
+    "leader-and-etcd": measure_leader_loss,
     "goodput": measure_goodput,
 }
 

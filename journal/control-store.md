@@ -38,7 +38,7 @@ The price is two writes a second. The leader therefore compacts, every five minu
 that it saw five minutes before. Each request has a 1 s timeout, and then goes to the next endpoint.
 
 From the fault to the next published step, with three coordinators and three machines
-(`python -m benchmarks.leader_failover`, five trials, shared host):
+(five trials, shared host; the script has since become the `leader` scenarios of `benchmarks.failure_cost`):
 
 | Fault of the leader | Median | Worst |
 |---|---|---|

@@ -51,5 +51,3 @@ Every other report of vulture was a callback, a serialized field, or a method th
 - **Regrouping `data/`.** Raw input and fitting already have packages, and each loose module has one job.
 - **Sharing option lists between commands.** Typer reads options from a signature. Their types and help texts
   are shared already, and a decorator that rewrites signatures would hide what a command takes.
-- **Merging `benchmarks/leader_failover.py` into `failure_cost.py`.** They overlap in the kill of a leader, but only the first
-  pauses it or kills etcd's leader with it, and the journal's figures name both commands. It remains a candidate.

@@ -42,3 +42,11 @@ joining machine, and in none with a lost worker. Nothing was changed.
 
 With a paused leader the simulator adopts in only 8 of 137 histories, but that is its own worker: it picks a random
 leader, the paused one included, and waits T for it, where the real one tries the URLs in turn for 0.4T each.
+Real processes (three coordinators, three etcd members and four workers on four shared cores) restarted no ring in 15 leader changes
+(`python -m benchmarks.failure_cost SCENARIO --workers 4 --machines 4 --batch-size 256 --trials 5`):
+
+| Scenario | Median until a later step is published | Worst | Ring restarts |
+|---|---|---|---|
+| `leader` | 4.24 s | 4.60 s | 0 |
+| `leader-pause` | 4.85 s | 5.27 s | 0 |
+| `leader-and-etcd` | 4.70 s | 6.42 s | 0 |
