@@ -116,8 +116,10 @@ def parse_options():
     parser.add_argument("--steps", type=int, default=20)
     parser.add_argument("--warmup-steps", type=int, default=10)
     parser.add_argument("--replicas", default="3", help='a count, or "all"')
-    parser.add_argument("--shape", choices=["auto", "flat"], default="auto")
+    parser.add_argument("--shape", choices=["auto", "rings", "flat"], default="auto")
     parser.add_argument("--ring-size", type=int, default=routes.RING_SIZE)
+    parser.add_argument("--machine-group-size", type=int, default=routes.MACHINE_GROUP_SIZE)
+    parser.add_argument("--worker-group-size", type=int, default=routes.WORKER_GROUP_SIZE)
     parser.add_argument("--waves", type=int, default=dense_flow.WAVE_COUNT)
     parser.add_argument("--learning-rate", help="a small one keeps all units active: more bytes")
     parser.add_argument("--link-mbit", type=int, help="caps what each worker receives; needs root")
@@ -128,7 +130,8 @@ def parse_options():
 
 def main():
     options = parse_options()
-    routes.RING_SIZE = options.ring_size
+    routes.RING_SIZE, routes.WORKER_GROUP_SIZE = options.ring_size, options.worker_group_size
+    routes.MACHINE_GROUP_SIZE = options.machine_group_size
     dense_flow.WAVE_COUNT = options.waves
     if options.link_mbit:
         enter_network_namespace()

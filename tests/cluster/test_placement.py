@@ -5,6 +5,8 @@ from exactring.cluster.control.placement import place_on_workers
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
 from exactring.job.layout import Layout
+from exactring.ring.plan import RingMember, RingPlan
+from exactring.ring.routes import NO_PEER, compute_routes
 from tests.support.jobs import build_job
 
 LAYOUT = Layout(build_job(hidden_sizes=(2048, 2048), categorical_cardinalities=(4_000_000,)))
@@ -59,3 +61,13 @@ def test_placement_has_the_replica_count_that_a_new_leader_expects(replicas, exp
     members, options = build_members([1, 2, 3]), RunOptions(replicas=replicas)
     holders = place_on_workers(LAYOUT, members, [set() for _ in members], {}, options)
     assert holders.shape[1] == options.count_replicas(3, len(members)) == expected_count
+
+
+@pytest.mark.parametrize("rank", range(168, 176))
+def test_all_workers_of_a_machine_share_its_dense_traffic(rank):
+    members = build_members([8] * 64)
+    ring_members = tuple(RingMember(member.machine, "host", 0, 1, True) for member in members)
+    routes = compute_routes(RingPlan("run", 1, ring_members, place_fresh(members), "auto", 5), rank)
+    peers = np.array([hops.peers[: LAYOUT.dense_chunk_count] for hops in routes.reduce.outgoing])
+    remote_count = np.count_nonzero((peers != NO_PEER) & (peers // 8 != rank // 8))
+    assert remote_count <= 1.5 * LAYOUT.dense_chunk_count / 8

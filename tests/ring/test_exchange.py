@@ -59,6 +59,7 @@ def check_training(job_name, machines, **options):
         (["ccc", "cc", "cc"], {"replica_count": 3}),
         (["ccccccc", "c", "cc"], {}),
         (["c"] * 13, {"replica_count": 3}),
+        (["cccccc", "cc", "c", "c"], {"shape": "rings", "replica_count": 3}),
         (["ccc", "cc", "cc"], {"shape": "flat"}),
         (["ccc", "cc", "h"], {"shape": "flat", "replica_count": "all"}),
         (["ccc", "cc"], {"replica_count": "all"}),

@@ -54,9 +54,10 @@ def check_plan(plan):
 
 
 @pytest.mark.parametrize("machine_count", [*range(1, 20), 23, 37, 64, 67])
-def test_every_sum_arrives_once_for_any_machine_count(machine_count):
+@pytest.mark.parametrize("shape", ["auto", "rings"])
+def test_every_sum_arrives_once_for_any_machine_count(machine_count, shape):
     members = build_members(["c"] * machine_count)
-    check_plan(build_plan(members, machine_count, min(3, machine_count)))
+    check_plan(build_plan(members, machine_count, min(3, machine_count), shape))
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -67,7 +68,7 @@ def test_uneven_machines_with_random_holders(seed):
     members = build_members([*machines, "c"])
     replica_count = generator.integers(1, min(4, len(members)) + 1)
     holders = [generator.choice(len(members), replica_count, replace=False) for _ in range(12)]
-    plan = build_plan(members, 12, 1, shape="flat" if seed % 4 == 0 else "auto")
+    plan = build_plan(members, 12, 1, shape=("flat", "auto", "rings", "auto")[seed % 4])
     check_plan(plan._replace(holders=np.array(holders, np.int32)))
 
 
@@ -81,12 +82,19 @@ def test_a_machine_sends_each_partial_sum_once():
         assert list(senders.values()) == [1] * 6
 
 
-def test_a_thousand_workers_need_few_links_each():
-    plan = build_plan(build_members(["c" * 8] * 125), 5000, 3)
+def test_a_machine_spreads_its_sums_over_many_links():
+    plan = build_plan(build_members(["c"] * 64), 640, 3)
+    peers = np.concatenate([hops.peers for hops in compute_routes(plan, 21).reduce.outgoing])
+    assert np.bincount(peers[peers != NO_PEER]).max() == 640 // 8
+
+
+@pytest.mark.parametrize(("shape", "max_link_count"), [("auto", 24), ("rings", 8)])
+def test_a_thousand_workers_need_few_links_each(shape, max_link_count):
+    plan = build_plan(build_members(["c" * 8] * 125), 5000, 3, shape)
     for rank in (0, 499, 999):
         routes = compute_routes(plan, rank)
         outgoing = routes.reduce.outgoing + routes.replicate.outgoing + routes.gather.outgoing
-        assert len(list_all_peers(outgoing)) <= 8
+        assert len(list_all_peers(outgoing)) <= max_link_count
 
 
 @pytest.mark.parametrize("member_count", [1, 2, 9, 10, 97, 1000])

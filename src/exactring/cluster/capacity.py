@@ -12,7 +12,7 @@ from msgspec import Struct
 from exactring.errors import InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
-from exactring.ring.routes import RING_SIZE, TREE_FAN_IN, choose_ring_sizes
+from exactring.ring.routes import MACHINE_GROUP_SIZE, TREE_FAN_IN, choose_group_sizes
 
 DEFAULT_GIGAOPS_PER_CORE = 560.0  # the AVX-512 VNNI kernel with all cores busy
 
@@ -134,7 +134,9 @@ def _count_machine_workers(hardware: Hardware) -> float:
 
 def _count_hops(hardware: Hardware) -> int:
     """Return the hops between machines on a step's longest path: reduce, copy, gather, summary."""
-    ring_hops = sum(size - 1 for size in choose_ring_sizes(hardware.machine_count, RING_SIZE))
+    ring_hops = sum(
+        size - 1 for size in choose_group_sizes(hardware.machine_count, MACHINE_GROUP_SIZE)
+    )
     tree_depth = math.ceil(math.log(hardware.machine_count, TREE_FAN_IN))
     return 2 * ring_hops + hardware.copy_count - 1 + 2 * tree_depth
 
@@ -152,7 +154,7 @@ def _estimate_machine_traffic(job: Job, layout: Layout, hardware: Hardware) -> f
         return row_count * _ROW_NUMBER_BYTES + value_count * bytes_per_value
 
     batch_size = job.global_batch_size
-    level_count = len(choose_ring_sizes(machine_count, RING_SIZE))
+    level_count = len(choose_group_sizes(machine_count, MACHINE_GROUP_SIZE))
     sparse_bytes = (
         level_count * count_sparse_bytes(batch_size / machine_count, _PACKED_SUM_BYTES)
         + copy_share * count_sparse_bytes(batch_size, _PACKED_SUM_BYTES)

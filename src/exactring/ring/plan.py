@@ -18,5 +18,5 @@ class RingPlan(NamedTuple):
     generation: int
     members: tuple[RingMember, ...]  # indexed by rank, sorted by machine
     holders: Int32Array  # (chunks, replicas): distinct ranks, the owner first
-    shape: Literal["auto", "flat"]
+    shape: Literal["auto", "rings", "flat"]
     link_timeout_s: float

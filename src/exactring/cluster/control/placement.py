@@ -14,6 +14,7 @@ from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import Layout
+from exactring.ring.routes import MACHINE_GROUP_SIZE
 
 
 def place_on_machines(
@@ -64,11 +65,22 @@ def place_on_workers(
         for column, machine in enumerate(sorted(group, key=lambda index: not computes[index])):
             columns[machine][chunk] = column
     holders = np.empty((layout.chunk_count, len(groups[0])), np.int32)
-    for machine_ranks, machine_columns in zip(machines, columns, strict=True):
-        placed = _place_in_machine(layout, machine_columns, machine_ranks, in_memory)
+    for index, (machine_ranks, machine_columns) in enumerate(zip(machines, columns, strict=True)):
+        ranks_in_turn = _rotate_ranks(machine_ranks, index)
+        placed = _place_in_machine(layout, machine_columns, ranks_in_turn, in_memory)
         for chunk, rank in placed.items():
             holders[chunk, machine_columns[chunk]] = rank
     return holders
+
+
+def _rotate_ranks(ranks: list[int], machine_index: int) -> list[int]:
+    """Start each machine of a row or column of the routes' grid at a different worker.
+
+    An owner's position in its machine selects the chunk's gateway on all others. With fewer dense
+    chunks than workers, the first workers of each machine would otherwise carry all dense traffic.
+    """
+    start = sum(divmod(machine_index, MACHINE_GROUP_SIZE)) % len(ranks)
+    return ranks[start:] + ranks[:start]
 
 
 def _place_in_machine(
