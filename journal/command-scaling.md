@@ -60,4 +60,8 @@ Single runs on the same host.
 - `export-float` needs about three times the float model in memory, because both libraries serialize to one buffer.
 - `evaluate` and `predict` on a bundle check the whole hash chain first, which costs about a second at 40,000 steps.
 - `status` on a run directory without a coordinator missed its 0.5 s at 40,000 steps in the table above, because
-  it decoded the whole ledger.
+  it decoded the whole ledger. It now decodes one line. With a generated ledger of 40,000 steps (23 MB) on an idle
+  32-core AMD EPYC host, three rounds of nine runs had medians of 0.33 to 0.37 s, and the worst run took 0.48 s. A trained
+  run of that length took 0.53 to 0.58 s on four cores of a busy host; about 0.07 s of that is the ledger, and most of
+  the rest is imports (Typer loads Pydantic). Splitting only the ledger's tail was meant to save 0.03 s, but saved nothing
+  measurable in alternating runs (0.33 to 0.39 s), and was reverted.

@@ -111,15 +111,14 @@ class HistoryStore:
         try:
             state = self._read_state()
             record = state.published if is_published else state.record
-            if record is None or state.record is None or state.job is None or state.ledger is None:
+            if record is None or state.job is None or state.ledger is None:
                 return None
             job = msgspec.json.decode(self._read_blob(state.job), type=Job)
-            if state.record.job_hashes[-1] != record.job_hashes[-1]:
+            if state.record and state.record.job_hashes[-1] != record.job_hashes[-1]:
                 job = self._read_job_revision(record.job_hashes[-1])
             ledger = self._read_blob(state.ledger)
-            if is_head_only:  # `status` has no time to decode, or even split, a long ledger
-                tail_count = state.record.step - record.step + 2  # the last line ends in "\n"
-                ledger = ledger.rsplit(b"\n", tail_count)[-tail_count]
+            if is_head_only:  # `status` has no time to decode a long ledger
+                ledger = ledger.split(b"\n")[record.step]
             entries = decode_entries(ledger)[: record.step + 1]
         except DamagedHistoryError:
             return None
