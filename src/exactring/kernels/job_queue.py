@@ -1,7 +1,7 @@
 """A queue of parallel loops (jobs) that kernels post and helper threads serve without the GIL.
 
 Any number of threads may post jobs at once, from inside a task too. The poster runs its own job's
-tasks, so a job ends even if no helper ever comes. Helpers prefer the oldest job. They therefore
+tasks, so a job ends even if no helper ever comes. Helpers prefer the job nearest to its end, and
 join a nested job only when they would otherwise be idle (journal/native-tasks.md).
 
 A *context* is the address of one thread's record: its queue, its depth and its scratch memory.
@@ -39,12 +39,12 @@ CONTEXT_QUEUE, _DEPTH = 0, WORD_BYTES
 CONTEXT_SCRATCH = CACHE_LINE_BYTES
 # Byte offsets in a queue. _OPEN has a bit for each slot that may have unclaimed tasks.
 _OPEN, _IS_CLOSED = 0, WORD_BYTES
-_USED, _JOB_COUNT, _SLEEPER_COUNT = (CACHE_LINE_BYTES + i * WORD_BYTES for i in range(3))
+_USED, _SLEEPER_COUNT = CACHE_LINE_BYTES, CACHE_LINE_BYTES + WORD_BYTES
 _WAKE_SEMAPHORE = 2 * CACHE_LINE_BYTES
 _SLOTS = _WAKE_SEMAPHORE + SEMAPHORE_BYTES
 # Byte offsets in a slot. _UNFINISHED counts the tasks, plus 1 until the poster goes to sleep.
-_UNCLAIMED, _UNFINISHED, _TASK_COUNT, _FUNCTION, _ARGUMENTS, _NUMBER, _IS_NESTED, _HAS_FAILED = (
-    i * WORD_BYTES for i in range(8)
+_UNCLAIMED, _UNFINISHED, _TASK_COUNT, _FUNCTION, _ARGUMENTS, _POSTER_DEPTH, _HAS_FAILED = (
+    i * WORD_BYTES for i in range(7)
 )
 _END_SEMAPHORE = CACHE_LINE_BYTES
 _SLOT_BYTES = _END_SEMAPHORE + SEMAPHORE_BYTES
@@ -102,18 +102,19 @@ def _run_next_task(context: int, queue: int, slot_index: int) -> bool:
 
 
 @helper_kernel
-def _help_oldest_job(context: int, queue: int, is_nested_only: bool) -> bool:
+def _help_any_job(context: int, queue: int, is_nested_only: bool) -> bool:
     """Run one task of any job; return false if there was none."""
-    mask, oldest_index, oldest_number = load_word(queue + _OPEN), -1, 0
+    mask, best_index, best_rank = load_word(queue + _OPEN), -1, 0
     while mask:
         index = count_trailing_zeros(mask)
         mask &= mask - 1
         slot = _locate_slot(queue, index)
-        number = load_word(slot + _NUMBER)
-        is_eligible = not is_nested_only or load_word(slot + _IS_NESTED) != 0
-        if is_eligible and (oldest_index < 0 or number < oldest_number):
-            oldest_index, oldest_number = index, number
-    return oldest_index >= 0 and _run_next_task(context, queue, oldest_index)
+        unclaimed_count, depth = load_word(slot + _UNCLAIMED), load_word(slot + _POSTER_DEPTH)
+        rank = (depth << 32) + unclaimed_count
+        is_eligible = unclaimed_count > 0 and (depth > 0 or not is_nested_only)
+        if is_eligible and (best_index < 0 or rank < best_rank):
+            best_index, best_rank = index, rank
+    return best_index >= 0 and _run_next_task(context, queue, best_index)
 
 
 @inline_kernel
@@ -132,7 +133,7 @@ def _wait_for_job(context: int, queue: int, slot: int) -> None:
     """Inside a task the scratch memory is in use, so only an outermost poster helps meanwhile."""
     may_help, spin_count = load_word(context + _DEPTH) == 0, 0
     while load_word(slot + _UNFINISHED) > 1:
-        spin_count = 0 if may_help and _help_oldest_job(context, queue, True) else spin_count + 1
+        spin_count = 0 if may_help and _help_any_job(context, queue, True) else spin_count + 1
         pause_processor()
         if spin_count > _SPIN_COUNT:
             if add_to_word(slot + _UNFINISHED, -1) > 1:
@@ -157,8 +158,7 @@ def run_job(context: int, task_count: int, function: int, arguments: int) -> Non
         store_word(slot + _TASK_COUNT, task_count)
         store_word(slot + _FUNCTION, function)
         store_word(slot + _ARGUMENTS, arguments)
-        store_word(slot + _NUMBER, add_to_word(queue + _JOB_COUNT, 1))
-        store_word(slot + _IS_NESTED, load_word(context + _DEPTH))
+        store_word(slot + _POSTER_DEPTH, load_word(context + _DEPTH))
         store_word(slot + _HAS_FAILED, 0)
         store_word(slot + _UNCLAIMED, task_count)
         set_word_bits(queue + _OPEN, 1 << slot_index)
@@ -185,7 +185,7 @@ def serve_jobs(context: int) -> None:
     """Be a helper until close_queue."""
     queue, spin_count = load_word(context + CONTEXT_QUEUE), 0
     while not load_word(queue + _IS_CLOSED):
-        spin_count = 0 if _help_oldest_job(context, queue, False) else spin_count + 1
+        spin_count = 0 if _help_any_job(context, queue, False) else spin_count + 1
         pause_processor()
         if spin_count > _SPIN_COUNT:
             add_to_word(queue + _SLEEPER_COUNT, 1)

@@ -3,7 +3,8 @@
 import threading
 import weakref
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from typing import TypeVar
 
 import numpy as np
 
@@ -18,6 +19,8 @@ from exactring.kernels.job_queue import (
     serve_jobs,
 )
 from exactring.kernels.parallel import CONTEXT_BYTES
+
+Result = TypeVar("Result")
 
 
 class ThreadPool:
@@ -58,9 +61,9 @@ class ThreadPool:
         for future in started:
             future.result()
 
-    def start_task(self, run_task: Callable[[], None]) -> None:
-        """Queue run_task for a thread other than the caller. It must handle its own errors."""
-        self._executor.submit(run_task)
+    def start_task(self, run_task: Callable[[], Result]) -> Future[Result]:
+        """Queue run_task for a thread other than the caller."""
+        return self._executor.submit(run_task)
 
     def close(self) -> None:
         self._executor.shutdown()

@@ -3,21 +3,32 @@
 from typing import NamedTuple
 
 import numpy as np
+from numba import types
 
-from exactring.job.arrays import Int8Array, Int32Array, Int64Array, SparseRows
+from exactring.job.arrays import Int32Array, Int64Array, SparseRows
 from exactring.job.layout import Layout
 from exactring.kernels.buffers import allocate_arrays, round_up
 from exactring.kernels.gemm import PANEL_WIDTH
 from exactring.kernels.jit import compile_kernel, helper_kernel
+from exactring.kernels.job_queue import SERIAL_CONTEXT
 from exactring.kernels.lanes import LANE_COUNT
 from exactring.kernels.memory import get_address, prefetch
-from exactring.kernels.signatures import Bytes2D, Int8s2D, Int32s1D, Int64s2D, Integer
+from exactring.kernels.parallel import parallel_kernel
+from exactring.kernels.signatures import (
+    Bytes2D,
+    Int8s2D,
+    Int32s1D,
+    Int64s2D,
+    Integer,
+    describe_tuple,
+)
 from exactring.kernels.threads import ThreadPool
 from exactring.kernels.vectors import load_lanes, store_wide_lanes
 
 _SAMPLE_BITS = 20  # a sort key is (embedding row << _SAMPLE_BITS) + sample
 _SAMPLE_MASK = (1 << _SAMPLE_BITS) - 1
 _KEYS_PER_TASK = 65_536  # below this, starting a thread costs more than it saves
+_MIN_PARALLEL_KEY_COUNT = 8192  # the same for a loop inside a kernel
 _PREFETCH_KEY_DISTANCE = 16
 
 MAX_SAMPLE_COUNT = 1 << _SAMPLE_BITS
@@ -74,32 +85,19 @@ class EmbeddingGradients:
         table_count = len(self._keys)
         group_size = max(1, _KEYS_PER_TASK // sample_count)
         task_count = -(-table_count // group_size)
-        row_counts = np.zeros(table_count, np.int64)
 
         def sort_keys(task_index: int) -> None:
-            tables = slice(task_index * group_size, (task_index + 1) * group_size)
-            self._keys[tables, :sample_count].sort()
-            _count_rows(self._keys[tables], sample_count, row_counts[tables])
-
-        def sum_rows(task_index: int) -> None:
-            tables = slice(task_index * group_size, (task_index + 1) * group_size)
-            _sum_rows(
-                self._keys[tables],
-                sample_count,
-                self._columns[tables],
-                widths[tables],
-                self.deltas.mantissas,
-                self.deltas.exponents,
-                rows[row_counts[: tables.start].sum() :],
-                values[value_counts[: tables.start].sum() :],
-            )
+            self._keys[
+                task_index * group_size : (task_index + 1) * group_size, :sample_count
+            ].sort()
 
         self._pool.run_tasks(sort_keys, task_count)
         widths = self._layout.embedding_widths
-        value_counts = row_counts * widths
-        rows, values = self._reserve_sums(int(row_counts.sum()), int(value_counts.sum()))
-        self._pool.run_tasks(sum_rows, task_count)
-        return SparseRows(rows, values)
+        starts = _find_table_starts(self._keys, sample_count, widths)
+        sums = self._reserve_sums(*starts[-1].tolist())
+        tables = self._columns, widths, starts
+        _sum_tables(self._pool.get_context(), self.deltas, sample_count, tables, *sums)
+        return sums
 
     def _reserve_sums(self, row_count: int, value_count: int) -> SparseRows:
         if row_count > len(self._sums.rows) or value_count > len(self._sums.values):
@@ -132,45 +130,72 @@ def _add_rows(
             source += 1
 
 
-@compile_kernel("void(i8[:, ::1], i8, i8[::1])")
-def _count_rows(keys: Int64Array, sample_count: int, row_counts: Int64Array) -> None:
+@compile_kernel("i8[:, ::1](i8[:, ::1], i8, i8[::1])")
+def _find_table_starts(keys: Int64Array, sample_count: int, widths: Int64Array) -> Int64Array:
+    """Return each table's first row and first value in the sums, and then their totals."""
+    starts = np.zeros((len(keys) + 1, 2), np.int64)
     for table in range(len(keys)):
         count = 1
         for index in range(sample_count - 1):
             count += (keys[table, index] ^ keys[table, index + 1]) > _SAMPLE_MASK
-        row_counts[table] = count
+        starts[table + 1, 0] = starts[table, 0] + count
+        starts[table + 1, 1] = starts[table, 1] + count * widths[table]
+    return starts
 
 
-@compile_kernel("void(i8[:, ::1], i8, i8[::1], i8[::1], i1[:, ::1], i4[::1], i8[::1], i8[::1])")
-def _sum_rows(
-    keys: Int64Array,
+@parallel_kernel
+def _sum_table(
+    _context: int,
+    table: int,
+    deltas: EmbeddingDeltas,
     sample_count: int,
-    columns: Int64Array,
-    widths: Int64Array,
-    mantissas: Int8Array,
-    exponents: Int32Array,
+    tables: tuple[Int64Array, Int64Array, Int64Array],
     rows: Int64Array,
     values: Int64Array,
 ) -> None:
-    row_count = start = stop = 0
-    for table in range(len(keys)):
-        column, width = columns[table], widths[table]
-        vector_width = width - width % LANE_COUNT
-        previous_row = -1
-        for index in range(sample_count):
-            later_key = keys[table, min(index + _PREFETCH_KEY_DISTANCE, sample_count - 1)]
-            prefetch(get_address(mantissas, (later_key & _SAMPLE_MASK, column)))
-            row, sample = keys[table, index] >> _SAMPLE_BITS, keys[table, index] & _SAMPLE_MASK
-            add = row == previous_row
-            if not add:
-                rows[row_count] = previous_row = row
-                row_count += 1
-                start, stop = stop, stop + width
-            exponent = exponents[sample]
-            for lane in range(0, vector_width, LANE_COUNT):
-                lanes = load_lanes(mantissas, (sample, column + lane))
-                store_wide_lanes(values, start + lane, lanes, exponent, 0, add)
-            for lane in range(vector_width, width):
-                value = np.int64(mantissas[sample, np.uint64(column + lane)]) << exponent
-                target = np.uint64(start + lane)
-                values[target] = values[target] + value if add else value
+    keys, mantissas, exponents = deltas.keys, deltas.mantissas, deltas.exponents
+    columns, widths, starts = tables
+    column, width = columns[table], widths[table]
+    vector_width = width - width % LANE_COUNT
+    row_count, start, previous_row = starts[table, 0], starts[table, 1] - width, -1
+    for index in range(sample_count):
+        later_key = keys[table, min(index + _PREFETCH_KEY_DISTANCE, sample_count - 1)]
+        prefetch(get_address(mantissas, (later_key & _SAMPLE_MASK, column)))
+        row, sample = keys[table, index] >> _SAMPLE_BITS, keys[table, index] & _SAMPLE_MASK
+        add = row == previous_row
+        if not add:
+            rows[row_count] = previous_row = row
+            row_count += 1
+            start += width
+        exponent = exponents[sample]
+        for lane in range(0, vector_width, LANE_COUNT):
+            lanes = load_lanes(mantissas, (sample, column + lane))
+            store_wide_lanes(values, start + lane, lanes, exponent, 0, add)
+        for lane in range(vector_width, width):
+            value = np.int64(mantissas[sample, np.uint64(column + lane)]) << exponent
+            target = np.uint64(start + lane)
+            values[target] = values[target] + value if add else value
+
+
+@compile_kernel(
+    types.void(
+        types.int64,
+        describe_tuple(EmbeddingDeltas),
+        types.int64,
+        types.Tuple([types.int64[::1], types.int64[::1], types.int64[:, ::1]]),
+        types.int64[::1],
+        types.int64[::1],
+    )
+)
+def _sum_tables(
+    context: int,
+    deltas: EmbeddingDeltas,
+    sample_count: int,
+    tables: tuple[Int64Array, Int64Array, Int64Array],
+    rows: Int64Array,
+    values: Int64Array,
+) -> None:
+    """tables has their first columns in the deltas, their widths, and their starts in the sums."""
+    if sample_count * len(deltas.keys) < _MIN_PARALLEL_KEY_COUNT:
+        context = SERIAL_CONTEXT
+    _sum_table(context, len(deltas.keys), (deltas, sample_count, tables, rows, values))

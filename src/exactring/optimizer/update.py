@@ -9,7 +9,14 @@ from numba.np.unsafe.ndarray import to_fixed_tuple
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.kernels.jit import compile_kernel, helper_kernel
 from exactring.kernels.lanes import LANE_COUNT
-from exactring.kernels.memory import CACHE_LINE_BYTES, get_address, order_stores, prefetch
+from exactring.kernels.memory import (
+    CACHE_LINE_BYTES,
+    fetch_and_add,
+    get_address,
+    order_stores,
+    prefetch,
+)
+from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.signatures import Bytes2D, Int32s1D, Int64s1D, Int64s2D, describe_tuple
 from exactring.optimizer.adamw import (
     COEFFICIENT_COUNT,
@@ -39,6 +46,7 @@ _COMPUTE_SHIFT = Coefficients._fields.index("compute_shift")
 _MASTER_LIMIT = Coefficients._fields.index("master_limit")
 _PREFETCH_ROW_COUNT = 12
 _PREFETCH_BYTES = 2048
+_ROWS_PER_TASK = 1024
 
 
 class StateArrays(NamedTuple):
@@ -158,29 +166,19 @@ def locate_rows(
     return value_count
 
 
-@compile_kernel(
-    types.void(
-        STATE_ARRAYS_TYPE,
-        types.int64[:, ::1],
-        types.int64[::1],
-        types.uint8[::1],
-        types.int32[:, ::1],
-        types.int64,
-    )
-)
-def update_rows(
+@parallel_kernel
+def _update_row_group(
+    _context: int,
+    group_index: int,
     state_arrays: StateArrays,
-    row_table: Int64Array,
+    all_rows: Int64Array,
     totals: Int64Array,
     differences: Bytes,
     old_state: Int32Array,
     leaf_shift: int,
 ) -> None:
-    """Update in place the rows whose totals are not all zero, and add to their chunks' counts.
-
-    old_state receives the masters and the moments of every row from before the update.
-    """
     words, placements, coefficient_table, counts, changed_leaves, _ = state_arrays
+    row_table = all_rows[group_index * _ROWS_PER_TASK : (group_index + 1) * _ROWS_PER_TASK]
     for index in range(len(row_table)):
         ahead = min(index + _PREFETCH_ROW_COUNT, len(row_table) - 1)
         chunk_index = row_table[ahead, ROW_CHUNK]
@@ -208,10 +206,39 @@ def update_rows(
         addresses = (get_address(totals, start), *state, *state, difference_address)
         for column in range(0, width, LANE_COUNT):
             added = update_vector(addresses, column, width - column, coefficients)
-            counts[chunk_index, 0] += added[0]
-            counts[chunk_index, 1] += added[1]
+            if added[0] | added[1]:
+                fetch_and_add(counts, (chunk_index, 0), added[0])
+                fetch_and_add(counts, (chunk_index, 1), added[1])
         for leaf in range(row_offset >> leaf_shift, ((row_offset + width - 1) >> leaf_shift) + 1):
             changed_leaves[placements[chunk_index, SLOT], leaf] = 1
+
+
+@compile_kernel(
+    types.void(
+        types.int64,
+        STATE_ARRAYS_TYPE,
+        types.int64[:, ::1],
+        types.int64[::1],
+        types.uint8[::1],
+        types.int32[:, ::1],
+        types.int64,
+    )
+)
+def update_rows(
+    context: int,
+    state: StateArrays,
+    row_table: Int64Array,
+    totals: Int64Array,
+    differences: Bytes,
+    old_state: Int32Array,
+    leaf_shift: int,
+) -> None:
+    """Update in place the rows whose totals are not all zero, and add to their chunks' counts.
+
+    old_state receives the masters and the moments of every row from before the update.
+    """
+    arguments = state, row_table, totals, differences, old_state, leaf_shift
+    _update_row_group(context, divide_up(len(row_table), _ROWS_PER_TASK), arguments)
 
 
 @compile_kernel("void(int32[::1], int64, int64[:, ::1], int64[:, ::1], int32[:, ::1])")
@@ -230,3 +257,15 @@ def restore_rows(
         for column in range(placement[COLUMN_COUNT]):
             words[masters + column] = old_state[0, start + column]
             words[masters + placement[MOMENT_DISTANCE] + column] = old_state[1, start + column]
+
+
+@compile_kernel("int64[:, ::1](int64[:, ::1], int64[:, ::1], int64[::1], int64)")
+def sum_counts(
+    placements: Int64Array, counts: Int64Array, chunk_indices: Int64Array, tensor_count: int
+) -> Int64Array:
+    """Return the counts of those chunks, summed by tensor."""
+    sums = np.zeros((tensor_count, 2), np.int64)
+    for chunk_index in chunk_indices:
+        for column in range(2):
+            sums[placements[chunk_index, TENSOR], column] += counts[chunk_index, column]
+    return sums

@@ -68,7 +68,8 @@ class RingContext:
         self._digests: list[tuple[Int64Array, Bytes]] = []
 
     def hash_chunks(self, chunk_indices: Int64Array) -> None:
-        self.record_digests(chunk_indices, self.held_state.hash_chunks(chunk_indices))
+        digests = self.held_state.hash_chunks(chunk_indices, self.pool.get_context())
+        self.record_digests(chunk_indices, digests)
 
     def record_digests(self, chunk_indices: Int64Array, digests: Bytes) -> None:
         # Assigning into an array would release the GIL, and waiting for it costs more.

@@ -11,7 +11,7 @@ from exactring.ring.frames import Frame, FrameKey, Header
 from exactring.ring.packing import MalformedFrame
 
 # Large tasks spread over the pool inside their kernels, so more threads only queue for the GIL.
-MAX_THREAD_COUNT = 4
+MAX_THREAD_COUNT = 3
 
 
 class Decoded(NamedTuple):

@@ -12,15 +12,13 @@ import numpy as np
 
 from exactring import failpoints
 from exactring.job.arrays import Bytes, Int64Array, SparseRows
-from exactring.ring.context import PEERS_READY, RingContext, cut_segments, get_layer_event
+from exactring.ring.context import PEERS_READY, RingContext, get_layer_event
 from exactring.ring.dataflow import Decoded, Graph
 from exactring.ring.frames import FrameKey, Kind
 from exactring.ring.routes import NO_PEER, Hops, Mask
 from exactring.ring.sparse_rows import RowCodec
 
 _FORWARD_PRIORITY, _UPDATE_PRIORITY, _LAST_PRIORITY = (0,), (1,), (3,)
-_MIN_CHUNKS_PER_STRIPE = 8
-_MAX_STRIPE_COUNT = 4  # a stripe makes many short kernel calls, so more would queue for the GIL
 _GRADIENTS = "embedding gradients"
 
 
@@ -40,15 +38,14 @@ class SparseFlow:
     def __init__(self, context: RingContext, graph: Graph) -> None:
         self._context, self._graph, self._codec = context, graph, RowCodec(context.layout)
         self._first_chunk = context.layout.dense_chunk_count
-        self._stripes, self._stripe_count = self._assign_stripes()
 
     def add_tasks(self) -> None:
         routes = self._context.routes
         partials = self._add_receivers(Kind.SPARSE_PARTIAL, routes.reduce.incoming)
         totals = self._add_receivers(Kind.SPARSE_TOTAL, routes.replicate.incoming)
         if self._context.computes:
-            partials += self._add_gradient_sources()
-            totals += self._add_root_sums(partials)
+            partials.append(self._add_gradient_source())
+            totals += self._add_root_sum(partials)
         self._add_senders(Kind.SPARSE_PARTIAL, routes.reduce.outgoing, partials)
         self._add_senders(Kind.SPARSE_TOTAL, routes.replicate.outgoing, totals)
         differences = self._add_updates(totals)
@@ -57,33 +54,15 @@ class SparseFlow:
         for port in differences if self._context.computes else ():
             self._graph.add_task(self._apply_differences, [port.event], _LAST_PRIORITY)
 
-    def _assign_stripes(self) -> tuple[Int64Array, int]:
-        """Deal each owner's chunks into independent flows, so that its threads share the work."""
-        plan, layout = self._context.plan, self._context.layout
-        is_embedding = np.arange(layout.chunk_count) >= self._first_chunk
-        stripes = np.zeros(layout.chunk_count, np.int64)
-        thread_count = max(member.thread_count for member in plan.members)
-        chunks_per_member = int(is_embedding.sum()) // len(plan.members)
-        stripe_count = max(
-            1, min(thread_count, _MAX_STRIPE_COUNT, chunks_per_member // _MIN_CHUNKS_PER_STRIPE)
-        )
-        if stripe_count > 1:
-            for segment in cut_segments(plan, is_embedding.astype(np.int64), stripes, 0):
-                stripes[segment.chunk_indices] = (
-                    np.arange(len(segment.chunk_indices)) % stripe_count
-                )
-        return stripes[self._first_chunk :], stripe_count
-
     def _list_bundles(self, kind: Kind, hops_list: list[Hops]) -> list[tuple[FrameKey, Mask]]:
         bundles = []
         for hops in hops_list:
             peers, stages = (array[self._first_chunk :] for array in hops)
-            items = stages * self._stripe_count + self._stripes
             is_used = peers != NO_PEER
-            for item, peer in set(
-                zip(items[is_used].tolist(), peers[is_used].tolist(), strict=True)
+            for stage, peer in set(
+                zip(stages[is_used].tolist(), peers[is_used].tolist(), strict=True)
             ):
-                bundles.append((FrameKey(kind, item, peer), (items == item) & (peers == peer)))
+                bundles.append((FrameKey(kind, stage, peer), (stages == stage) & (peers == peer)))
         return sorted(bundles, key=lambda bundle: bundle[0])
 
     def _add_receivers(self, kind: Kind, hops_list: list[Hops]) -> list[_Port]:
@@ -96,34 +75,32 @@ class SparseFlow:
             )
         return ports
 
-    def _add_gradient_sources(self) -> list[_Port]:
-        ports = [_Port(("gradients", i), self._stripes == i) for i in range(self._stripe_count)]
+    def _add_gradient_source(self) -> _Port:
         inputs = [get_layer_event(0), PEERS_READY]
         self._graph.add_task(self._compute_gradients, inputs, _FORWARD_PRIORITY)
-        for port in ports:
-            run = functools.partial(self._select_gradients, port)
-            self._graph.add_task(run, [_GRADIENTS], _FORWARD_PRIORITY)
-        return ports
+        return _Port(
+            _GRADIENTS, np.ones(self._context.layout.chunk_count - self._first_chunk, bool)
+        )
 
-    def _add_root_sums(self, partials: list[_Port]) -> list[_Port]:
-        is_root = self._context.routes.is_root[self._first_chunk :]
-        ports = [
-            _Port(("total", i), is_root & (self._stripes == i)) for i in range(self._stripe_count)
-        ]
-        ports = [port for port in ports if port.mask.any()]
-        for port in ports:
-            events, filters = _connect_ports(partials, port.mask)
-            self._graph.add_task(
-                functools.partial(self._sum_total, port, filters), events, _FORWARD_PRIORITY
-            )
-        return ports
+    def _add_root_sum(self, partials: list[_Port]) -> list[_Port]:
+        port = _Port("embedding totals", self._context.routes.is_root[self._first_chunk :])
+        events, filters = _connect_ports(partials, port.mask)
+        if len(events) == 1 and filters[0] is None:  # nothing to add or to select
+            return [_Port(events[0], port.mask)]
+        if events:
+            run = functools.partial(self._sum_total, port, filters)
+            self._graph.add_task(run, events, _FORWARD_PRIORITY)
+        return [port] if events else []
 
     def _add_senders(self, kind: Kind, hops_list: list[Hops], ports: list[_Port]) -> None:
+        """Frames with the same chunks share one task, which encodes them once."""
+        groups: dict[bytes, tuple[Mask, list[FrameKey]]] = {}
         for key, mask in self._list_bundles(kind, hops_list):
+            groups.setdefault(mask.tobytes(), (mask, []))[1].append(key)
+        for mask, keys in groups.values():
             events, filters = _connect_ports(ports, mask)
-            self._graph.add_task(
-                functools.partial(self._send, key, filters), events, _FORWARD_PRIORITY
-            )
+            run = functools.partial(self._send, keys, filters)
+            self._graph.add_task(run, events, _FORWARD_PRIORITY)
 
     def _add_updates(self, totals: list[_Port]) -> list[_Port]:
         """Apply each total that this worker holds; return the ports of the differences."""
@@ -151,14 +128,9 @@ class SparseFlow:
         self._context.dataflow.signal(port.event, _Rows(rows, inputs[0]))
 
     def _compute_gradients(self, _: list[Any]) -> None:
-        self._context.dataflow.signal(_GRADIENTS, self._context.trainer.get_embedding_gradients())
-
-    def _select_gradients(self, port: _Port, inputs: list[SparseRows]) -> None:
-        rows = inputs[0]
-        if self._stripe_count > 1:
-            rows = self._codec.select(rows, port.mask)
+        rows = self._context.trainer.get_embedding_gradients()
+        self._context.dataflow.signal(_GRADIENTS, _Rows(rows))
         self._context.records.gradient_checksums.append(self._codec.compute_checksum(rows))
-        self._context.dataflow.signal(port.event, _Rows(rows))
 
     def _combine(self, filters: list[Mask | None], inputs: list[_Rows]) -> _Rows:
         if len(inputs) == 1 and filters[0] is None:
@@ -172,10 +144,12 @@ class SparseFlow:
     def _sum_total(self, port: _Port, filters: list[Mask | None], inputs: list[_Rows]) -> None:
         self._context.dataflow.signal(port.event, self._combine(filters, inputs))
 
-    def _send(self, key: FrameKey, filters: list[Mask | None], inputs: list[_Rows]) -> None:
-        failpoints.hit("ring.sparse")
+    def _send(self, keys: list[FrameKey], filters: list[Mask | None], inputs: list[_Rows]) -> None:
         rows, payload = self._combine(filters, inputs)
-        self._context.send(key, self._codec.encode(rows) if payload is None else payload)
+        payload = self._codec.encode(rows) if payload is None else payload
+        for key in keys:
+            failpoints.hit("ring.sparse")
+            self._context.send(key, payload)
 
     def _apply_total(
         self, port: _Port, filters: list[Mask | None], reports: bool, inputs: list[_Rows]
@@ -188,7 +162,7 @@ class SparseFlow:
         checksums = records.reported_total_checksums if reports else records.replica_total_checksums
         checksums.append(self._codec.compute_checksum(totals))
         differences = context.held_state.apply_sparse(
-            context.dataflow.step, totals, context.computes or reports
+            context.dataflow.step, totals, context.computes or reports, context.pool.get_context()
         )
         failpoints.hit("ring.update")
         if differences is not None:

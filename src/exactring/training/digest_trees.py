@@ -8,7 +8,9 @@ from numba import types
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
 from exactring.kernels.jit import compile_kernel
+from exactring.kernels.job_queue import SERIAL_CONTEXT
 from exactring.kernels.memory import get_address
+from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.sha256 import (
     DIGEST_BYTES,
     allocate_address_table,
@@ -25,6 +27,8 @@ _FAN_OUT = _MESSAGE_BYTES // DIGEST_BYTES
 _LEVEL_STARTS = (0, 512, 544, 560)
 _LEAVES_PER_NODE = tuple(_FAN_OUT**level for level in range(len(_LEVEL_STARTS)))
 _TREE_DIGEST_COUNT = _LEVEL_STARTS[-1] + 2  # whole cache lines
+_CHUNKS_PER_TASK = 32
+_FLAGS_PER_WORD = 8
 
 
 class TreeArrays(NamedTuple):
@@ -35,6 +39,13 @@ class TreeArrays(NamedTuple):
 
 
 TREE_ARRAYS_TYPE = describe_tuple(TreeArrays)
+_UPDATE_TYPES = (
+    TREE_ARRAYS_TYPE,
+    types.int64[::1],
+    types.int32[::1],
+    types.int64[::1],
+    types.uint8[:, ::1],
+)
 
 
 class DigestTrees:
@@ -51,21 +62,23 @@ class DigestTrees:
         )
 
     def compute_roots(
-        self, chunk_indices: Int64Array, words: Int32Array, offsets: Int64Array
+        self,
+        chunk_indices: Int64Array,
+        words: Int32Array,
+        offsets: Int64Array,
+        context: int = SERIAL_CONTEXT,
     ) -> Bytes:
         """Return the digests of chunk_indices.
 
         The values of chunk i start at words[offsets[i]], and zeros follow them up to a whole leaf.
         """
         roots = np.empty((len(chunk_indices), DIGEST_BYTES), np.uint8)
-        if not update_trees(self.arrays, chunk_indices, words, offsets, roots):
+        if not _update_in_groups(context, self.arrays, chunk_indices, words, offsets, roots):
             raise ValueError(f"chunk_indices = {chunk_indices} must be held")
         return roots
 
 
-@compile_kernel(
-    (TREE_ARRAYS_TYPE, types.int64[::1], types.int32[::1], types.int64[::1], types.uint8[:, ::1])
-)
+@compile_kernel(_UPDATE_TYPES)
 def update_trees(
     trees: TreeArrays,
     chunk_indices: Int64Array,
@@ -84,10 +97,16 @@ def update_trees(
     queue, count = np.empty(capacity + 1, np.int64), 0
     for chunk in chunk_indices:
         flags = changed_leaves[slots[chunk]]
-        for leaf in range(leaf_counts[chunk]):
-            queue[count] = chunk * _MAX_LEAF_COUNT + leaf
-            count += flags[leaf] != 0
-            flags[leaf] = 0
+        flag_words = flags.view(np.int64)
+        for word in range(divide_up(leaf_counts[chunk], _FLAGS_PER_WORD)):
+            if flag_words[word]:  # most leaves of an embedding table do not change
+                first_leaf = word * _FLAGS_PER_WORD
+                for leaf in range(
+                    first_leaf, min(first_leaf + _FLAGS_PER_WORD, leaf_counts[chunk])
+                ):
+                    queue[count] = chunk * _MAX_LEAF_COUNT + leaf
+                    count += flags[leaf] != 0
+                flag_words[word] = 0
 
     sources, targets = allocate_address_table(count), allocate_address_table(count)
     for level in range(len(_LEVEL_STARTS)):
@@ -115,3 +134,32 @@ def update_trees(
         for byte in range(DIGEST_BYTES):
             roots[position, byte] = nodes[slots[chunk], _LEVEL_STARTS[level], byte]
     return True
+
+
+@parallel_kernel
+def _update_group(
+    _context: int,
+    index: int,
+    trees: TreeArrays,
+    chunk_indices: Int64Array,
+    words: Int32Array,
+    offsets: Int64Array,
+    roots: Bytes,
+    is_valid: Bytes,
+) -> None:
+    group = slice(index * _CHUNKS_PER_TASK, (index + 1) * _CHUNKS_PER_TASK)
+    is_valid[index] = update_trees(trees, chunk_indices[group], words, offsets, roots[group])
+
+
+@compile_kernel((types.int64, *_UPDATE_TYPES))
+def _update_in_groups(
+    context: int,
+    trees: TreeArrays,
+    chunk_indices: Int64Array,
+    words: Int32Array,
+    offsets: Int64Array,
+    roots: Bytes,
+) -> bool:
+    is_valid = np.empty(divide_up(len(chunk_indices), _CHUNKS_PER_TASK), np.uint8)
+    _update_group(context, len(is_valid), (trees, chunk_indices, words, offsets, roots, is_valid))
+    return bool(is_valid.all())

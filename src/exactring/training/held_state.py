@@ -11,6 +11,7 @@ from exactring.errors import InputError
 from exactring.job.arrays import Bytes, Int32Array, Int64Array, SparseRows
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
+from exactring.kernels.job_queue import SERIAL_CONTEXT
 from exactring.kernels.memory import CACHE_LINE_BYTES
 from exactring.optimizer.coefficients import CoefficientTables
 from exactring.optimizer.initialization import initialize_master
@@ -29,6 +30,7 @@ from exactring.optimizer.update import (
     StateArrays,
     locate_rows,
     restore_rows,
+    sum_counts,
     update_chunks,
     update_rows,
 )
@@ -133,7 +135,7 @@ class HeldState:
             _check_size("differences", differences, byte_count)
 
     def apply_sparse(
-        self, step: int, totals: SparseRows, with_differences: bool
+        self, step: int, totals: SparseRows, with_differences: bool, context: int = SERIAL_CONTEXT
     ) -> SparseRows | None:
         """Apply the pending update of embedding rows. The differences have the rows of totals."""
         row_table = np.empty((len(totals.rows), 3), np.int64)
@@ -145,20 +147,18 @@ class HeldState:
         differences = np.zeros(value_count, np.uint8) if with_differences else _NO_DIFFERENCES
         old_state = np.empty((2, value_count), np.int32)
         arrays = self.describe_arrays(step)
-        update_rows(arrays, row_table, totals.values, differences, old_state, _LEAF_SHIFT)
+        update_rows(context, arrays, row_table, totals.values, differences, old_state, _LEAF_SHIFT)
         self._undo_log.append(_UndoRecord(row_table, old_state))
         return SparseRows(totals.rows, differences) if with_differences else None
 
-    def hash_chunks(self, chunk_indices: Int64Array) -> Bytes:
+    def hash_chunks(self, chunk_indices: Int64Array, context: int = SERIAL_CONTEXT) -> Bytes:
         """Return the digests, of shape (n, 32), of the master weights with any pending update."""
         chunk_indices = np.ascontiguousarray(chunk_indices, np.int64)
-        return self.trees.compute_roots(chunk_indices, self._words, self._newest_offsets)
+        return self.trees.compute_roots(chunk_indices, self._words, self._newest_offsets, context)
 
     def get_pending_counts(self, chunk_indices: Int64Array) -> Int64Array:
         """Return for each tensor (overflowing totals, updated weights at the constraint)."""
-        counts = np.zeros((len(self._layout.tensors), 2), np.int64)
-        np.add.at(counts, self._placements[chunk_indices, TENSOR], self._counts[chunk_indices])
-        return counts
+        return sum_counts(self._placements, self._counts, chunk_indices, len(self._layout.tensors))
 
     def commit(self) -> None:
         pending, placements = self._find_pending_dense_chunks(), self._placements

@@ -125,7 +125,9 @@ class StepLoop:
     def _run_step(self, step: int) -> tuple[str | None, Vote]:
         """Apply step, or leave the state as it was and return why the step overflows."""
         job, previous = self._plan.job, self._memory.entries[-1]
-        slice_pass = self._next_slice or self._start_slice(step, previous.data_cursor)
+        if (slice_pass := self._next_slice) is None:
+            slice_pass = self._select_slice(step, previous.data_cursor)
+            slice_pass.run_forward()
         samples, self._next_slice = slice_pass.samples, None
         outcome = self._exchange_step(step, slice_pass)
         failpoints.hit("step.before_commit")
@@ -154,8 +156,8 @@ class StepLoop:
         self._split.record_times(notes[:, _BUSY_TIME_US])
         return None, combine_votes(notes[:, _VOTE])
 
-    def _start_slice(self, step: int, cursor: int) -> SlicePass:
-        positions = self._split.get_slice(self._start.rank)
+    def _select_slice(self, step: int, cursor: int) -> SlicePass:
+        positions = range(*self._split.get_slice(self._start.rank))
         return SlicePass(self._engine, self._resources, step, cursor, positions)
 
     def _exchange_step(self, step: int, slice_pass: SlicePass) -> StepOutcome:
@@ -164,8 +166,16 @@ class StepLoop:
             note = [*slice_pass.summarize_reads(), busy_time_us, self._cast_vote()]
             return np.array(note, np.uint64).view(np.int64)
 
-        def start_next() -> None:
-            self._next_slice = self._start_slice(step + 1, slice_pass.samples.next_cursor)
+        def prefetch_next() -> SlicePass:
+            next_slice = self._select_slice(step + 1, slice_pass.samples.next_cursor)
+            next_slice.prefetch_records()
+            return next_slice
 
-        runs_ahead = self._runs_ahead and step < self._plan.last_step
-        return self._ring.run_step(step, write_note, start_next if runs_ahead else None)
+        def start_next() -> None:
+            self._next_slice = prefetch.result()
+            self._next_slice.run_forward()
+
+        if not self._runs_ahead or step == self._plan.last_step:
+            return self._ring.run_step(step, write_note)
+        prefetch = self._resources.pool.start_task(prefetch_next)
+        return self._ring.run_step(step, write_note, start_next)
