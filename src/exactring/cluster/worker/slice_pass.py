@@ -49,7 +49,8 @@ class SlicePass:
         parts = []
         for first in range(start, stop, self._read_size):
             positions = range(first, min(first + self._read_size, stop))
-            parts.append(self._prefetched.pop(positions, None) or self._read_records(positions))
+            part = self._prefetched.pop(positions, None)
+            parts.append(self._read_records(positions) if part is None else part)
         if len(parts) == 1:
             return parts[0]
         return Batch(*map(np.concatenate, zip(*parts, strict=True)))
