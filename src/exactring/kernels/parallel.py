@@ -39,7 +39,9 @@ def parallel_kernel(run_task: Callable[..., None]) -> Callable[[int, int, tuple[
             compiled = task.overloads[task_signature.args]
             target.add_linking_libs([compiled.library])
             adapter = _emit_adapter(target, builder.module, compiled, values[2].type)
-            arguments = cgutils.alloca_once_value(builder, values[2])
+            arguments = cgutils.alloca_once_value(
+                builder, _borrow(target, builder, bundle, values[2])
+            )
             addresses = [builder.ptrtoint(pointer, INT64) for pointer in (adapter, arguments)]
             job_type = typeof(run_job)
             job_type.get_call_type(typing_context, _RUN_JOB_SIGNATURE.args, {})
@@ -50,6 +52,23 @@ def parallel_kernel(run_task: Callable[..., None]) -> Callable[[int, int, tuple[
 
     function: Callable[[int, int, tuple[Any, ...]], None] = intrinsic(resolve_signature)
     return function
+
+
+def _borrow(target: Any, builder: Any, value_type: Any, value: Value) -> Value:
+    """Return value with arrays that count no references, which all threads would contend for.
+
+    The poster keeps them alive, so a task must not store them anywhere.
+    """
+    if isinstance(value_type, types.Array):
+        array = target.make_array(value_type)(target, builder, value)
+        array.meminfo = cgutils.get_null_value(array.meminfo.type)
+        return array._getvalue()
+    if isinstance(value_type, types.BaseTuple):
+        members = zip(value_type, cgutils.unpack_tuple(builder, value), strict=True)
+        return target.make_tuple(
+            builder, value_type, [_borrow(target, builder, *m) for m in members]
+        )
+    return value
 
 
 def _emit_adapter(target: Any, module: Any, compiled: Any, bundle_type: Any) -> Any:

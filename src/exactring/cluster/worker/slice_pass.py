@@ -11,6 +11,7 @@ from exactring.job.arrays import Batch, Int64Array
 
 # A slow disk is not a stuck one, so the watchdog sees progress at least this often.
 _RECORDS_PER_READ_AND_THREAD = 256
+_MAX_PREFETCHED_COUNT = 65_536
 
 
 class SlicePass:
@@ -20,17 +21,15 @@ class SlicePass:
         """Select the batch positions of step. cursor is that of the step before."""
         self._engine, self._resources, self._step = engine, resources, step
         self._positions = positions
-        self._read_size = _RECORDS_PER_READ_AND_THREAD * resources.pool.thread_count
         self.samples = engine.schedule.select_samples(step, cursor)
         self._indices = self.samples.get_indices(positions.start, positions.stop)
-        self._prefetched: dict[range, Batch] = {}
+        self._prefetched: Batch | None = None
         self._read_indices = [self._indices[:0]]
         self.forward_time_s = 0.0
 
     def prefetch_records(self) -> None:
-        """Do the first read, on any thread. It does not use the trainer."""
-        positions = self._positions[: self._read_size]
-        self._prefetched[positions] = self._read_records(positions)
+        """Read the first records, on any thread. It does not use the trainer."""
+        self._prefetched = self._read_records(self._positions[:_MAX_PREFETCHED_COUNT])
 
     def run_forward(self) -> None:
         started_at_s, positions = time.monotonic(), self._positions
@@ -46,20 +45,27 @@ class SlicePass:
 
     def _read_batch(self, start: int, stop: int) -> Batch:
         self._read_indices.append(self._get_indices(range(start, stop)))
-        parts = []
-        for first in range(start, stop, self._read_size):
-            positions = range(first, min(first + self._read_size, stop))
-            part = self._prefetched.pop(positions, None)
-            parts.append(self._read_records(positions) if part is None else part)
-        if len(parts) == 1:
-            return parts[0]
-        return Batch(*map(np.concatenate, zip(*parts, strict=True)))
+        rows = slice(start - self._positions.start, stop - self._positions.start)
+        if self._prefetched is not None and rows.stop <= len(self._prefetched.labels):
+            return Batch._make(array[rows] for array in self._prefetched)
+        return self._read_records(range(start, stop))
 
     def _read_records(self, positions: range) -> Batch:
-        source, resources = self._engine.source, self._resources
+        source, pool, indices = (
+            self._engine.source,
+            self._resources.pool,
+            self._get_indices(positions),
+        )
         assert source is not None
-        with resources.watchdog.watch_operation():
-            return source.read_batch(self._get_indices(positions), resources.pool.get_context())
+        parts, size = [], _RECORDS_PER_READ_AND_THREAD * pool.thread_count
+        for start in range(0, len(indices), size):
+            with self._resources.watchdog.watch_operation():
+                parts.append(source.read_batch(indices[start : start + size], pool.get_context()))
+        return (
+            parts[0]
+            if len(parts) == 1
+            else Batch._make(map(np.concatenate, zip(*parts, strict=True)))
+        )
 
     def _get_indices(self, positions: range) -> Int64Array:
         start = positions.start - self._positions.start
