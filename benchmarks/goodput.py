@@ -56,6 +56,12 @@ def time_peer(workload: str, batch_size: int, layout: str, options: argparse.Nam
     return Throughput(**json.loads(output.splitlines()[-1]))
 
 
+def time_bare_steps(job_path: Path, options: argparse.Namespace):
+    command = [sys.executable, "-m", "benchmarks.bare_steps", job_path, str(options.seconds)]
+    output = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
+    return Throughput(**json.loads(output))
+
+
 def format_row(key: tuple[str, int, str, str], runs: list[Throughput]) -> str:
     """Show the median run and the range of the runs."""
     workload, batch_size, side, layout = key
@@ -85,9 +91,9 @@ def print_table(results: dict[tuple[str, int, str, str], list[Throughput]]) -> N
         rate = statistics.median_low(run.samples_per_second for run in runs)
         best_rates[key[:2]][key[2]] = max(best_rates[key[:2]][key[2]], rate)
     for (workload, batch_size), rates in best_rates.items():
-        if len(rates) == 2:
-            ratio = rates["product"] / rates["peer"]
-            print(f"{workload} {batch_size}: best product / best peer = {ratio:.2f}")
+        for side in sorted(rates.keys() - {"product"}) if "product" in rates else ():
+            ratio = rates["product"] / rates[side]
+            print(f"{workload} {batch_size}: best product / best {side} = {ratio:.2f}")
 
 
 def compare_sides(options: argparse.Namespace) -> None:
@@ -106,6 +112,9 @@ def compare_sides(options: argparse.Namespace) -> None:
                     )
                     run = time_product(job_path, batch_size, layout, options)
                     record_run((workload, batch_size, "product", layout), run)
+                    if options.bare:
+                        run = time_bare_steps(job_path, options)
+                        record_run((workload, batch_size, "bare", "-"), run)
                 for layout in options.peer_layouts:
                     run = time_peer(workload, batch_size, layout, options)
                     record_run((workload, batch_size, "peer", layout), run)
@@ -131,6 +140,7 @@ def main() -> None:
     compare.add_argument("--batch-sizes", nargs="+", type=int)
     compare.add_argument("--layouts", nargs="*", default=[], help="of the product")
     compare.add_argument("--peer-layouts", nargs="*", default=[])
+    compare.add_argument("--bare", action="store_true", help="also time benchmarks.bare_steps")
     compare.add_argument("--train-options", default="", help="passed to `exactring train`")
     compare.add_argument("--peer-options", default="", help="passed to benchmarks.peer")
     compare.add_argument("--learning-rate", help=LEARNING_RATE_HELP)

@@ -1,0 +1,87 @@
+"""Time the product's kernels in one process, without hashes, replicas, saves, sockets or ledger.
+
+The product's shortfall from this rate is an upper bound on what those cost together.
+"""
+
+import argparse
+import json
+import os
+import time
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.observation import Throughput
+from exactring.cluster.worker.allocator import configure_allocator
+from exactring.data.job_loading import load_job
+from exactring.data.schedule import Schedule
+from exactring.data.source import open_source
+from exactring.kernels.threads import ThreadPool
+from exactring.ring.dense_pipeline import Action, ChunkBatch, process_chunks
+from exactring.training.local_trainer import LocalTrainer
+from exactring.training.slice_trainer import SliceTrainer
+
+WARMUP_STEP_COUNT = 3
+
+
+def time_steps(job_path: Path, seconds: float) -> Throughput:
+    (job, paths), pool = load_job(job_path), ThreadPool(len(os.sched_getaffinity(0)))
+    source, schedule, context = open_source(job, paths.dataset), Schedule(job), pool.get_context()
+    model = LocalTrainer(job, source, pool)
+    layout, weights, state = model.layout, model.weights, model.held_state
+    trainer, chunks = SliceTrainer(job, layout, weights, pool), np.arange(layout.dense_chunk_count)
+    actions = np.full_like(
+        chunks, Action.COMPUTE_GRADIENTS | Action.UPDATE | Action.ADD_DIFFERENCES
+    )
+    counts = layout.chunk_value_counts[chunks], layout.chunk_compute_byte_counts[chunks]
+    batch = ChunkBatch(chunks, actions, *counts, weights.storage, weights.locations)
+    no_payloads = np.empty((len(chunks), 0, 2), np.int64)
+
+    def update_rows(step: int) -> None:
+        totals = trainer.get_embedding_gradients()
+        weights.add_embedding_differences(
+            state.apply_sparse(step, totals, True, pool.get_context())
+        )
+
+    def run_step(step: int) -> None:
+        samples = schedule.select_samples(step, schedule.find_cursor(step - 1))
+        trainer.run_forward(
+            step,
+            0,
+            samples.sample_count,
+            lambda start, stop: source.read_batch(samples.get_indices(start, stop), context),
+        )
+        trainer.run_backward(0)
+        row_update = pool.start_task(lambda: update_rows(step))
+        arrays = trainer.describe_gradients(0), state.describe_arrays(step), state.trees.arrays
+        process_chunks(context, batch, no_payloads, *arrays)
+        row_update.result()
+        state.commit()
+
+    for step in range(1, WARMUP_STEP_COUNT + 1):
+        run_step(step)
+    times_s, start_processor_s = [time.perf_counter()], time.process_time()
+    while times_s[-1] - times_s[0] < seconds:
+        run_step(WARMUP_STEP_COUNT + len(times_s))
+        times_s.append(time.perf_counter())
+    durations_s = np.diff(times_s)
+    return Throughput(
+        samples_per_second=job.global_batch_size / durations_s.mean(),
+        median_step_s=float(np.median(durations_s)),
+        p99_step_s=float(np.percentile(durations_s, 99)),
+        step_count=len(durations_s),
+        processor_s_per_step=(time.process_time() - start_processor_s) / len(durations_s),
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("job_path", type=Path)
+    parser.add_argument("seconds", type=float)
+    options = parser.parse_args()
+    configure_allocator()
+    print(json.dumps(time_steps(options.job_path, options.seconds)._asdict()))
+
+
+if __name__ == "__main__":
+    main()
