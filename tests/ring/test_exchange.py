@@ -81,5 +81,6 @@ def test_training_over_tls(tmp_path):
 
 def test_many_waves_and_frames(monkeypatch):
     monkeypatch.setattr(dense_flow, "_MIN_WAVE_VALUE_COUNT", 1)
+    monkeypatch.setattr(dense_flow, "_BATCH_VALUES_PER_THREAD", 10_000)
     monkeypatch.setattr(bundles, "MAX_BUNDLE_VALUE_COUNT", 20_000)
     check_training("mixed", ["ccc", "c", "cc"], thread_count=2, replica_count=3)

@@ -40,7 +40,10 @@ class Bundler:
         phase: Phase,
         segments: list[Segment],
         waves: list[int],
+        min_size: int = 0,
     ) -> None:
+        """A frame has up to MAX_BUNDLE_VALUE_COUNT values, or up to min_size if that is more."""
+        self._max_value_count = max(MAX_BUNDLE_VALUE_COUNT, min_size)
         self._context, self._kind, self._segments, self._waves = context, kind, segments, waves
         self._value_counts = [
             int(context.layout.chunk_value_counts[s.chunk_indices].sum()) for s in segments
@@ -87,8 +90,10 @@ class Bundler:
                 if len(self._unsent[key]) < len(items):
                     continue
                 parts = self._unsent.pop(key)
-            sizes = np.array([len(parts[i]) for i in items], _SIZE_TYPE).view(np.uint8)
-            self._context.send(key, np.concatenate([sizes, *(parts[i] for i in items)]))
+            sizes = np.array([len(parts[i]) for i in items], _SIZE_TYPE)
+            # np.concatenate would release the GIL for each part, and then wait for it.
+            payload = bytearray().join([sizes.data, *(parts[i].data for i in items)])
+            self._context.send(key, np.frombuffer(payload, np.uint8))
 
     def _list_bundles(self, hops_list: list[Hops]) -> list[_Bundle]:
         first_chunks = [segment.chunk_indices[0] for segment in self._segments]
@@ -105,7 +110,7 @@ class Bundler:
                 if route[0] == NO_PEER:
                     continue
                 bundle, total = open_bundles.get(route, (None, 0))
-                if bundle is None or total + self._value_counts[item] > MAX_BUNDLE_VALUE_COUNT:
+                if bundle is None or total + self._value_counts[item] > self._max_value_count:
                     bundle, total = _Bundle(FrameKey(self._kind, item, route[0]), [], route[1]), 0
                     bundles.append(bundle)
                 bundle.items.append(item)

@@ -21,16 +21,15 @@ from exactring.ring.packing import MalformedFrame
 # (journal/ring-step.md).
 WAVE_COUNT = 4
 _MIN_WAVE_VALUE_COUNT = 16 * CHUNK_VALUE_COUNT
-# A batch sends nothing until all its chunks are done, but each costs a kernel call.
-_BATCH_VALUES_PER_THREAD = 2 * CHUNK_VALUE_COUNT
-_MIN_BATCH_VALUE_COUNT = 4 * CHUNK_VALUE_COUNT
+# A batch sends nothing until all its chunks are done, but each costs a kernel call. The same holds
+# for frames and waves, so they grow with the threads too (journal/native-tasks.md).
+_BATCH_VALUES_PER_THREAD = 4 * CHUNK_VALUE_COUNT
 _PRIORITY = 2  # after the sparse tasks, whose path starts last
 
 
 class _TaskKey(NamedTuple):
     failpoint: str
     source: Bundler  # of the payloads
-    layer_index: int  # that the backward pass must have finished
     inputs: tuple[Hashable, ...]
     priority: tuple[int, ...]
 
@@ -45,10 +44,14 @@ class DenseFlow:
         value_counts = layout.chunk_value_counts[: layout.dense_chunk_count]
         segments = [Segment(index, np.array([index])) for index in range(len(value_counts))]
         # Wave 0 has the last layers, whose gradients come first.
-        wave_size = max(_MIN_WAVE_VALUE_COUNT, -(-layout.dense_parameter_count // WAVE_COUNT))
-        self._waves = ((layout.dense_parameter_count - value_counts.cumsum()) // wave_size).tolist()
+        thread_count = min(
+            member.thread_count for member in context.plan.members if member.computes
+        )
+        batch_size, total = thread_count * _BATCH_VALUES_PER_THREAD, layout.dense_parameter_count
+        wave_count = min(WAVE_COUNT, -(-total // max(_MIN_WAVE_VALUE_COUNT, batch_size)))
+        self._waves = ((total - value_counts.cumsum()) * wave_count // total).tolist()
         self._partials, self._totals, self._differences = (
-            Bundler(context, kind, phase, segments, self._waves)
+            Bundler(context, kind, phase, segments, self._waves, batch_size)
             for kind, phase in (
                 (Kind.DENSE_PARTIAL, routes.reduce),
                 (Kind.DENSE_TOTAL, routes.replicate),
@@ -66,31 +69,30 @@ class DenseFlow:
                 groups[key].append((chunk, actions))
         for key, members in groups.items():
             for batch in self._cut_batches(members):
-                run = functools.partial(self._run_batch, key, batch)
-                graph.add_task(run, key.inputs, key.priority)
+                layer_index, inputs = self._context.layout.layer_count, key.inputs
+                if key.source is self._partials:
+                    layer_index = self._layers[batch.chunk_indices[0]]
+                    inputs = (get_layer_event(layer_index), *inputs)
+                run = functools.partial(self._run_batch, key, batch, layer_index)
+                graph.add_task(run, inputs, key.priority)
 
     def _list_tasks(self, chunk: int) -> list[tuple[_TaskKey, int]]:
         """Order the work by how much of a chunk's path is still ahead, within a wave."""
         context, wave, tasks = self._context, self._waves[chunk], []
-        is_root, no_layer = bool(context.routes.is_root[chunk]), context.layout.layer_count
+        is_root = bool(context.routes.is_root[chunk])
         if context.computes:
-            layer = self._layers[chunk]
-            inputs = (get_layer_event(layer), PEERS_READY, *self._partials.list_events(chunk))
+            inputs = (PEERS_READY, *self._partials.list_events(chunk))
             priority = (_PRIORITY, wave, is_root, *self._partials.list_stages(chunk))
             has_targets = (self._totals if is_root else self._partials).has_targets(chunk)
             actions = Action.COMPUTE_GRADIENTS | Action.PACK_SUMS * has_targets
             if is_root and context.routes.is_holder[chunk]:
                 actions |= self._choose_update_actions(chunk)
-            tasks.append(
-                (_TaskKey("ring.reduce", self._partials, layer, inputs, priority), actions)
-            )
+            tasks.append((_TaskKey("ring.reduce", self._partials, inputs, priority), actions))
         if inputs := self._totals.list_events(chunk):
-            key = _TaskKey(
-                "ring.replicate", self._totals, no_layer, inputs, (_PRIORITY, wave, True)
-            )
+            key = _TaskKey("ring.replicate", self._totals, inputs, (_PRIORITY, wave, True))
             tasks.append((key, self._choose_update_actions(chunk)))
         if inputs := self._differences.list_events(chunk):
-            key = _TaskKey("ring.gather", self._differences, no_layer, inputs, (_PRIORITY + 1,))
+            key = _TaskKey("ring.gather", self._differences, inputs, (_PRIORITY + 1,))
             tasks.append((key, Action.GATHER | Action.ADD_DIFFERENCES))
         return tasks
 
@@ -105,17 +107,18 @@ class DenseFlow:
     def _cut_batches(self, members: list[tuple[int, int]]) -> list[ChunkBatch]:
         """Cut (chunk, actions) pairs into batches of about equal size."""
         layout, weights = self._context.layout, self._context.weights
-        size = max(_MIN_BATCH_VALUE_COUNT, _BATCH_VALUES_PER_THREAD * self._context.thread_count)
+        size = _BATCH_VALUES_PER_THREAD * self._context.thread_count
         table = np.array(members, np.int64)
         batch_count = -(-int(layout.chunk_value_counts[table[:, 0]].sum()) // size)
         batches = []
-        for rows in np.array_split(table, batch_count):
+        for rows in np.array_split(table, min(batch_count, len(table))):
             chunks, actions = rows.T.copy()
             counts = layout.chunk_value_counts[chunks], layout.chunk_compute_byte_counts[chunks]
             batches.append(ChunkBatch(chunks, actions, *counts, weights.storage, weights.locations))
         return batches
 
-    def _run_batch(self, key: _TaskKey, batch: ChunkBatch, _: list[Any]) -> None:
+    def _run_batch(self, key: _TaskKey, batch: ChunkBatch, layer_index: int, _: list[Any]) -> None:
+        """The backward pass has finished layer_index, which is the lowest that batch needs."""
         context, chunks, payloads = self._context, batch.chunk_indices.tolist(), []
         for chunk in chunks:
             failpoints.hit(key.failpoint)
@@ -126,7 +129,7 @@ class DenseFlow:
             context.pool.get_context(),
             batch,
             payload_table.reshape(len(chunks), len(payloads) // len(chunks), 2),
-            context.trainer.describe_gradients(key.layer_index),
+            context.trainer.describe_gradients(layer_index),
             context.held_state.describe_arrays(context.dataflow.step),
             context.held_state.trees.arrays,
         )
@@ -159,5 +162,7 @@ class DenseFlow:
                 self._differences.put(chunk, packed_differences[index])
             if actions & Action.REPORT:
                 reported.append(index)
-        if reported:
+        if len(reported) == len(chunks):  # selecting rows would release the GIL
+            context.record_digests(batch.chunk_indices, digests)
+        elif reported:
             context.record_digests(batch.chunk_indices[reported], digests[reported])
