@@ -8,10 +8,12 @@ from typing import Any, NamedTuple
 from exactring.kernels.threads import ThreadPool
 from exactring.ring.errors import LinkError
 from exactring.ring.frames import Frame, FrameKey, Header
+from exactring.ring.link_io import IoThread
 from exactring.ring.packing import MalformedFrame
 
 # Large tasks spread over the pool inside their kernels, so more threads only queue for the GIL.
 MAX_THREAD_COUNT = 3
+IS_POLLING = True
 
 
 class Decoded(NamedTuple):
@@ -65,6 +67,7 @@ class Dataflow:
         self.collective = self.finished_collective = self.step = 0
         self._pool, self._on_failure = pool, on_failure
         self._thread_count = min(pool.thread_count, MAX_THREAD_COUNT)
+        self._io_thread: IoThread | None = None  # whose sockets the caller serves
         self._changed = threading.Condition(threading.Lock())
         self._error: BaseException | None = None
         self._deferred_error: tuple[int, BaseException] | None = None
@@ -76,6 +79,10 @@ class Dataflow:
         self._ready: list[tuple[tuple[int, ...], int]] = []
         self._unfinished_count = self._helper_count = 0
         self._is_caller_waiting = self._has_passed_barrier = False
+
+    def share_sockets(self, io_thread: IoThread | None) -> None:
+        """Serve the sockets of io_thread between tasks, if the caller is the only task thread."""
+        self._io_thread = io_thread if self._thread_count == 1 and IS_POLLING else None
 
     def run(
         self,
@@ -96,11 +103,9 @@ class Dataflow:
                 self.raise_error()
                 caller_task()
             if after_barrier is not None:
-                while task := self._wait_for_task(until_barrier=True):
-                    self._run_task(*task)
+                self._run_tasks(until_barrier=True)
                 after_barrier()
-            while task := self._wait_for_task(until_barrier=False):
-                self._run_task(*task)
+            self._run_tasks(until_barrier=False)
         except BaseException as error:
             self.fail(error)
             self._wait_for_helpers()
@@ -209,6 +214,24 @@ class Dataflow:
         with self._changed:
             self.raise_error()
             return self._pop_task() if len(self._ready) >= minimum_ready_count else None
+
+    def _run_tasks(self, until_barrier: bool) -> None:
+        if self._io_thread is None:
+            while task := self._wait_for_task(until_barrier):
+                self._run_task(*task)
+            return
+        try:
+            should_wait = False
+            while self._unfinished_count:
+                self._io_thread.serve_sockets(should_wait)
+                task = self._take_task(minimum_ready_count=1)
+                if task:
+                    self._run_task(*task)
+                elif until_barrier and self._has_passed_barrier:
+                    return
+                should_wait = not task
+        finally:
+            self._io_thread.resume_serving()
 
     def _wait_for_task(self, until_barrier: bool) -> tuple[int, dict[Hashable, Any]] | None:
         with self._changed:

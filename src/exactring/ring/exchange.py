@@ -9,6 +9,7 @@ Failpoints, each hit once per segment or hop:
 """
 
 import functools
+import itertools
 import threading
 import time
 from collections.abc import Callable
@@ -111,6 +112,7 @@ class Ring:
                 {*targets, *self._tree.peers, *self._ready_targets},
             )
             self._dataflow.raise_error()
+            self._dataflow.share_sockets(self._links.find_only_io_thread())
 
     def synchronize_weights(self, step: int) -> WeightsDigest:
         """Check all compute weights, and return the hash of the committed state. It is a barrier.
@@ -132,8 +134,7 @@ class Ring:
         while the other workers finish, this thread calls start_next, which may use the trainer.
         """
         context = self._context
-        layer_indices = reversed(range(context.layout.layer_count if context.computes else 0))
-        backward_pass = [functools.partial(self._run_backward, index) for index in layer_indices]
+        backward_pass = self._list_backward_tasks() if context.computes else []
         with self._call_lock:
             context.records, self._note = StepRecords(), note
             self._dataflow.run(step, self._step_graph, backward_pass, start_next)
@@ -177,11 +178,22 @@ class Ring:
             self._send(FrameKey(Kind.READY, 0, peer), np.empty(0, np.uint8))
         self._dataflow.signal(PEERS_READY)
 
-    def _run_backward(self, layer_index: int) -> None:
+    def _list_backward_tasks(self) -> list[Callable[[], None]]:
+        """Finished layers are announced together, so that priorities alone order their tasks."""
+        layer_count = self._context.layout.layer_count
+        lowest_layer = self._context.trainer.lowest_finished_layer
+        edges = [layer_count, *range(lowest_layer, -1, -1)]
+        return [
+            functools.partial(self._run_backward, range(start, stop))
+            for stop, start in itertools.pairwise(edges)
+        ]
+
+    def _run_backward(self, layer_indices: range) -> None:
         start_s = time.perf_counter()
-        self._context.trainer.run_backward(layer_index)
+        self._context.trainer.run_backward(layer_indices.start)
         self._context.records.busy_seconds.append(time.perf_counter() - start_s)
-        self._dataflow.signal(get_layer_event(layer_index))
+        for index in layer_indices:
+            self._dataflow.signal(get_layer_event(index))
 
     def _summarize_step(self) -> Summary:
         context, records = self._context, self._context.records

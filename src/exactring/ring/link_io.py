@@ -1,11 +1,15 @@
 """The two ends of a one-way link, and the thread that serves their sockets.
 
 A compute thread writes its own frames, which spreads the cost of TLS. An I/O thread reads,
-writes what a full socket refused, sends pings and times out silent links.
+writes what a full socket refused, sends pings and times out silent links. A worker's only task
+thread does the reading and writing itself between its tasks, because two threads would hand each
+other the GIL at every TLS record (journal/link-io.md).
 """
 
+import contextlib
 import os
 import select
+import socket
 import ssl
 import threading
 import time
@@ -29,6 +33,7 @@ from exactring.ring.packing import MalformedFrame
 _PINGS_PER_TIMEOUT = 4
 _MAX_BACKLOG_BYTES = 64 << 20
 _MAX_JOINED_BYTES = 32 << 10
+_TLS_RECORD_BYTES = 16 << 10
 _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 NO_PAYLOAD = np.empty(0, np.uint8)
 
@@ -101,16 +106,16 @@ class IncomingLink:
 class OutgoingLink:
     """A failed write only closes the link: the receiver, or its other neighbours, report it."""
 
-    def __init__(self, connection: Connection, watch: Callable[["OutgoingLink"], None]) -> None:
+    def __init__(self, connection: Connection, io_thread: "IoThread") -> None:
         self.connection = connection
         self.sent_byte_count = 0
-        self._watch = watch
+        self._io_thread = io_thread
         self._changed = threading.Condition(threading.Lock())
         self._urgent: deque[list[memoryview]] = deque()
         self._bulk: deque[list[memoryview]] = deque()
         self._current: list[memoryview] = []
         self._backlog_bytes = 0
-        self._is_broken = self._is_discarding = False
+        self._is_broken = self._is_discarding = self._is_corked = False
         # The one thread that sets this writes until the queues are empty or the socket is full.
         self._has_writer = False
 
@@ -121,6 +126,7 @@ class OutgoingLink:
             buffers = [memoryview(header), payload.data]
         with self._changed:
             while not is_urgent and self._backlog_bytes > _MAX_BACKLOG_BYTES:
+                self._io_thread.resume_serving()
                 self._changed.wait()
             if self._is_broken or (self._is_discarding and not is_urgent):
                 return
@@ -137,7 +143,7 @@ class OutgoingLink:
             while self._current or self._take_next_frame():
                 self._write_current_frame()
         except _WOULD_BLOCK:
-            self._watch(self)
+            self._io_thread.watch_until_writable(self)
         except OSError:
             self._is_broken = True
             self.discard_bulk_frames()
@@ -169,21 +175,36 @@ class OutgoingLink:
         stream, buffers = self.connection.socket, self._current
         # After a refusal, TLS needs the same buffer again, which this provides.
         is_tls = isinstance(stream, ssl.SSLSocket)
-        byte_count = stream.send(buffers[0]) if is_tls else stream.sendmsg(buffers)
-        while buffers and byte_count >= len(buffers[0]):
-            byte_count -= len(buffers.pop(0))
-        if byte_count:
-            buffers[0] = buffers[0][byte_count:]
+        # Each TLS record is a system call of its own, and would leave as a short packet.
+        self._set_cork(is_tls and sum(map(len, buffers)) > _TLS_RECORD_BYTES)
+        while buffers:
+            byte_count = stream.send(buffers[0]) if is_tls else stream.sendmsg(buffers)
+            while buffers and byte_count >= len(buffers[0]):
+                byte_count -= len(buffers.pop(0))
+            if byte_count:
+                buffers[0] = buffers[0][byte_count:]
+        self._set_cork(False)
+
+    def _set_cork(self, is_corked: bool) -> None:
+        if is_corked != self._is_corked:
+            self.connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, is_corked)
+            self._is_corked = is_corked
 
 
 class IoThread:
+    """One other thread may serve the sockets for a while. This one then only checks the links."""
+
     def __init__(self, timeout_s: float, ping: bytes, sink: FrameSink) -> None:
         self._timeout_s, self._ping, self._sink = timeout_s, ping, sink
         self._poller = select.epoll()
-        self._stop_event = os.eventfd(0)
-        self._poller.register(self._stop_event, select.EPOLLIN)
+        self._wake_event = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        self._poller.register(self._wake_event, select.EPOLLIN)
         self._incoming: dict[int, IncomingLink] = {}
-        self._outgoing: dict[int, OutgoingLink] = {}
+        self._outgoing: list[OutgoingLink] = []
+        self._full_links: dict[int, OutgoingLink] = {}
+        self._serve_lock, self._watch_lock = threading.Lock(), threading.Lock()
+        self._is_serving, self._is_stopped = threading.Event(), False
+        self._is_serving.set()
         self._thread = threading.Thread(target=self._run_io_loop, name="ring-io", daemon=True)
         self._thread.start()
 
@@ -194,43 +215,77 @@ class IoThread:
 
     def add_outgoing(self, connection: Connection) -> OutgoingLink:
         connection.socket.setblocking(False)
-        link = OutgoingLink(connection, self._watch_until_writable)
-        # A hang-up is reported even without a request, so a link is registered only while full.
-        self._outgoing[connection.socket.fileno()] = link
+        self._outgoing.append(link := OutgoingLink(connection, self))
         return link
 
+    def watch_until_writable(self, link: OutgoingLink) -> None:
+        # A hang-up is reported even without a request, so a link is registered only while full.
+        with self._watch_lock:
+            self._full_links[link.connection.socket.fileno()] = link
+            self._poller.register(link.connection.socket, select.EPOLLOUT)
+
+    def serve_sockets(self, should_wait: bool) -> None:
+        """Serve the ready sockets, in place of the I/O thread until resume_serving.
+
+        should_wait waits for one, or for wake_server. It is only safe after a call without it.
+        """
+        if self._is_serving.is_set():
+            self._is_serving.clear()
+        self._serve_events(self._poller.poll(None if should_wait else 0))
+
+    def resume_serving(self) -> None:
+        self._is_serving.set()
+
+    def wake_server(self) -> None:
+        os.eventfd_write(self._wake_event, 1)
+
     def stop(self) -> None:
-        os.eventfd_write(self._stop_event, 1)
+        self._is_stopped = True
+        self.resume_serving()
+        self.wake_server()
         self._thread.join()
         self._poller.close()
-        os.close(self._stop_event)
-
-    def _watch_until_writable(self, link: OutgoingLink) -> None:
-        self._poller.register(link.connection.socket, select.EPOLLOUT)
+        os.close(self._wake_event)
 
     def _run_io_loop(self) -> None:
         interval_s = self._timeout_s / _PINGS_PER_TIMEOUT
         next_check_s = time.monotonic() + interval_s
         try:
-            while True:
+            while not self._is_stopped:
+                if not self._is_serving.is_set():
+                    self._is_serving.wait(next_check_s - time.monotonic())
                 # Silence is judged as of the time before the poll, so that a pause of this
                 # process is never blamed on a peer.
                 now_s = time.monotonic()
-                for descriptor, _ in self._poller.poll(max(0.0, next_check_s - now_s)):
-                    if descriptor == self._stop_event:
-                        return
-                    self._serve_link(descriptor)
+                events = self._poller.poll(max(0.0, next_check_s - now_s))
+                self._serve_events(events)
+                if events and not self._is_serving.is_set():
+                    self.wake_server()  # it may be waiting for one of these events
                 if now_s >= next_check_s:
                     next_check_s = now_s + interval_s
                     self._check_links(now_s)
         except BaseException as error:
             self._sink.fail(error)
 
-    def _serve_link(self, descriptor: int) -> None:
-        if descriptor in self._outgoing:
+    def _serve_events(self, events: list[tuple[int, int]]) -> None:
+        """Both threads may get the same event, so each must be harmless when it is repeated."""
+        with self._serve_lock:
+            for descriptor, _ in events:
+                if descriptor in self._incoming:
+                    self._read_link(descriptor)
+                elif descriptor in self._full_links:
+                    self._write_link(descriptor)
+                elif descriptor == self._wake_event:
+                    with contextlib.suppress(BlockingIOError):
+                        os.eventfd_read(descriptor)
+
+    def _write_link(self, descriptor: int) -> None:
+        with self._watch_lock:
             self._poller.unregister(descriptor)
-            self._outgoing[descriptor].write_frames()
-            return
+            link = self._full_links.pop(descriptor)
+        link.write_frames()
+
+    def _read_link(self, descriptor: int) -> None:
         link = self._incoming[descriptor]
         try:
             if link.read_frames():
@@ -241,7 +296,7 @@ class IoThread:
         del self._incoming[descriptor]
 
     def _check_links(self, now_s: float) -> None:
-        for outgoing in list(self._outgoing.values()):
+        for outgoing in list(self._outgoing):
             outgoing.send(self._ping, NO_PAYLOAD, is_urgent=True)
         for link in list(self._incoming.values()):
             if now_s - link.last_activity_s > self._timeout_s:

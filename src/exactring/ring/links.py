@@ -53,6 +53,9 @@ class Links:
             if not (is_remote_only and self._is_local(self._get_peer(link_id)))
         )
 
+    def find_only_io_thread(self) -> IoThread | None:
+        return self._io_threads[0] if len(self._io_threads) == 1 else None
+
     def connect(self, sources: Iterable[int], targets: Iterable[int]) -> None:
         """Open the links to targets. Links from sources are adopted whenever they arrive.
 
@@ -80,10 +83,12 @@ class Links:
         link.send(encode_header(self._key, header), payload, is_urgent)
 
     def interrupt(self) -> None:
-        """Unblock connect and send, from any thread."""
+        """Unblock connect, send and IoThread.serve_sockets, from any thread."""
         with self._lock:
             self._is_interrupted = True
             dialing, links = list(self._dialing), list(self._outgoing.values())
+            for thread in self._io_threads:
+                thread.wake_server()
         for connection in dialing:
             connection.close()
         for link in links:
@@ -99,8 +104,10 @@ class Links:
             link.send(goodbye, NO_PAYLOAD, is_urgent=True)
         for link in list(self._outgoing.values()):
             link.wait_until_sent(deadline_s)
-        while self._io_threads:
-            self._io_threads.pop().stop()
+        with self._lock:  # interrupt must not write to a descriptor that stop has closed
+            io_threads, self._io_threads = self._io_threads, []
+        for thread in io_threads:
+            thread.stop()
         for connection in self._connections:
             connection.close()
 

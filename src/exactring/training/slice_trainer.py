@@ -52,6 +52,10 @@ class SliceTrainer:
         self._embedding_lock = threading.Lock()
         self._reset(sample_count=0)
 
+    @property
+    def lowest_finished_layer(self) -> int:
+        return self._micro_batch.lowest_layer
+
     def run_forward(self, step: int, start: int, stop: int, read_batch: ReadBatch) -> None:
         """Start the positions start to stop of a step's batch."""
         self._reset(stop - start)
