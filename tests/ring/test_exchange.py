@@ -74,9 +74,11 @@ def test_fewer_samples_and_chunks_than_workers():
     check_training("dense", ["cccc", "cccc", "ccc"], replica_count=3)
 
 
-def test_training_over_tls(tmp_path):
+@pytest.mark.parametrize(("machines", "thread_count"), [(["cc", "c", "c"], 1), (["c", "c"], 4)])
+def test_training_over_tls(tmp_path, machines, thread_count):
     create_credentials(tmp_path / "credentials")
-    check_training("mixed", ["cc", "c", "c"], tls=load_tls_contexts(tmp_path / "credentials"))
+    tls = load_tls_contexts(tmp_path / "credentials")
+    check_training("mixed", machines, thread_count=thread_count, tls=tls)
 
 
 def test_many_waves_and_frames(monkeypatch):

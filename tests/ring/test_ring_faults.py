@@ -9,6 +9,8 @@ from concurrent.futures import FIRST_EXCEPTION, wait
 import numpy as np
 import pytest
 
+from exactring.cluster.network.certificates import create_credentials
+from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.ring import link_io
 from exactring.ring.bundles import Bundler
 from exactring.ring.errors import ChecksumError, LinkError, RingAborted, RingError
@@ -222,6 +224,30 @@ def test_a_full_backlog_only_delays_senders(monkeypatch, expected_digest):
             for link in worker.ring._links._outgoing.values():
                 link.connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
         assert cluster.run_all(lambda worker: worker.run_step(1))[0].digest == expected_digest
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+def test_a_full_backlog_does_not_stall_a_thread_that_serves_its_own_sockets(
+    monkeypatch, tmp_path, expected_digest, uses_tls
+):
+    monkeypatch.setattr(link_io, "_MAX_BACKLOG_BYTES", 1)
+    create_credentials(tmp_path / "credentials")
+    tls = load_tls_contexts(tmp_path / "credentials" if uses_tls else None)
+    # With this timeout, no link check can flush a backlog before run_all gives up.
+    with start_cluster(JOB, MACHINES, tls=tls, link_timeout_s=3600.0) as cluster:
+        for worker in cluster.workers:
+            for link in worker.ring._links._outgoing.values():
+                link.connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+        assert cluster.run_all(lambda worker: worker.run_step(1))[0].digest == expected_digest
+
+
+def test_an_abort_wakes_a_thread_that_waits_on_its_sockets():
+    with start_cluster(JOB, ["c", "c"], link_timeout_s=3600.0) as cluster:
+        worker = cluster.workers[0]
+        future = cluster.executor.submit(worker.run_step, 1)
+        wait([future], timeout=1.0)
+        worker.ring.abort()
+        assert isinstance(future.exception(timeout=120), RingAborted)
 
 
 def test_close_leaves_no_thread_behind():

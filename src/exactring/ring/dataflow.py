@@ -2,6 +2,7 @@
 
 import heapq
 import threading
+import time
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import Any, NamedTuple
 
@@ -13,7 +14,6 @@ from exactring.ring.packing import MalformedFrame
 
 # Large tasks spread over the pool inside their kernels, so more threads only queue for the GIL.
 MAX_THREAD_COUNT = 3
-IS_POLLING = True
 
 
 class Decoded(NamedTuple):
@@ -61,12 +61,13 @@ class Graph:
 class Dataflow:
     """One generation's collectives, one after the other, on the caller and the pool's threads."""
 
-    def __init__(self, pool: ThreadPool, on_failure: Callable[[], None]) -> None:
+    def __init__(self, pool: ThreadPool, thread_count: int, on_failure: Callable[[], None]) -> None:
         # The largest payload of each (kind, item) that may arrive in any collective.
         self.payload_limits: dict[tuple[int, int], int] = {}
         self.collective = self.finished_collective = self.step = 0
+        self.idle_seconds = 0.0  # for which the caller has had no task in this collective
         self._pool, self._on_failure = pool, on_failure
-        self._thread_count = min(pool.thread_count, MAX_THREAD_COUNT)
+        self._thread_count = min(thread_count, MAX_THREAD_COUNT)
         self._io_thread: IoThread | None = None  # whose sockets the caller serves
         self._changed = threading.Condition(threading.Lock())
         self._error: BaseException | None = None
@@ -82,7 +83,7 @@ class Dataflow:
 
     def share_sockets(self, io_thread: IoThread | None) -> None:
         """Serve the sockets of io_thread between tasks, if the caller is the only task thread."""
-        self._io_thread = io_thread if self._thread_count == 1 and IS_POLLING else None
+        self._io_thread = io_thread if self._thread_count == 1 else None
 
     def run(
         self,
@@ -165,7 +166,7 @@ class Dataflow:
             if self._deferred_error is not None and self.collective > self._deferred_error[0]:
                 raise self._deferred_error[1]
             self._received, self._values, self._has_passed_barrier = set(), {}, False
-            self._unfinished_count = len(graph.tasks)
+            self._unfinished_count, self.idle_seconds = len(graph.tasks), 0.0
             self._missing_counts = [len(task.inputs) for task in graph.tasks]
             if graph.barrier_index is not None:
                 self._missing_counts[graph.barrier_index] = graph.barrier_index
@@ -223,7 +224,7 @@ class Dataflow:
         try:
             should_wait = False
             while self._unfinished_count:
-                self._io_thread.serve_sockets(should_wait)
+                self.idle_seconds += self._io_thread.serve_sockets(should_wait)
                 task = self._take_task(minimum_ready_count=1)
                 if task:
                     self._run_task(*task)
@@ -241,8 +242,9 @@ class Dataflow:
                     return self._pop_task()
                 if until_barrier and self._has_passed_barrier:
                     break
-                self._is_caller_waiting = True
+                self._is_caller_waiting, start_s = True, time.perf_counter()
                 self._changed.wait()
+                self.idle_seconds += time.perf_counter() - start_s
                 self._is_caller_waiting = False
             return None
 

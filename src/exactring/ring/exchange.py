@@ -68,7 +68,8 @@ class Ring:
         pool: ThreadPool,
     ) -> None:
         """A holder-only worker never uses weights or trainer."""
-        self._dataflow = dataflow = Dataflow(pool, lambda: self._links.interrupt())
+        thread_count = 1 if plan.has_many_links else pool.thread_count
+        self._dataflow = dataflow = Dataflow(pool, thread_count, lambda: self._links.interrupt())
         self._links = Links(endpoint, plan, rank, dataflow)
         routes = compute_routes(plan, rank)
         self._context = context = RingContext(
@@ -100,6 +101,11 @@ class Ring:
     def busy_seconds(self) -> float:
         """The time in the backward and gradient kernels in the current or last step."""
         return sum(self._context.records.busy_seconds)
+
+    @property
+    def idle_seconds(self) -> float:
+        """The time that the current or last collective has waited for other workers."""
+        return self._dataflow.idle_seconds
 
     def connect(self) -> None:
         routes = self._context.routes

@@ -224,14 +224,19 @@ class IoThread:
             self._full_links[link.connection.socket.fileno()] = link
             self._poller.register(link.connection.socket, select.EPOLLOUT)
 
-    def serve_sockets(self, should_wait: bool) -> None:
+    def serve_sockets(self, should_wait: bool) -> float:
         """Serve the ready sockets, in place of the I/O thread until resume_serving.
 
         should_wait waits for one, or for wake_server. It is only safe after a call without it.
+        Return the seconds of waiting.
         """
         if self._is_serving.is_set():
             self._is_serving.clear()
-        self._serve_events(self._poller.poll(None if should_wait else 0))
+        start_s = time.perf_counter()
+        events = self._poller.poll(None if should_wait else 0)
+        wait_s = time.perf_counter() - start_s
+        self._serve_events(events)
+        return wait_s
 
     def resume_serving(self) -> None:
         self._is_serving.set()

@@ -66,9 +66,7 @@ class Links:
                 return
             self._missing_sources = {i for peer in sources for i in self._list_link_ids(peer)}
             self._target_ids = {peer: self._list_link_ids(peer) for peer in targets}
-            thread_count = (
-                self._plan.members[self._rank].thread_count // _COMPUTE_THREADS_PER_IO_THREAD
-            )
+            thread_count = self._count_threads(self._rank) // _COMPUTE_THREADS_PER_IO_THREAD
             ping = self._encode_signal(Kind.PING, 0)
             for _ in range(max(1, min(thread_count, len(self._missing_sources)))):
                 self._io_threads.append(IoThread(self._plan.link_timeout_s, ping, self._sink))
@@ -114,9 +112,12 @@ class Links:
     def _list_link_ids(self, peer: int) -> range:
         """One connection encrypts on one thread at a time, so many threads need several."""
         members = self._plan.members
-        thread_count = min(members[peer].thread_count, members[self._rank].thread_count)
+        thread_count = min(self._count_threads(peer), self._count_threads(self._rank))
         count = min(max(1, thread_count // _COMPUTE_THREADS_PER_LINK), _MAX_LINKS_PER_PEER)
         return range(peer, count * len(members), len(members))
+
+    def _count_threads(self, rank: int) -> int:
+        return 1 if self._plan.has_many_links else self._plan.members[rank].thread_count
 
     def _get_peer(self, link_id: int) -> int:
         return link_id % len(self._plan.members)

@@ -4,6 +4,8 @@ from typing import Literal, NamedTuple
 
 from exactring.job.arrays import Int32Array
 
+_MAX_THREADED_MEMBER_COUNT = 3
+
 
 class RingMember(NamedTuple):
     machine: str
@@ -20,3 +22,11 @@ class RingPlan(NamedTuple):
     holders: Int32Array  # (chunks, replicas): distinct ranks, the owner first
     shape: Literal["auto", "rings", "flat"]
     link_timeout_s: float
+
+    @property
+    def has_many_links(self) -> bool:
+        """Then each worker runs tasks and links on one thread, and only kernels on the others.
+
+        Threads that serve many links at once mostly wait for the GIL (journal/link-io.md).
+        """
+        return len(self.members) > _MAX_THREADED_MEMBER_COUNT

@@ -18,6 +18,7 @@ class WorkSplit:
         self._computes = thread_counts > 0
         self._step_count = 0
         worker_count = np.count_nonzero(self._computes)
+        self._speeds = np.ones(worker_count)  # per thread, relative to the median; only reported
         self._adapts = 1 < worker_count <= sample_count // _MIN_MEASURED_SAMPLE_COUNT
 
     def get_slice(self, rank: int) -> tuple[int, int]:
@@ -26,19 +27,25 @@ class WorkSplit:
         total, count = int(self._shares.sum()), self._sample_count
         return before * count // total, (before + share) * count // total
 
-    def record_times(self, busy_times_us: Int64Array) -> None:
-        """Move the shares toward equal times: quickly at first, then slowly, to ignore noise."""
+    def record_times(self, compute_times_us: Int64Array, busy_times_us: Int64Array) -> None:
+        """Move the shares toward equal busy times: quickly at first, then slowly, to ignore noise.
+
+        A busy time also has the work that does not shrink with a slice, such as packing, TLS and
+        updates. A compute time has only the work on samples, so it tells a worker's speed.
+        """
         self._step_count += 1
         if not self._adapts or self._step_count == 1:  # the first step faults its memory in
             return
         times = np.maximum(busy_times_us[self._computes], 1)
         shares, threads = self._shares[self._computes], self._thread_counts[self._computes]
+        damping = min(1 + self._step_count // 3, _MAX_DAMPING)
+        speeds = shares / threads / np.maximum(compute_times_us[self._computes], 1)
+        self._speeds += (speeds / np.median(speeds) - self._speeds) / damping
         targets = np.clip(shares * (times.sum() // len(times)) // times, shares // 2, shares * 2)
-        shares = shares + (targets - shares) // min(1 + self._step_count // 3, _MAX_DAMPING)
+        shares = shares + (targets - shares) // damping
         shares = shares * (threads.sum() * _UNIT) // shares.sum()
         self._shares[self._computes] = np.clip(shares, threads * _UNIT // 8, threads * _UNIT * 4)
 
     def list_slow_ranks(self) -> list[int]:
-        speeds = self._shares // np.maximum(self._thread_counts, 1)
-        limit = np.median(speeds[self._computes]) * _SLOW_PERCENT / 100
-        return [int(rank) for rank in np.flatnonzero(self._computes & (speeds < limit))]
+        is_slow = self._speeds < _SLOW_PERCENT / 100
+        return [int(rank) for rank in np.flatnonzero(self._computes)[is_slow]]

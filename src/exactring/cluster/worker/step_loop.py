@@ -24,7 +24,8 @@ from exactring.training.held_state import HeldState
 from exactring.training.step_summary import summarize_step
 from exactring.training.work_split import WorkSplit
 
-_SAMPLE_COUNT, _INDEX_DIGEST, _BUSY_TIME_US, _VOTE = range(4)  # the columns of a step's notes
+# The columns of a step's notes.
+_SAMPLE_COUNT, _INDEX_DIGEST, _COMPUTE_TIME_US, _BUSY_TIME_US, _VOTE = range(5)
 
 
 class StepLoop:
@@ -153,7 +154,7 @@ class StepLoop:
             tensor_hashes=outcome.digest.tensor_hashes,
         )
         self._memory.commit_step(link_entry(job, previous, entry), self._start.generation)
-        self._split.record_times(notes[:, _BUSY_TIME_US])
+        self._split.record_times(notes[:, _COMPUTE_TIME_US], notes[:, _BUSY_TIME_US])
         return None, combine_votes(notes[:, _VOTE])
 
     def _select_slice(self, step: int, cursor: int) -> SlicePass:
@@ -161,9 +162,15 @@ class StepLoop:
         return SlicePass(self._engine, self._resources, step, cursor, positions)
 
     def _exchange_step(self, step: int, slice_pass: SlicePass) -> StepOutcome:
+        started_at_s = time.monotonic()
+
         def write_note() -> Int64Array:
-            busy_time_us = int((slice_pass.forward_time_s + self._ring.busy_seconds) * 1e6)
-            note = [*slice_pass.summarize_reads(), busy_time_us, self._cast_vote()]
+            times_s = (
+                self._ring.busy_seconds,
+                time.monotonic() - started_at_s - self._ring.idle_seconds,
+            )
+            times_us = [max(0, int((slice_pass.forward_time_s + t) * 1e6)) for t in times_s]
+            note = [*slice_pass.summarize_reads(), *times_us, self._cast_vote()]
             return np.array(note, np.uint64).view(np.int64)
 
         def prefetch_next() -> SlicePass:
