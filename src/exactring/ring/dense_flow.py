@@ -48,7 +48,7 @@ class DenseFlow:
             member.thread_count for member in context.plan.members if member.computes
         )
         batch_size, total = thread_count * _BATCH_VALUES_PER_THREAD, layout.dense_parameter_count
-        wave_count = min(WAVE_COUNT, -(-total // max(_MIN_WAVE_VALUE_COUNT, batch_size)))
+        wave_count = min(WAVE_COUNT, -(-total // max(_MIN_WAVE_VALUE_COUNT, batch_size // 2)))
         self._waves = ((total - value_counts.cumsum()) * wave_count // total).tolist()
         self._partials, self._totals, self._differences = (
             Bundler(context, kind, phase, segments, self._waves, batch_size)
