@@ -236,3 +236,10 @@ def test_blocks_give_the_records_of_the_standard_parser(preparer, monkeypatch, s
     records = [row for chunk in chunks for row in chunk.table.to_pylist()]
     rows = [[row["a"] or "", row["b"] or ""] for row in records]
     assert rows == [row for row in csv.reader(io.StringIO(text, newline="")) if row][1:]
+
+
+def test_only_the_columns_that_are_read_must_be_utf8(preparer):
+    content = b"x,note,default\n1,\xff,0\n2,a,1\n"
+    assert preparer.prepare_text(content, ignore=["note"]).manifest.record_count == 2
+    with pytest.raises(InputError, match="line 2 is not utf-8"):
+        preparer.prepare_text(content)

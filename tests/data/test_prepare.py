@@ -1,10 +1,14 @@
 import bisect
+import errno
 import hashlib
 import itertools
+import os
 import random
+import threading
 from collections import Counter
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
@@ -13,8 +17,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring.data.encoding import encode_inputs
+from exactring.data.fitting.prepare_input import PrepareInput
 from exactring.data.manifest import list_preprocessing_files
 from exactring.data.options import ColumnFilter, PrepareOptions
+from exactring.data.parallel import OrderedPool
 from exactring.data.prepare import prepare_dataset
 from exactring.errors import InputError
 from exactring.job.arrays import MISSING_LEVEL, Batch
@@ -261,3 +267,80 @@ def test_existing_output_is_never_lost(preparer, tmp_path):
         prepare_dataset(table, tmp_path, options)
     assert_batches_equal(preparer.read_records(), expected)
     assert list(tmp_path.iterdir()) == [preparer.output]
+
+
+@pytest.mark.parametrize("max_cache_bytes", [0, 20_000, 1 << 30])
+def test_row_cache_saves_a_read_and_changes_nothing(
+    preparer, use_small_buffers, monkeypatch, max_cache_bytes
+):
+    table, options = build_typed_table(900), {"keys": ["opened"], "excluded_rows": [(90, 300)]}
+    expected = preparer.prepare_inputs(table, **options)
+    monkeypatch.setattr("exactring.data.fitting.parsed_rows.MAX_CACHE_BYTES", max_cache_bytes)
+    map_rows = mock.create_autospec(PrepareInput.map_rows, side_effect=PrepareInput.map_rows)
+    monkeypatch.setattr(PrepareInput, "map_rows", map_rows)
+    assert preparer.prepare_inputs(table, **options) == expected
+    assert map_rows.call_count == (1 if max_cache_bytes == 1 << 30 else 2)
+    assert all(path.is_file() for path in preparer.output.iterdir())
+
+
+@pytest.mark.parametrize("outcome", [OSError(errno.EDQUOT, "quota"), 10])
+def test_failed_or_short_cache_write_changes_nothing(
+    preparer, use_small_buffers, monkeypatch, outcome
+):
+    table = build_typed_table(900)
+    expected = preparer.prepare_inputs(table)
+    outcomes = itertools.chain([mock.DEFAULT] * 3, [outcome], itertools.repeat(mock.DEFAULT))
+    monkeypatch.setattr("os.writev", mock.Mock(wraps=os.writev, side_effect=outcomes))
+    assert preparer.prepare_inputs(table, worker_count=1) == expected
+
+
+def test_stacked_columns_equal_single_ones(preparer, use_small_buffers):
+    generator = random.Random(5)
+    choices = {
+        **dict.fromkeys(["key_a", "key_b", "key_c"], ("a", " a", "b", "NA", "é", "rare")),
+        **dict.fromkeys(["plain_a", "plain_b", "plain_c"], ("1.5", "-9", "NA", "7", " 12")),
+        "dollars": ("$1.5", "$20", "3"),
+        "euros": ("€1.5", "€20", "3"),
+    }
+    columns = {name: generator.choices(texts, k=400) for name, texts in choices.items()}
+    table = pa.table(columns | {"default": [0, 1] * 200})
+    options = {"missing_values": ["key_c=b", "plain_c=-9"], "excluded_rows": [(50, 120)]}
+    preparer.prepare_inputs(table, **options)
+    batch = preparer.read_records()
+    for name, actual in zip(sorted(choices), _list_features(batch), strict=True):
+        preparer.prepare_inputs(table, ignore=list(choices.keys() - {name}), **options)
+        single = preparer.read_records()
+        assert np.hstack((single.levels, single.categories))[:, 0].tolist() == actual.tolist()
+
+
+def _list_features(batch):
+    """Return the columns of test_stacked_columns_equal_single_ones in the order of their names."""
+    return [*batch.levels.T[:2], *batch.categories.T, *batch.levels.T[2:]]
+
+
+def test_currencies_in_different_chunks_are_refused(preparer, use_small_buffers):
+    table = pa.table({"x": ["$5", *["1"] * 998, "€6"], "default": [0, 1] * 500})
+    with pytest.raises(InputError, match=r"row 1000: .*another currency"):
+        preparer.prepare_inputs(table, worker_count=1)
+
+
+def test_notation_is_found_beyond_the_first_chunk(preparer, use_small_buffers):
+    days = [*["01/02/2024"] * 500, *["13/02/2024"] * 500]
+    result = preparer.prepare_inputs(pa.table({"day": days, "default": [0, 1] * 500}))
+    assert result.manifest.preprocessing.numeric_columns[0].edges == (19766,)
+
+
+def test_error_of_a_task_precedes_that_of_a_later_item():
+    has_failed = threading.Event()
+
+    def list_items():
+        yield 1
+        has_failed.set()
+        raise InputError("second item")
+
+    def fail_task(item):
+        has_failed.wait()
+        raise InputError("first item")
+
+    with OrderedPool(2) as pool, pytest.raises(InputError, match="first item"):
+        list(pool.map_items(fail_task, list_items()))

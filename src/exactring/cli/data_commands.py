@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Any, cast
 
 from typer import Argument, Option
 
+from exactring.cli.imports import shorten_imports
 from exactring.cli.options import JobArgument, JsonOption
 from exactring.cli.output import print_json
 from exactring.data.manifest import RESERVED_CATEGORY_COUNT, PercentMode
@@ -125,7 +126,8 @@ def run_prepare(
     dialect = Dialect(
         separator=separator, decimal_mark=decimal_mark, header_rows=header_rows, encoding=encoding
     )
-    from exactring.data.prepare import prepare_dataset
+    with shorten_imports():
+        from exactring.data.prepare import prepare_dataset
 
     _print_dataset(prepare_dataset(inputs, output, options, dialect, workers), as_json)
 

@@ -1,12 +1,15 @@
 """From raw tables to an immutable dataset whose hash depends only on rows and options."""
 
 import os
+import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
+from exactring.data.encoding import build_feature_parser
 from exactring.data.fitting.fit import fit_columns
+from exactring.data.fitting.passes import Passes
 from exactring.data.fitting.prepare_input import PrepareInput
 from exactring.data.fitting.reuse import StoredFeatures
 from exactring.data.fitting.schema import infer_schema
@@ -53,22 +56,31 @@ def prepare_dataset(
     if stored is not None:
         options, rules = stored.adopt_options(options, rules), stored.preprocessing.rules
     names = None if stored is None else stored.preprocessing.list_feature_names()
-    with _stage_dataset(Path(output_directory)) as directory, OrderedPool(worker_count) as pool:
+    with (
+        _stage_dataset(Path(output_directory)) as directory,
+        tempfile.TemporaryDirectory(dir=directory) as spill_directory,
+        OrderedPool(worker_count) as pool,
+    ):
         data = PrepareInput(
             sources, options, rules, dialect or Dialect(), pool, warnings.add, names
         )
-        manifest, spellings = _write_dataset(data, stored, directory)
+        manifest, spellings = _write_dataset(data, stored, directory, Path(spill_directory))
     return PrepareResult(hash_manifest(manifest), manifest, tuple(sorted(warnings)), spellings)
 
 
 def _write_dataset(
-    data: PrepareInput, stored: StoredFeatures | None, directory: Path
+    data: PrepareInput, stored: StoredFeatures | None, directory: Path, spill_directory: Path
 ) -> tuple[Manifest, dict[str, str]]:
     schema = infer_schema(data)
     if stored is None:
-        fitted = fit_columns(data, schema, directory)
+        parser = schema.build_feature_parser(data.rules)
     else:
-        fitted = stored.copy_columns(data, directory)
+        parser = build_feature_parser(stored.preprocessing)
+    passes = Passes(data, parser, schema.keys, spill_directory / "rows")
+    if stored is None:
+        fitted = fit_columns(passes, schema.spellings, directory, spill_directory / "keys")
+    else:
+        fitted = stored.copy_columns(passes, directory)
     _check_exclusions(data, fitted.record_count)
     preprocessing = Preprocessing(
         label=data.label,
@@ -78,8 +90,7 @@ def _write_dataset(
         numeric_columns=fitted.numeric_columns,
         categorical_columns=fitted.categorical_columns,
     )
-    writer = DatasetWriter(data, preprocessing, schema.keys, fitted.record_count, directory)
-    manifest = writer.write_files()
+    manifest = DatasetWriter(passes, preprocessing, fitted.record_count, directory).write_files()
     _check_label_counts(data, manifest)
     write_durably(directory / MANIFEST_NAME, encode_manifest(manifest))
     return manifest, schema.spellings

@@ -2,19 +2,22 @@
 
 import hashlib
 import re
-import tempfile
-from contextlib import ExitStack
-from functools import partial
+from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
-from exactring.data.fitting.key_counts import KeyCounter
-from exactring.data.fitting.prepare_input import PrepareInput
-from exactring.data.fitting.quantiles import QuantileSampler, SamplingRanks
-from exactring.data.fitting.row_selection import IncludedRows
-from exactring.data.fitting.schema import Schema
+from exactring.data.features import NumericKind
+from exactring.data.fitting.key_counts import (
+    CountedKeys,
+    KeyCounter,
+    build_vocabulary,
+    select_frequent_keys,
+)
+from exactring.data.fitting.parsed_rows import ParsedRows
+from exactring.data.fitting.passes import Passes
+from exactring.data.fitting.quantiles import QuantileSampler, fit_levels
 from exactring.data.manifest import (
     RESERVED_CATEGORY_COUNT,
     CategoricalColumn,
@@ -35,63 +38,53 @@ class FittedColumns(NamedTuple):
     categorical_columns: tuple[CategoricalColumn, ...]
 
 
-def fit_columns(data: PrepareInput, schema: Schema, directory: Path) -> FittedColumns:
-    """Fit the features of schema, and write their vocabularies to directory."""
-    with ExitStack() as resources:
-        spill_directory = Path(resources.enter_context(tempfile.TemporaryDirectory(dir=directory)))
-        fitter = _Fitter(data, schema, spill_directory, resources)
+def fit_columns(
+    passes: Passes, spellings: dict[str, str], directory: Path, spill_path: Path
+) -> FittedColumns:
+    """Fit the features of passes, and write their vocabularies to directory."""
+    with closing(KeyCounter(spill_path)) as counter:
+        fitter = _Fitter(passes, spellings, counter, directory)
         try:
-            record_count = sum(data.map_rows(fitter.add_rows))
-            return FittedColumns(record_count, *fitter.finish_columns(directory))
+            return FittedColumns(passes.run_first_pass(fitter.add_rows), *fitter.finish_columns())
         except BaseException:
-            data.pool.close()  # running tasks may still write to the spill files
+            passes.data.pool.close()  # running tasks may still write to the spill files
             raise
 
 
 class _Fitter:
     def __init__(
-        self, data: PrepareInput, schema: Schema, spill_directory: Path, resources: ExitStack
+        self, passes: Passes, spellings: dict[str, str], counter: KeyCounter, directory: Path
     ) -> None:
-        self._data, self._spellings = data, schema.spellings
-        self._samplers: dict[str, QuantileSampler] = {}
-        self._counters: dict[str, KeyCounter] = {}
-        for index, (name, kind) in enumerate(schema.features.items()):
-            if kind == "text":
-                self._counters[name] = KeyCounter(spill_directory / str(index), resources)
-            else:
-                self._samplers[name] = QuantileSampler(name, kind)
+        self._data, self._parser, self._spellings = passes.data, passes.parser, spellings
+        self._counter, self._directory = counter, directory
+        self._sampler = QuantileSampler(len(passes.parser.numeric_kinds))
 
-    def add_rows(self, rows: IncludedRows) -> int:
-        chunk, rules = rows.chunk, self._data.rules
-        self._data.check_targets(chunk)  # a wrong label fails now, not after the whole pass
-        ranks = SamplingRanks(chunk.first_index + np.flatnonzero(rows.is_included))
+    def add_rows(self, rows: ParsedRows) -> None:
+        indices = rows.first_index + np.flatnonzero(rows.is_included)
+        self._sampler.add_values(rows.features.values, indices)
+        self._counter.add_features(rows.features)
 
-        def add_column(name: str) -> None:
-            if name in self._counters:
-                self._counters[name].add_column(chunk.get_column(name, rules))
-            else:
-                self._samplers[name].add_column(chunk.get_column(name, rules), ranks)
-
-        self._data.pool.run_tasks(
-            partial(add_column, name) for name in self._counters | self._samplers
+    def finish_columns(self) -> tuple[tuple[NumericColumn, ...], tuple[CategoricalColumn, ...]]:
+        options, pool = self._data.options, self._data.pool
+        counted_keys = select_frequent_keys(
+            self._counter,
+            len(self._parser.categorical_names),
+            options.min_category_count,
+            options.max_categories,
+            pool,
         )
-        return len(rows.is_included)
-
-    def finish_columns(
-        self, directory: Path
-    ) -> tuple[tuple[NumericColumn, ...], tuple[CategoricalColumn, ...]]:
-        map_items = self._data.pool.map_items
-        categorical_columns = map_items(
-            lambda item: self._finish_categorical(
-                item[1], directory / get_vocabulary_name(item[0])
-            ),
-            enumerate(self._counters),
+        numeric_columns = pool.map_items(
+            lambda item: self._finish_numeric(item[0], *item[1]),
+            enumerate(self._parser.numeric_kinds.items()),
         )
-        return tuple(map_items(self._finish_numeric, self._samplers)), tuple(categorical_columns)
+        categorical_columns = pool.map_items(
+            lambda item: self._finish_categorical(*item), enumerate(counted_keys)
+        )
+        return tuple(numeric_columns), tuple(categorical_columns)
 
-    def _finish_numeric(self, name: str) -> NumericColumn:
-        column = self._samplers[name].fit_column()
-        values, counts = self._samplers[name].count_values()
+    def _finish_numeric(self, index: int, name: str, kind: NumericKind) -> NumericColumn:
+        values, counts = self._sampler.count_values(index)
+        column = fit_levels(name, kind, values, counts)
         if column.kind == "date" or len(values) == 0:
             return column
         is_integer = bool((values == np.floor(values)).all())
@@ -108,21 +101,21 @@ class _Fitter:
                 )
         return column
 
-    def _finish_categorical(self, name: str, path: Path) -> CategoricalColumn:
-        options = self._data.options
-        keys = self._counters[name].select_keys(options.min_category_count, options.max_categories)
+    def _finish_categorical(self, index: int, keys: CountedKeys) -> CategoricalColumn:
+        name, options = self._parser.categorical_names[index], self._data.options
+        vocabulary = build_vocabulary(keys, options.max_categories)
         if 10 * keys.distinct_count >= 9 * keys.value_count >= 9 * _MIN_IDENTIFIER_VALUE_COUNT:
             self._warn_of_identifier(name)
-        elif len(keys.vocabulary) == options.max_categories < keys.distinct_count:
+        elif len(vocabulary) == options.max_categories < keys.distinct_count:
             self._data.warn(
                 f"column {self._spellings[name]!r} has {keys.distinct_count} distinct values; all "
                 f"but the {options.max_categories} most frequent (--max-categories) share one row"
             )
-        content = join_lines(keys.vocabulary)
-        write_durably(path, content)
+        content = join_lines(vocabulary)
+        write_durably(self._directory / get_vocabulary_name(index), content)
         return CategoricalColumn(
             name=name,
-            cardinality=RESERVED_CATEGORY_COUNT + len(keys.vocabulary),
+            cardinality=RESERVED_CATEGORY_COUNT + len(vocabulary),
             vocabulary_hash=hashlib.sha256(content).hexdigest(),
         )
 

@@ -1,8 +1,8 @@
-"""Exact counts of a column's keys in bounded memory, and the vocabulary that they select."""
+"""Exact counts of the keys of all columns in bounded memory, and the vocabularies they select."""
 
 import threading
-from collections.abc import Iterator
-from contextlib import ExitStack
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,103 +10,158 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from exactring.data.fitting.vocabulary import hash_texts
-from exactring.data.tables.chunk import Column, convert_to_numpy
-from exactring.data.tables.text import encode_texts
+from exactring.data.features import Features
+from exactring.data.fitting.vocabulary import assign_partitions, index_keys
+from exactring.data.parallel import OrderedPool
+from exactring.data.tables.chunk import convert_to_numpy
+from exactring.data.tables.lines import get_text_buffers
+from exactring.job.arrays import Int64Array
 
-MAX_PENDING_KEY_COUNT = 1 << 19
-_PARTITION_COUNT = 256
-_SCHEMA = pa.schema({"key": pa.large_string(), "count": pa.int64()})
+MAX_PENDING_KEY_COUNT = 1 << 18
+_MAX_PENDING_BATCH_COUNT = 256
+_PARTITION_COUNT = 16
+_MAX_WHOLE_READ_BYTES = 16 << 20
+_SCHEMA = pa.schema({"key": pa.large_string(), "column": pa.int32(), "count": pa.int64()})
+_READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
+
+
+class KeyCounter:
+    """Spills partial counts to files named after spill_path, partitioned by key.
+
+    A counter of the next depth sums a partition, and partitions it again if it is too large. The
+    methods that add are thread-safe.
+    """
+
+    def __init__(self, spill_path: Path, depth: int = 0) -> None:
+        self._paths = [Path(f"{spill_path}-{index}") for index in range(_PARTITION_COUNT)]
+        self._depth = depth
+        self._pending_lock, self._spill_lock = threading.Lock(), threading.Lock()
+        self._pending: list[pa.RecordBatch] = []
+        self._files = ExitStack()
+        self._writers: list[pa.ipc.RecordBatchStreamWriter] = []
+
+    def close(self) -> None:
+        self._files.close()
+
+    def add_features(self, features: Features) -> None:
+        counts = features.key_counts.astype(np.int64)
+        self._add_counts(pa.record_batch([features.keys, features.key_columns, counts], _SCHEMA))
+
+    def _add_counts(self, counts: pa.RecordBatch) -> None:
+        with self._pending_lock:
+            self._pending.append(counts)
+            row_count = sum(map(len, self._pending))
+            if row_count < MAX_PENDING_KEY_COUNT and len(self._pending) < _MAX_PENDING_BATCH_COUNT:
+                return
+            full, self._pending = self._pending, []
+        merged = _merge_counts(full)  # outside the lock, so that other threads go on
+        if 2 * merged.num_rows > MAX_PENDING_KEY_COUNT:
+            self._spill_counts(merged)
+        else:
+            with self._pending_lock:
+                self._pending.append(merged)
+
+    def _spill_counts(self, counts: pa.RecordBatch) -> None:
+        columns = convert_to_numpy(counts["column"])
+        partitions = assign_partitions(counts["key"], columns, self._depth, _PARTITION_COUNT)
+        parts = _split_counts(counts, partitions, _PARTITION_COUNT)
+        with self._spill_lock:
+            for path in self._paths[len(self._writers) :]:
+                file = self._files.enter_context(pa.OSFile(str(path), "wb"))
+                self._writers.append(pa.ipc.new_stream(file, _SCHEMA))
+            for writer, part in zip(self._writers, parts, strict=True):
+                writer.write_batch(part)
+
+    def list_partitions(self) -> list[Iterable[pa.RecordBatch]]:
+        """End the counting. Each partition yields the totals of its keys, and may be lazy."""
+        counts, self._pending = _merge_counts(self._pending), []
+        if not self._writers:
+            return [[counts]]
+        self._spill_counts(counts)
+        for writer in self._writers:
+            writer.close()
+        self.close()
+        return [self._sum_partition(path) for path in self._paths]
+
+    def _sum_partition(self, path: Path) -> Iterator[pa.RecordBatch]:
+        with closing(KeyCounter(path, self._depth + 1)) as counter:
+            with pa.OSFile(str(path)) as file:
+                reader = pa.ipc.open_stream(file, options=_READ_OPTIONS)
+                is_small = file.size() <= _MAX_WHOLE_READ_BYTES  # then the GIL is released once
+                for counts in reader.read_all().to_batches() if is_small else reader:
+                    counter._add_counts(counts)
+            path.unlink()
+            for partition in counter.list_partitions():
+                yield from partition
 
 
 class CountedKeys(NamedTuple):
-    vocabulary: pa.Array  # by falling count, then by UTF-8 bytes
+    frequent: pa.Table  # includes the vocabulary
     distinct_count: int
     value_count: int
 
 
-class KeyCounter:
-    """Spills partial counts to spill_path, partitioned by key. add_column is thread-safe."""
+def select_frequent_keys(
+    counter: KeyCounter, column_count: int, min_count: int, max_key_count: int, pool: OrderedPool
+) -> list[CountedKeys]:
+    """Return for each column the candidates for build_vocabulary that occur min_count times."""
+    kept: list[list[pa.RecordBatch]] = [[] for _ in range(column_count)]
+    kept_counts, distinct_counts, value_counts = np.zeros((3, column_count), np.int64)
+    lock = threading.Lock()
 
-    def __init__(self, spill_path: Path, resources: ExitStack) -> None:
-        self._spill_path, self._resources = spill_path, resources
-        self._lock = threading.Lock()
-        self._pending: list[pa.RecordBatch] = []
-        self._spill_writer: pa.ipc.RecordBatchFileWriter | None = None
+    def add_partition(partition: Iterable[pa.RecordBatch]) -> None:
+        for totals in partition:
+            columns, counts = convert_to_numpy(totals["column"]), convert_to_numpy(totals["count"])
+            is_frequent = counts >= min_count
+            frequent_columns = columns[is_frequent].astype(np.int16)
+            parts = _split_counts(totals.filter(is_frequent), frequent_columns, column_count)
+            sums = _sum_groups(columns, counts, column_count)
+            sizes = np.bincount(columns, minlength=column_count)
+            with lock:
+                distinct_counts[:] += sizes
+                value_counts[:] += sums
+                for column, part in enumerate(parts):
+                    kept[column] += [part] if len(part) > 0 else []
+                    kept_counts[column] += len(part)
+                    if kept_counts[column] > 2 * max_key_count:
+                        table = _keep_most_frequent(_build_table(kept[column]), max_key_count)
+                        kept[column], kept_counts[column] = table.to_batches(), len(table)
 
-    def add_column(self, column: Column) -> None:
-        texts, codes = encode_texts(column)
-        counts = pa.record_batch([texts, np.bincount(codes, minlength=len(texts))], _SCHEMA)
-        if full := self._append_counts(counts.filter(texts.is_valid())):
-            merged = _merge_counts(full)  # outside the lock, so that other threads go on
-            if 2 * merged.num_rows > MAX_PENDING_KEY_COUNT:
-                self._spill_counts(merged)
-            else:
-                with self._lock:
-                    self._pending.append(merged)
+    list(pool.map_items(add_partition, counter.list_partitions()))
+    columns = map(_build_table, kept), distinct_counts.tolist(), value_counts.tolist()
+    return list(map(CountedKeys, *columns))
 
-    def select_keys(self, min_count: int, max_key_count: int) -> CountedKeys:
-        """Return the max_key_count most frequent of the keys that occur min_count times."""
-        kept = _SCHEMA.empty_table()
-        distinct_count = value_count = 0
-        for counts in self._iterate_totals():
-            distinct_count += counts.num_rows
-            value_count += pc.sum(counts["count"], min_count=0).as_py()
-            frequent = counts.filter(pc.greater_equal(counts["count"], min_count))
-            kept = pa.concat_tables([kept, pa.table(frequent)])
-            if kept.num_rows > 2 * max_key_count:
-                kept = _keep_most_frequent(kept, max_key_count)
-        keys = _keep_most_frequent(kept, max_key_count)["key"].combine_chunks()
-        return CountedKeys(keys, distinct_count, value_count)
 
-    def _append_counts(self, counts: pa.RecordBatch) -> list[pa.RecordBatch]:
-        """Add counts. Returns and forgets the pending counts when they are due for a merge."""
-        with self._lock:
-            self._pending.append(counts)
-            row_count = sum(batch.num_rows for batch in self._pending)
-            if row_count < MAX_PENDING_KEY_COUNT and len(self._pending) < _PARTITION_COUNT:
-                return []
-            full, self._pending = self._pending, []
-            return full
+def build_vocabulary(keys: CountedKeys, max_key_count: int) -> pa.Array:
+    """Return the max_key_count first keys by falling count, then by UTF-8 bytes."""
+    return _keep_most_frequent(keys.frequent, max_key_count)["key"].combine_chunks()
 
-    def _spill_counts(self, counts: pa.RecordBatch) -> None:
-        partitions = (hash_texts(counts["key"]) % _PARTITION_COUNT).astype(np.uint8)
-        counts = counts.take(np.argsort(partitions, kind="stable"))
-        sizes = np.bincount(partitions, minlength=_PARTITION_COUNT)
-        with self._lock:
-            if self._spill_writer is None:
-                sink = self._resources.enter_context(pa.OSFile(str(self._spill_path), "wb"))
-                self._spill_writer = pa.ipc.new_file(sink, _SCHEMA)
-            for stop, size in zip(np.cumsum(sizes), sizes, strict=True):
-                self._spill_writer.write_batch(counts.slice(stop - size, size))
 
-    def _iterate_totals(self) -> Iterator[pa.RecordBatch]:
-        counts, self._pending = _merge_counts(self._pending), []
-        if self._spill_writer is None:
-            yield counts
-            return
-        self._spill_counts(counts)
-        self._spill_writer.close()
-        with pa.OSFile(str(self._spill_path)) as file:
-            reader = pa.ipc.open_file(file, options=pa.ipc.IpcReadOptions(use_threads=False))
-            for partition in range(_PARTITION_COUNT):
-                parts: list[pa.RecordBatch] = []
-                merge_size = row_count = MAX_PENDING_KEY_COUNT
-                for index in range(partition, reader.num_record_batches, _PARTITION_COUNT):
-                    parts.append(reader.get_batch(index))
-                    row_count += parts[-1].num_rows
-                    if row_count > 2 * merge_size:
-                        parts = [_merge_counts(parts)]
-                        merge_size = row_count = max(merge_size, parts[0].num_rows)
-                yield _merge_counts(parts)
+def _build_table(parts: list[pa.RecordBatch]) -> pa.Table:
+    return pa.Table.from_batches(parts, _SCHEMA)
 
 
 def _merge_counts(parts: list[pa.RecordBatch]) -> pa.RecordBatch:
-    table = pa.Table.from_batches(parts, _SCHEMA)
-    keys = table["key"].combine_chunks().dictionary_encode()
-    totals = np.zeros(len(keys.dictionary), np.int64)
-    np.add.at(totals, convert_to_numpy(keys.indices), table["count"].to_numpy())
-    return pa.record_batch([keys.dictionary, totals], _SCHEMA)
+    """Return the total of each key, except for the missing ones."""
+    texts, columns, counts = (cells.combine_chunks() for cells in _build_table(parts).columns)
+    _, first_rows = index_keys(texts, convert_to_numpy(columns))
+    totals = _sum_groups(first_rows, convert_to_numpy(counts), len(texts))
+    is_kept = np.logical_and(totals, np.diff(get_text_buffers(texts)[0]))
+    return pa.record_batch([texts, columns, totals], _SCHEMA).filter(is_kept)
+
+
+def _sum_groups(groups: np.ndarray, counts: Int64Array, group_count: int) -> Int64Array:
+    """The sums are exact below 2**53. Unlike np.add.at, np.bincount releases the GIL."""
+    return np.bincount(groups, counts, group_count).astype(np.int64)
+
+
+def _split_counts(
+    counts: pa.RecordBatch, groups: np.ndarray, group_count: int
+) -> list[pa.RecordBatch]:
+    counts = counts.take(np.argsort(groups, kind="stable"))
+    sizes = np.bincount(groups, minlength=group_count)
+    starts = np.cumsum(sizes) - sizes
+    return list(map(counts.slice, starts.tolist(), sizes.tolist()))
 
 
 def _keep_most_frequent(counts: pa.Table, max_key_count: int) -> pa.Table:

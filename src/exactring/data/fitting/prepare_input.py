@@ -3,6 +3,8 @@
 from collections.abc import Callable, Generator, Iterator, Sequence
 from typing import TypeVar
 
+import numpy as np
+
 from exactring.data.fitting.row_selection import IncludedRows, RowSelector
 from exactring.data.manifest import ValueRules
 from exactring.data.options import Dialect, PrepareOptions, normalize_name
@@ -12,8 +14,9 @@ from exactring.data.tables.reader import read_chunks
 from exactring.data.tables.request import ReadRequest
 from exactring.data.tables.sources import Source, Warn
 from exactring.data.tables.targets import parse_labels, parse_weights
-from exactring.data.tables.text import canonicalize_text, encode_texts
+from exactring.data.tables.text import canonicalize_text
 from exactring.errors import InputError
+from exactring.job.arrays import UNIT_SAMPLE_WEIGHT, Bytes, Int32Array
 
 Result = TypeVar("Result")
 
@@ -50,7 +53,7 @@ class PrepareInput:
 
     def map_rows(self, function: Callable[[IncludedRows], Result]) -> Generator[Result, None, None]:
         """Apply function to all chunks in parallel, and yield the results in order."""
-        return self.pool.map_chunks(
+        return self.pool.map_items(
             lambda chunk: function(self.selector.select_rows(chunk)), self._read_chunks()
         )
 
@@ -58,18 +61,19 @@ class PrepareInput:
         """Yield the included rows without reading ahead, for a caller that may stop early."""
         return (self.selector.select_rows(chunk).chunk for chunk in self._read_chunks())
 
-    def check_targets(self, chunk: Chunk) -> None:
-        """Validate labels and weights, and add the labels to seen_labels."""
+    def parse_targets(self, chunk: Chunk) -> tuple[Bytes, Int32Array]:
+        """Return labels and weights, and add the labels' texts to seen_labels."""
         column = chunk.get_column(self.label, self.rules)
-        parse_labels(column, self.positive_labels)
-        self.seen_labels.update(encode_texts(column)[0].drop_null().to_pylist())
+        labels, texts = parse_labels(column, self.positive_labels)
+        self.seen_labels.update(texts)
         if len(self.seen_labels) > MAX_LABEL_COUNT:
             raise InputError(
                 f"label column {column.spelling!r} has more than {MAX_LABEL_COUNT} distinct "
                 "values, so it is not a class"
             )
-        if self.weight is not None:
-            parse_weights(chunk.get_column(self.weight, self.rules))
+        if self.weight is None:
+            return labels, np.full(len(labels), UNIT_SAMPLE_WEIGHT, np.int32)
+        return labels, parse_weights(chunk.get_column(self.weight, self.rules))
 
     def _read_chunks(self) -> Iterator[Chunk]:
         first: tuple[str, dict[str, str]] | None = None

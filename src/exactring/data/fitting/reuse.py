@@ -4,8 +4,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from exactring.data.fitting.fit import FittedColumns
-from exactring.data.fitting.prepare_input import PrepareInput
-from exactring.data.fitting.row_selection import IncludedRows
+from exactring.data.fitting.passes import Passes
 from exactring.data.manifest import (
     Preprocessing,
     ValueRules,
@@ -47,17 +46,12 @@ class StoredFeatures:
             return options
         return replace(options, positive_labels=stored.positive_labels)
 
-    def copy_columns(self, data: PrepareInput, directory: Path) -> FittedColumns:
-        """Copy the vocabularies to directory, and count the records of data."""
+    def copy_columns(self, passes: Passes, directory: Path) -> FittedColumns:
+        """Copy the vocabularies to directory, and count the records of passes."""
         stored = self.preprocessing
         for index, column in enumerate(stored.categorical_columns):
             name = get_vocabulary_name(index)
             content = read_verified_file(self._directory / name, column.vocabulary_hash)
             write_durably(directory / name, content)
-
-        def count_rows(rows: IncludedRows) -> int:
-            data.check_targets(rows.chunk)
-            return len(rows.is_included)
-
-        record_count = sum(data.map_rows(count_rows))
+        record_count = passes.run_first_pass(lambda rows: None)
         return FittedColumns(record_count, stored.numeric_columns, stored.categorical_columns)

@@ -29,6 +29,8 @@ class RowSelector:
         self.matched_filter_indices: set[int] = set()
 
     def select_rows(self, chunk: Chunk) -> IncludedRows:
+        if len(self._excluded_ranges) == 0 and not self._matchers:
+            return IncludedRows(chunk, np.ones(chunk.row_count, np.bool_))
         stop = chunk.first_index + chunk.row_count
         is_included = ~convert_ranges_to_mask(self._excluded_ranges, chunk.first_index, stop)
         for index, (name, match_rows) in enumerate(self._matchers):

@@ -6,9 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from exactring.data.features import FeatureParser
 from exactring.data.fitting.inference import infer_kind
 from exactring.data.fitting.prepare_input import PrepareInput
-from exactring.data.manifest import ColumnKind
+from exactring.data.manifest import ColumnKind, ValueRules
 from exactring.data.options import normalize_name
 from exactring.data.tables.chunk import Chunk, Column, convert_to_numpy, has_text_type
 from exactring.data.tables.request import build_missing_column_error, is_index_name
@@ -22,6 +23,13 @@ class Schema(NamedTuple):
     spellings: dict[str, str]
     features: dict[str, ColumnKind]  # sorted by name
     keys: dict[str, ColumnKind]  # sorted by name
+
+    def build_feature_parser(self, rules: ValueRules) -> FeatureParser:
+        return FeatureParser(
+            {name: kind for name, kind in self.features.items() if kind != "text"},
+            [name for name, kind in self.features.items() if kind == "text"],
+            rules,
+        )
 
 
 @dataclass

@@ -1,33 +1,22 @@
 """Consecutive raw rows, with what is needed to interpret their cells and to locate them."""
 
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from exactring.data.manifest import ValueRules
+from exactring.data.tables.notation import Notation
 from exactring.errors import InputError
 from exactring.job.arrays import Int64Array
 
 Mask = NDArray[np.bool_]
 
-# A chunk ends at the first of these limits.
-CHUNK_CELL_COUNT = 1 << 24
-CHUNK_ROW_COUNT = 1 << 19
-CHUNK_BYTES = 160 << 20
 _MAX_QUOTED_LENGTH = 80
-
-
-@dataclass(frozen=True)
-class Notation:
-    """How one file spells numbers and dates. None means that the file does not show it."""
-
-    decimal_mark: str | None = "."
-    may_group_with_points: bool = False  # 1.234 is ambiguous too while decimal_mark is None
-    is_day_first: bool | None = None
 
 
 @dataclass(frozen=True)
@@ -36,7 +25,7 @@ class Column:
     spelling: str  # as in the file
     cells: pa.Array
     rules: ValueRules = field(default_factory=ValueRules)
-    notation: Notation = Notation()
+    notation: Notation = field(default_factory=Notation)
     describe_row: Callable[[int], str] = "value {}".format
 
     def take_rows(self, rows: Int64Array) -> "Column":
@@ -53,7 +42,10 @@ class Column:
         """Raise InputError for the first row where is_invalid is true, if there is one."""
         if is_invalid.any():
             row = int(is_invalid.argmax())
-            value = self.cells[row].as_py()
+            try:
+                value = self.cells[row].as_py()
+            except ValueError:  # nanoseconds, which only pandas has a type for
+                value = self.cells[row].cast(pa.string()).as_py()
             text = "no value" if value is None else repr(str(value)[:_MAX_QUOTED_LENGTH])
             raise InputError(
                 f"{self.describe_row(row)}: column {self.spelling!r} has {text}, {problem}"
@@ -66,8 +58,9 @@ class Chunk:
     spellings: dict[str, str]  # by normalized name, for all named columns of the file
     table: pa.Table  # the requested columns, under their normalized names
     describe_row: Callable[[int], str]  # locates a row of table
+    byte_count: float  # about the size of these rows in the uncompressed source
     separator: str | None = None  # of a CSV file
-    notation: Notation = Notation()
+    notation: Notation = field(default_factory=Notation)
     first_index: int = 0  # the global index of the first row of table
     rows: Int64Array | None = None  # the rows of table that belong to the chunk, or None for all
 
@@ -76,11 +69,19 @@ class Chunk:
         return int(self.table.num_rows) if self.rows is None else len(self.rows)
 
     def get_column(self, name: str, rules: ValueRules) -> Column:
-        """Copy a column into one array. Parallel tasks call this, each for its own column."""
-        parts = [part for part in self.table[name].chunks if len(part) > 0]
+        return self.stack_columns([name], rules)
+
+    def stack_columns(self, names: Sequence[str], rules: ValueRules) -> Column:
+        """Join columns of one type end to end. Only the first one's rows can be described."""
+        name, row_count = names[0], self.table.num_rows
+        parts = [part for item in names for part in self.table[item].chunks if len(part) > 0]
+        if pa.types.is_dictionary(parts[0].type):
+            parts = [_simplify_cells(part) for part in parts]
         cells = _simplify_cells(parts[0] if len(parts) == 1 else pa.concat_arrays(parts))
         column = Column(name, self.spellings[name], cells, rules, self.notation, self.describe_row)
-        return column if self.rows is None else column.take_rows(self.rows)
+        if self.rows is None:
+            return column
+        return column.take_rows((np.arange(len(names))[:, None] * row_count + self.rows).ravel())
 
     def take_rows(self, rows: Int64Array) -> "Chunk":
         """Return the chunk of the given increasing row numbers."""
@@ -89,9 +90,10 @@ class Chunk:
         return replace(self, rows=rows if self.rows is None else self.rows[rows])
 
 
-def choose_chunk_row_count(column_count: int, row_bytes: float) -> int:
-    row_counts = CHUNK_CELL_COUNT // max(1, column_count), int(CHUNK_BYTES / max(1, row_bytes))
-    return max(1, min(CHUNK_ROW_COUNT, *row_counts))
+def allocate_array(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
+    """Like np.empty, from Arrow's pool, which reuses large buffers without page faults."""
+    buffer = pa.allocate_buffer(math.prod(shape) * np.dtype(dtype).itemsize)
+    return np.ndarray(shape, dtype, buffer)
 
 
 def _simplify_cells(cells: pa.Array) -> pa.Array:

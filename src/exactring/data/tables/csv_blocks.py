@@ -11,11 +11,12 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from exactring.data.tables.chunk import allocate_array
 from exactring.errors import InputError
 from exactring.job.arrays import Bytes
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 
-BLOCK_BYTES = 4 << 20  # smaller blocks parse faster, but the reader then waits for the GIL more
+BLOCK_BYTES = 8 << 20  # a block is a chunk: smaller ones need the GIL more often
 MAX_RECORD_BYTES = 16 << 20
 _TAIL_BYTES = 1 << 15  # this scan is sequential, so it tries the end of a block first
 _ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
@@ -91,6 +92,14 @@ def open_as_utf8(path: Path, encoding: str) -> Iterator[pa.NativeFile]:
         yield pa.transcoding_input_stream(stream, codecs.lookup(encoding).name, "utf-8")
 
 
+def _fill_buffer(stream: pa.NativeFile, buffer: Bytes) -> int:
+    """Return the number of bytes read, which is below len(buffer) only at the end of stream."""
+    size = 0
+    while size < len(buffer) and (read_size := stream.readinto(buffer[size:].data)):
+        size += read_size
+    return size
+
+
 def split_blocks(
     stream: pa.NativeFile, start: Block, separator: str, source_name: str
 ) -> Iterator[Block]:
@@ -98,10 +107,10 @@ def split_blocks(
     remainder, line = start
     is_last = False
     while not is_last:
-        content = np.frombuffer(pa.allocate_buffer(len(remainder) + BLOCK_BYTES + 2), np.uint8)
+        content = allocate_array((len(remainder) + BLOCK_BYTES + 2,), np.uint8)
         content[: len(remainder)] = remainder
-        size = len(remainder) + stream.readinto(content[len(remainder) : -2].data)
-        if is_last := size == len(remainder):
+        size = len(remainder) + _fill_buffer(stream, content[len(remainder) : -2])
+        if is_last := size < len(content) - 2:
             lacks_line_end = size > 0 and content[size - 1] not in (_LINE_FEED, _CARRIAGE_RETURN)
             content[size : size + 2] = (_LINE_FEED, 0) if lacks_line_end else (0, 0)
             size += 1 + lacks_line_end  # the scanner looks one byte past a line end

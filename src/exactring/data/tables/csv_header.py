@@ -1,5 +1,6 @@
 """Finding the separator and the row of column names, below any title rows."""
 
+import codecs
 import csv
 import io
 import itertools
@@ -24,7 +25,8 @@ class Header(NamedTuple):
 
 def iterate_records(content: bytes, separator: str) -> Iterator[tuple[list[str], int]]:
     """Yield each record with the count of lines up to its end. Slow; for headers and errors."""
-    lines = io.StringIO(content.decode("utf-8-sig", "surrogateescape"), newline="")
+    stream = io.BytesIO(content.removeprefix(codecs.BOM_UTF8))
+    lines = io.TextIOWrapper(stream, "utf-8", "surrogateescape", newline="")
     reader = csv.reader(lines, delimiter=separator)
     try:
         for fields in reader:
@@ -43,11 +45,12 @@ def find_header(head: bytes, request: ReadRequest, source_name: str) -> Header:
             itertools.islice(iterate_records(head, separator), _MAX_TITLE_ROWS + 1)
         )
     ]
-    header = max(
-        candidates,
-        key=lambda item: (len(required & set(map(normalize_name, item.names))), len(item.names)),
-        default=Header([], ",", 0, 0),
-    )
+    header, best_score = Header([], ",", 0, 0), (-1, 0)
+    for candidate in candidates:
+        if (len(required), len(candidate.names)) > best_score:  # else its names cannot matter
+            score = len(required & set(map(normalize_name, candidate.names))), len(candidate.names)
+            if score > best_score:
+                header, best_score = candidate, score
     if any(map(_has_bad_bytes, header.names)):
         raise build_encoding_error(f"{source_name}, line {header.line_count}", request)
     rows = itertools.islice(

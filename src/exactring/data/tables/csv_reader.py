@@ -1,21 +1,21 @@
 """A CSV file as chunks of text columns."""
 
 import contextlib
+import functools
 import itertools
 import lzma
 import zipfile
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from exactring.data.parallel import OrderedPool
-from exactring.data.tables.chunk import Chunk, Mask, choose_chunk_row_count, convert_to_numpy
+from exactring.data.tables.chunk import Chunk, Mask, convert_to_numpy
 from exactring.data.tables.csv_blocks import Block, open_as_utf8, split_blocks
 from exactring.data.tables.csv_header import (
     HEAD_BYTES,
@@ -24,6 +24,7 @@ from exactring.data.tables.csv_header import (
     find_header,
     iterate_records,
 )
+from exactring.data.tables.lines import is_utf8
 from exactring.data.tables.request import ReadRequest, Selection
 from exactring.data.tables.sources import Source
 from exactring.data.tables.text import SPACES
@@ -33,14 +34,8 @@ from exactring.job.arrays import Int64Array
 _READ_ERRORS = (OSError, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.error, RuntimeError)
 
 
-class _ParsedBlock(NamedTuple):
-    block: Block
-    table: pa.Table
-    kept_rows: Int64Array  # for each row of table, its number among the block's parsed rows
-
-
-def read_csv_chunks(source: Source, request: ReadRequest, pool: OrderedPool) -> Iterator[Chunk]:
-    """Read source sequentially, and parse its blocks in parallel."""
+def split_csv_source(source: Source, request: ReadRequest) -> Iterator[Callable[[], Chunk]]:
+    """Read source sequentially, and yield for each block a thread-safe function that parses it."""
     try:
         with open_as_utf8(Path(source.name), request.dialect.encoding) as stream:
             head = stream.read(HEAD_BYTES)
@@ -50,30 +45,12 @@ def read_csv_chunks(source: Source, request: ReadRequest, pool: OrderedPool) -> 
             parser = _BlockParser(source, request, header)
             header_size = sum(map(len, head.splitlines(keepends=True)[: header.line_count]))
             start = Block(np.frombuffer(head, np.uint8)[header_size:], header.line_count + 1)
-            blocks = split_blocks(stream, start, header.separator, source.name)
-            yield from map(
-                parser.build_chunk, _group_blocks(pool.map_items(parser.parse_block, blocks))
-            )
+            for block in split_blocks(stream, start, header.separator, source.name):
+                yield functools.partial(parser.parse_block, block)
     except UnicodeError as error:
         raise build_encoding_error(source.name, request) from error
     except _READ_ERRORS as error:
         raise InputError(f"cannot read {source.name}: {error}") from error
-
-
-def _group_blocks(blocks: Iterable[_ParsedBlock]) -> Iterator[list[_ParsedBlock]]:
-    group: list[_ParsedBlock] = []
-    row_count = byte_count = 0
-    for parsed in blocks:
-        if parsed.table.num_rows == 0:
-            continue
-        group.append(parsed)
-        row_count += parsed.table.num_rows
-        byte_count += len(parsed.block.content)
-        if row_count >= choose_chunk_row_count(parsed.table.num_columns, byte_count / row_count):
-            yield group
-            group, row_count, byte_count = [], 0, 0
-    if group:
-        yield group
 
 
 class _BlockParser:
@@ -81,39 +58,35 @@ class _BlockParser:
         self._source, self._request, self._header = source, request, header
         self._selection: Selection = request.select_columns(source, header.names)
         self._field_names = [str(position) for position in range(len(header.names))]
-        self._convert_options = pyarrow.csv.ConvertOptions(
-            column_types=dict.fromkeys(self._field_names, pa.string()),
-            include_columns=[str(position) for position in self._selection.positions.values()],
-            null_values=[""],
-            strings_can_be_null=True,
-        )
+        self._convert_options = {
+            checks_cells: pyarrow.csv.ConvertOptions(
+                check_utf8=checks_cells,
+                column_types=dict.fromkeys(self._field_names, pa.string()),
+                include_columns=[str(position) for position in self._selection.positions.values()],
+                null_values=[""],
+                strings_can_be_null=True,
+            )
+            for checks_cells in (False, True)
+        }
         if header.title_row_count > 0:
             request.warn(
                 f"{source.name}: {header.title_row_count} rows above the column names are skipped"
             )
 
-    def parse_block(self, block: Block) -> _ParsedBlock:
+    def parse_block(self, block: Block) -> Chunk:
         table = self._read_table(block)
         table = table.rename_columns([*self._selection.positions] or table.column_names)
-        kept_rows = np.flatnonzero(~self._find_non_records(table))
+        kept_rows: Int64Array | range = range(table.num_rows)
+        if self._may_have_non_records(table):
+            kept_rows = np.flatnonzero(~self._find_non_records(table))
         if len(kept_rows) < table.num_rows:
             table = table.take(kept_rows)
-        return _ParsedBlock(block, table, kept_rows)
-
-    def build_chunk(self, group: list[_ParsedBlock]) -> Chunk:
-        def describe_row(row: int) -> str:
-            for parsed in group:
-                if row < len(parsed.kept_rows):
-                    break
-                row -= len(parsed.kept_rows)
-            return self._describe_row(parsed.block, int(parsed.kept_rows[row]))
-
-        table = pa.concat_tables(parsed.table for parsed in group)
         return Chunk(
             self._source.name,
             self._selection.spellings,
             table,
-            describe_row,
+            lambda row: self._describe_row(block, int(kept_rows[row])),
+            len(block.content),
             self._header.separator,
         )
 
@@ -144,8 +117,17 @@ class _BlockParser:
                 ignore_empty_lines=len(names) > 1,
                 invalid_row_handler=handle_invalid_row,
             ),
-            self._convert_options,
+            # Checking each cell takes a third of the time. Ignored columns may have any bytes.
+            self._convert_options[not is_utf8(block.content)],
         )
+
+    def _may_have_non_records(self, table: pa.Table) -> bool:
+        """Rule them out by the few distinct labels, with fewer calls that need the GIL."""
+        label = self._request.label
+        if label not in self._selection.positions:
+            return True
+        texts = {(text or "").strip(SPACES) for text in pc.unique(table[label]).to_pylist()}
+        return not texts.isdisjoint(("", self._selection.spellings[label]))
 
     def _find_non_records(self, table: pa.Table) -> Mask:
         """Find repeated headers, as concatenated files have them, and rows of empty cells."""

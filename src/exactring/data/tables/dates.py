@@ -1,6 +1,7 @@
 """Cells as whole seconds since 1970-01-01 UTC, with NaN for a missing value."""
 
 import contextlib
+import functools
 import math
 import re
 from datetime import UTC, datetime
@@ -76,6 +77,7 @@ def parse_dates(column: Column) -> FloatArray:
     return seconds
 
 
+@functools.lru_cache(maxsize=1 << 15)  # each chunk has mostly the same dates
 def parse_date(text: str, date_format: str | None, is_day_first: bool | None) -> float:
     """Return the seconds of text, or NaN. A time without a zone is in UTC."""
     if date_format is not None:

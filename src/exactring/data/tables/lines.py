@@ -19,6 +19,15 @@ def get_text_buffers(texts: pa.Array) -> tuple[Int64Array, Bytes]:
     )
 
 
+def is_utf8(content: Bytes) -> bool:
+    buffers = [None, pa.py_buffer(np.array([0, len(content)], np.int64)), pa.py_buffer(content)]
+    try:
+        pa.Array.from_buffers(pa.large_binary(), 1, buffers).cast(pa.large_string())
+    except pa.ArrowInvalid:
+        return False
+    return True
+
+
 def join_lines(texts: pa.Array) -> bytes:
     """Return each text followed by a line feed; a null becomes an empty line."""
     empty, line_feed = (pa.scalar(text, pa.large_string()) for text in ("", "\n"))

@@ -39,9 +39,15 @@ _NOT_A_NUMBER = (
 
 def parse_numbers(column: Column) -> FloatArray:
     """Return the values of column. Raises InputError for the first cell that is no number."""
+    values = parse_plain_numbers(column)
+    return _remove_sentinels(column, _parse_decorated(column)) if values is None else values
+
+
+def parse_plain_numbers(column: Column) -> FloatArray | None:
+    """Like parse_numbers, but return None if a cell is a text other than a plain number."""
     cells = column.cells
     if has_text_type(cells):
-        values = _parse_text(column)
+        values = _parse_plain_text(column)
     elif pa.types.is_floating(cells.type):
         values = convert_to_numpy(cells)
     elif pa.types.is_decimal(cells.type):
@@ -51,6 +57,10 @@ def parse_numbers(column: Column) -> FloatArray:
         values = convert_to_numpy(cells.cast(pa.float64(), safe=False))
     else:
         raise build_type_error(column)
+    return None if values is None else _remove_sentinels(column, values)
+
+
+def _remove_sentinels(column: Column, values: FloatArray) -> FloatArray:
     for sentinel in _list_sentinels(list_missing_values(column.rules, column.name)):
         with np.errstate(over="ignore"):
             values = np.where(values == sentinel, np.nan, values)
@@ -71,19 +81,16 @@ def _list_sentinels(missing_values: tuple[str, ...]) -> tuple[float, ...]:
     return tuple(sentinel for sentinel in sentinels if not np.isnan(sentinel))
 
 
-def _parse_text(column: Column) -> FloatArray:
+def _parse_plain_text(column: Column) -> FloatArray | None:
     """Try the cheapest reading first; each later one accepts more and agrees on the rest."""
     notation = column.notation
     is_point_decimal = notation.decimal_mark == "." or (
         notation.decimal_mark is None and not notation.may_group_with_points
     )
-    is_plain = is_point_decimal or not _match_substring(column.cells, ".").any()
-    if is_plain and (values := _cast_texts(column.cells, notation.decimal_mark)) is not None:
-        return values
-    texts = trim_cells(column)
-    if is_plain and (values := _cast_texts(texts, notation.decimal_mark)) is not None:
-        return values
-    return _parse_decorated(column, texts)
+    if not is_point_decimal and _match_substring(column.cells, ".").any():
+        return None
+    values = _cast_texts(column.cells, notation.decimal_mark)
+    return _cast_texts(trim_cells(column), notation.decimal_mark) if values is None else values
 
 
 def _cast_texts(texts: pa.Array, decimal_mark: str | None) -> FloatArray | None:
@@ -95,7 +102,8 @@ def _cast_texts(texts: pa.Array, decimal_mark: str | None) -> FloatArray | None:
         return None
 
 
-def _parse_decorated(column: Column, texts: pa.Array) -> FloatArray:
+def _parse_decorated(column: Column) -> FloatArray:
+    texts = trim_cells(column)
     is_percentage = convert_to_mask(pc.match_substring_regex(texts, r"\d[\s\x{a0}]*%$"))
     _check_units(column, texts, is_percentage)
     for pattern, replacement in _DECORATIONS:
@@ -117,9 +125,15 @@ def _check_units(column: Column, texts: pa.Array, is_percentage: Mask) -> None:
             "a percentage. Pass --percent points to `prepare` to read 12.5% as 12.5, "
             "or --percent fraction to read it as 0.125",
         )
-    masks = [mask for symbol in CURRENCY_SYMBOLS if (mask := _match_substring(texts, symbol)).any()]
-    if len(masks) > 1:
-        column.refuse_rows(masks[1], "but also amounts in another currency; convert them to one")
+    symbols = column.notation.currency_symbols.setdefault(column.name, set())
+    masks = {symbol: _match_substring(texts, symbol) for symbol in CURRENCY_SYMBOLS}
+    masks = {symbol: mask for symbol, mask in masks.items() if mask.any()}
+    symbols.update(masks)
+    if masks and len(symbols) > 1:  # the other symbol may be in another chunk of the file
+        column.refuse_rows(
+            list(masks.values())[:2][-1],
+            "but also amounts in another currency; convert them to one",
+        )
 
 
 def _check_syntax(column: Column, texts: pa.Array, decimal_mark: str, group_marks: str) -> None:

@@ -10,7 +10,6 @@ from urllib.parse import unquote
 
 import pyarrow as pa
 
-from exactring.data.tables.chunk import Notation
 from exactring.errors import InputError
 
 Inputs = Any  # a path, an Arrow table or a data frame, or a sequence of those
@@ -29,7 +28,6 @@ class Source:
     format: Literal["csv", "parquet", "table"]
     table: pa.Table | None = None
     partition_values: dict[str, str | None] = field(default_factory=dict)
-    notation: Notation | None = None  # detected on the first read, so that all passes agree
 
 
 def list_sources(inputs: Inputs, warn: Warn) -> list[Source]:

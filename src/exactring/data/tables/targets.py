@@ -17,10 +17,18 @@ _NOT_A_RECORD = (
 )
 
 
-def parse_labels(column: Column, positive_labels: Sequence[str]) -> Bytes:
-    texts, codes = encode_texts(column)
-    classes = [_classify_label(text, positive_labels) for text in texts.to_pylist()]
+def parse_labels(column: Column, positive_labels: Sequence[str]) -> tuple[Bytes, list[str]]:
+    """Return the label of each row, and the texts that occur."""
+    encoded_texts, codes = encode_texts(column)
+    texts = encoded_texts.to_pylist()
+    classes = [_classify_label(text, positive_labels) for text in texts]
     labels: Bytes = np.array(classes, np.uint8)[codes]
+    if max(classes, default=0) > 1:
+        _refuse_labels(column, labels, positive_labels)
+    return labels, texts
+
+
+def _refuse_labels(column: Column, labels: Bytes, positive_labels: Sequence[str]) -> None:
     column.refuse_rows(labels == _MISSING, f"but every record needs a label. {_NOT_A_RECORD}")
     column.refuse_rows(
         labels == _NOT_BINARY,
@@ -32,7 +40,6 @@ def parse_labels(column: Column, positive_labels: Sequence[str]) -> Bytes:
         f"which differs only in letter case from one of the positive labels {list(positive_labels)}"
         "; pass it with --positive-label too, or correct it",
     )
-    return labels
 
 
 def _classify_label(text: str | None, positive_labels: Sequence[str]) -> int:

@@ -23,10 +23,12 @@ DEFAULT_MISSING_VALUES = (
 # Listed, because the libraries' notions of white space differ and change with Unicode versions.
 SPACES = " \t\r\n\0\u00a0\u2009\u202f\u3000\ufeff"
 _TO_PLAIN_SPACES = str.maketrans(SPACES, " " * len(SPACES))
+_MAX_FEW_TEXT_COUNT = 64  # Python rewrites these in less time than Arrow compiles a pattern
 _MIDNIGHT = r"^(\d{4}-\d\d-\d\d)[ T]00:00:00(\.0+)?$"
 _NEEDS_REWRITING = rf"[^ -~]|^(?i:true|false)$|^-?\d+\.0+$|{_MIDNIGHT}"
 
 
+@functools.lru_cache(maxsize=1 << 15)  # each chunk has mostly the same keys
 def canonicalize_text(text: str) -> str:
     """Return text without differences that do not distinguish keys, and without line breaks."""
     text = unicodedata.normalize("NFC", text.translate(_TO_PLAIN_SPACES)).strip(" ")
@@ -101,6 +103,8 @@ def _convert_to_texts(values: pa.Array) -> pa.Array:
         raise pa.ArrowNotImplementedError("the text of a duration would depend on its unit")
     elif not has_text_type(values):
         values = values.cast(pa.large_string())
+    if len(values) <= _MAX_FEW_TEXT_COUNT:
+        return build_text_array(text and canonicalize_text(text) for text in values.to_pylist())
     texts = pc.utf8_trim(values, SPACES).cast(pa.large_string())
     needs_rewriting = convert_to_mask(pc.match_substring_regex(texts, _NEEDS_REWRITING))
     if not needs_rewriting.any():

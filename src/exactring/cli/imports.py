@@ -1,0 +1,27 @@
+"""Shorter imports for a command that has the process to itself (journal/prepare.md)."""
+
+import gc
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+# No command needs them, but Numba and PyArrow import them if they are installed.
+_UNUSED_PACKAGES = ("scipy", "pandas")
+
+
+class _UnusedPackageFinder:
+    def find_spec(self, name: str, path: object, target: object = None) -> None:
+        if name in _UNUSED_PACKAGES:
+            raise ModuleNotFoundError(f"this command does not use package {name!r}", name=name)
+
+
+@contextmanager
+def shorten_imports() -> Iterator[None]:
+    """Hide _UNUSED_PACKAGES for good, and keep the garbage collector off the imported objects."""
+    sys.meta_path.insert(0, _UnusedPackageFinder())
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.freeze()
+        gc.enable()
