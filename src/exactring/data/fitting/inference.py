@@ -17,6 +17,7 @@ _QUANTITY_PATTERN = re.compile(rf"{_NUMBER}(?P<unit>[^\d]{{1,12}})", re.IGNORECA
 # A leading zero, or more digits than a float holds exactly.
 _CODE_PATTERN = re.compile(r"0\d+|-?\d{16,}")
 _FRACTION_PATTERN = re.compile(r"-?\d*[.,]\d+")
+_PLAIN_LINES_PATTERN = re.compile(r"(?:-?\d{1,30}(?:\.\d{1,30})?\n)+", re.ASCII)
 _MAX_NUMBER_LENGTH = 64
 _MIN_QUANTITY_COUNT = 16  # fewer distinct quantities, like "36 months", work well as categories
 
@@ -29,13 +30,19 @@ def infer_kind(texts: Sequence[str], date_format: str | None) -> ColumnKind:
     """
     if set(texts) <= {"true", "false"}:
         return "number"
+    # The common case, without trying each pattern on each text.
+    is_plain = date_format is None and _PLAIN_LINES_PATTERN.fullmatch("\n".join([*texts, ""]))
     short_texts = [text for text in texts if len(text) <= _MAX_NUMBER_LENGTH]
-    if 2 * sum(looks_like_date(text, date_format) for text in short_texts) > len(texts):
+    is_date = (looks_like_date(text, date_format) for text in short_texts)
+    if not is_plain and 2 * sum(is_date) > len(texts):
         return "date"
-    has_codes = any(map(_CODE_PATTERN.fullmatch, texts))
-    if has_codes and not any(map(_FRACTION_PATTERN.fullmatch, texts)):
+    if not any(map(_FRACTION_PATTERN.fullmatch, texts)) and any(
+        map(_CODE_PATTERN.fullmatch, texts)
+    ):
         return "text"
-    if 2 * sum(1 for text in short_texts if _NUMBER_PATTERN.fullmatch(text)) > len(texts):
+    if is_plain or 2 * sum(1 for text in short_texts if _NUMBER_PATTERN.fullmatch(text)) > len(
+        texts
+    ):
         return "number"
     matches = [_QUANTITY_PATTERN.fullmatch(text) for text in short_texts]
     units = {match["unit"] for match in matches if match}

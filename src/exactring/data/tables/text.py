@@ -1,6 +1,7 @@
 """Cells as canonical text, so that a key is the same in CSV and in any Parquet type."""
 
 import functools
+import math
 import re
 import unicodedata
 from collections.abc import Iterable
@@ -123,7 +124,7 @@ def _format_floats(values: NDArray[np.floating]) -> pa.Array:
 
 def _format_float(value: np.floating) -> str | None:
     """Return the shortest digits that identify value in its own precision."""
-    if np.isnan(value):
+    if math.isnan(value):
         return None
     if abs(float(value)) >= 1e16:  # written out, it would look like a 64-bit key
         return np.format_float_scientific(value, trim="-")
