@@ -1,5 +1,7 @@
 # The speed of `prepare`
 
+The sections up to "Memory" describe release 0.1.0. "Second design" describes today's code.
+
 ## Problem
 
 The target is 1 million rows of 50 columns a second on 16 cores, with flat memory. `prepare` reads
@@ -54,7 +56,100 @@ allocator keeps for each thread: with jemalloc, 3 million rows took 999 MiB inst
 Key counts spill to 256 hash partitions. A column of unique strings in one Parquet row group peaked
 at 786 MiB with 4 million rows and 858 MiB with 40 million, on 4 workers.
 
+## Second design
+
+### Roofline
+
+Microseconds of CPU per row of 50 columns, from sampling profiles of 4M rows on a shared Zen 5 host:
+
+| Work | Parquet | CSV |
+|---|---|---|
+| Read, and decode or split into cells (Arrow) | 1.2 | 2.7 |
+| Cells to float32 | 0.7 | 1.6 |
+| Keys: encode, canonicalize, count, look up | 1.2 | 1.2 |
+| Sample and sort for quantiles; find levels | 0.3 | 0.3 |
+| Cache the parsed rows; pack, hash and write | 0.4 | 0.4 |
+| Sum, and rows/s on 16 cores | 3.8; 4.2M | 6.2; 2.6M |
+
+Imports take another 0.65 to 0.95 s, most of it Numba's. So a process cannot prepare 1M rows in a
+second, and its roofline is about 1.7M rows/s at 2M Parquet rows and 0.9M at 1M CSV rows.
+
+### What changed
+
+- Each thread takes a whole chunk: 8 MiB of CSV or 2^21 Parquet cells. That failed the first time
+  because of the calls per column. Now columns of one type and the same missing values are stacked
+  and parsed as one array. If the stack fails, each column is parsed alone, which gives the message.
+- The first pass parses everything and caches it in files, so the last pass does not read the input.
+- One counter and one hash table serve the keys of all columns. A partition of counts that is too
+  large is partitioned again, so no merge sees much more than 2^18 keys, or one chunk's.
+- Reading runs ahead across files, and a file's notation is detected on a worker, at its first use.
+
+### Result
+
+`benchmarks/prepare.py` on 16 of the 32 cores of an otherwise idle AMD EPYC virtual machine, without
+SciPy and pandas. Thousands of rows a second in three alternating runs; all hashes are equal. The first
+four rows are from before the last change to type inference.
+
+| Case | 0.1.0 | Now | Peak MiB, 0.1.0 | Peak MiB, now |
+|---|---|---|---|---|
+| Parquet, 2M rows | 589, 479, 425 | 628, 818, 595, **missed** | 1,868-1,933 | 1,719-1,808 |
+| Parquet, 20M | 1,316, 1,285, 1,107 | 1,703, 1,946, 1,548 | 2,402-2,465 | 1,979-2,127 |
+| CSV, 1M | 306, 301, 266 | 402, 481, 320, **missed** | 1,474-1,586 | 1,472-1,540 |
+| CSV, 10M | 737, 831, 657 | 1,112, 1,004, 1,045 | 1,862-1,970 | 1,603-1,638 |
+| 100 CSV files, 1M | 70, 60, 67 | 261, 257, 254 | 626-652 | 886-948 |
+| 100 Parquet files, 1M | 102, 104, 105 | 371, 430, 327 | 657-668 | 830-856 |
+| One row group, 4M | 963, 926, 891 | 1,099, 1,197, 1,164 | 2,079-2,184 | 1,724-1,900 |
+| Four columns of 1M keys, 2M | 286, 271, 263 | 311, 349, 282 | 2,581-2,874 | 1,829-1,905 |
+| CSV with dates and amounts, 1M | 219, 182, 197 | 263, 307, 220 | 1,843-1,897 | 1,601-1,650 |
+| 500 columns, CSV, 200,000 | 17, 14, 17 | 34, 39, 33 | 1,803-1,861 | 1,691-1,738 |
+| 500 columns, Parquet, 200,000 | 20, 19, 20 | 37, 41, 32 | 2,092-2,111 | 2,066-2,099 |
+| gzip CSV, 1M | 155, 143, 146 | 277, 313, 235 | 1,286-1,332 | 763-804 |
+| Python API on a table, 4M, no imports | 1,153, 1,181, 1,108 | 1,419, 1,858, 1,569 | 3,079-3,111 | 3,137-3,160 |
+
+On 16 Zen 5 cores that tests and training runs used too (load 7 to 14), the first four cases went from
+283-306, 697-771, 146-172 and 432-433 to 497-521, 1,079-1,128, 264-324 and 694-758. One run of 0.1.0 on
+10M CSV rows hit the timeout of its round.
+
+260 generated inputs, with varied types, spellings, options, splits and planted errors, gave the same
+files and warnings (176) or the same message (84) as 0.1.0, also with tiny chunks and without the cache.
+
+### Single changes
+
+One or two runs each, so only large effects count. 8M rows on the idle machine, unless stated.
+
+| Change | Effect |
+|---|---|
+| Row cache against a second read | Last pass: Parquet 3.0 to 1.4 s, CSV 4.6 to 2.6 s |
+| CSV blocks of 2, 4, 8, 16 MiB | First pass 20.8, 10.2, 4.3, 3.6 s; peak 818, 988, 1,564, 2,738 MiB |
+| Parquet chunks of 2^19, 2^20, 2^21 cells | First pass 8.7, 5.9, 3.5 s; peak 1,402, 1,582, 2,115 MiB |
+| Fewer calls per chunk: one `writev`, fused key kernels, labels in Python, sealing 8 MiB at a time | CSV, last pass: 0.33 to 0.16-0.20 s per million rows. First pass: no gain (0.55 to 0.52-0.61), on a noisier machine |
+| Level search: binary, step by step over a tile, two 16-way loops, two vector comparisons | 16.8, 12.1, 21.6, **4.5** ns a value on a busy Zen 5 core; 6.7, 5.9, 12.8, **2.7** compiled for AVX2 |
+| UTF-8 checked per block, not per cell | The check was 19% of the samples for CSV; the gain was not timed by itself |
+| Garbage collector off during imports, then `gc.freeze` | Start and exit: 1.73-2.22 to 1.50-1.62 s on a busy host |
+| SciPy hidden from Numba | Then 1.36-1.44 s. pandas is hidden from PyArrow too; `sys.modules["pandas"] = None` crashes it |
+| One pattern match for a column of plain numbers | Not timed by itself |
+| System allocator; jemalloc | No faster. CSV peak from 1M to 8M rows: 1,996 to 4,895 MiB; 1,482 to 1,686 |
+| Releasing the pool after each merge; no huge pages; both | 16 workers on 4 cores, 2M to 12M rows: 1,291 to 1,578; 1,246 to 1,509; 1,092 to 1,391 MiB, against 1,620 to 1,757. Lower, not flatter; dropped |
+
+The wrong guess was that stacking would make the GIL irrelevant. The block sizes show a cost of 12 to
+14 ms per chunk in the first pass, whatever its size. Alone, a thread spends 4 ms on the same calls. So
+chunks are four times larger than the caches would like, and the passes keep 7 to 12 cores busy.
+
+The cache stops at a quarter of the memory, which is about 140M rows on 128 GB. Writing and reading 220
+bytes a row on a disk of 125 MB/s would cap `prepare` at 0.3M rows/s; that is arithmetic, not a
+measurement. Larger inputs are read twice. Before the calls were reduced, that gave 0.7M CSV rows/s
+and 1.0M Parquet rows/s at 8M rows, start-up included.
+
+### Memory now
+
+Live data is bounded by design: two windows of `workers + 1` chunks, the samples, one merge per
+thread and the vocabularies. Arrow's live peak was 432 MiB at 2M rows and 485 MiB at 12M. The resident
+peak is three to four times that, because of the allocator, and is **not quite flat**: ten times the
+rows add 4 to 10% for CSV and 12 to 18% for Parquet, against 21 to 28% and 24 to 32% in 0.1.0.
+
 ## Next
 
-Processes over byte ranges would remove the GIL from the path. Spilling the parsed values in the
-first pass would save CSV's second parse, about a quarter of its CPU time, for 200 bytes of disk a row.
+- Processes instead of threads would remove the 12 ms per chunk, and allow smaller chunks.
+- Loading cached kernels makes Numba import its compiler's registries, about 0.3 s.
+- A chunk never spans files, so files of 10,000 rows pay the cost per chunk two to four times as often.
+- One thread inflates gzip, at about 0.55M rows/s, and one thread sorts each vocabulary.
