@@ -68,6 +68,7 @@ class Dataflow:
         self.idle_seconds = 0.0  # for which the caller has had no task in this collective
         self._pool, self._on_failure = pool, on_failure
         self._thread_count = min(thread_count, MAX_THREAD_COUNT)
+        self._max_helper_count = self._thread_count - 1
         self._io_thread: IoThread | None = None  # whose sockets the caller serves
         self._changed = threading.Condition(threading.Lock())
         self._error: BaseException | None = None
@@ -105,7 +106,7 @@ class Dataflow:
                 caller_task()
             if after_barrier is not None:
                 self._run_tasks(until_barrier=True)
-                after_barrier()
+                self._run_beside_helper(after_barrier)
             self._run_tasks(until_barrier=False)
         except BaseException as error:
             self.fail(error)
@@ -203,7 +204,11 @@ class Dataflow:
         if self._is_caller_waiting:
             self._is_caller_waiting = False
             self._changed.notify_all()
-        elif self._helper_count < self._thread_count - 1 and self._error is None:
+        else:
+            self._start_helper()
+
+    def _start_helper(self) -> None:
+        if self._helper_count < self._max_helper_count and self._error is None:
             self._helper_count += 1
             self._pool.start_task(self._run_helper)
 
@@ -233,6 +238,22 @@ class Dataflow:
                 should_wait = not task
         finally:
             self._io_thread.resume_serving()
+
+    def _run_beside_helper(self, run: Callable[[], None]) -> None:
+        """Other workers wait for this one's tasks, so even a single task thread gets a helper."""
+        if self._thread_count > 1:
+            run()
+            return
+        with self._changed:
+            self._max_helper_count = 1
+            if self._ready:
+                self._start_helper()
+        try:
+            run()
+        finally:
+            with self._changed:
+                self._max_helper_count = 0
+        self._wait_for_helpers()
 
     def _wait_for_task(self, until_barrier: bool) -> tuple[int, dict[Hashable, Any]] | None:
         with self._changed:
@@ -270,7 +291,7 @@ class Dataflow:
             with self._changed:
                 if not self._ready or self._error is not None:
                     self._helper_count -= 1
-                    if self._error is not None:
+                    if self._error is not None or not self._max_helper_count:
                         self._changed.notify_all()
                     return
                 task = self._pop_task()

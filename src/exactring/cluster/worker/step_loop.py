@@ -26,6 +26,9 @@ from exactring.training.work_split import WorkSplit
 
 # The columns of a step's notes.
 _SAMPLE_COUNT, _INDEX_DIGEST, _COMPUTE_TIME_US, _BUSY_TIME_US, _VOTE = range(5)
+# A forward pass that runs ahead hides the summaries' round trip, but delays the commit. For long
+# passes the gain is nothing (journal/direct-exchange.md).
+_MAX_RUN_AHEAD_COMPUTE_TIME_US = 100_000
 
 
 class StepLoop:
@@ -51,9 +54,10 @@ class StepLoop:
         self._split = WorkSplit(np.array(thread_counts, np.int64), plan.job.global_batch_size)
         self._step_durations_s: list[float] = []
         self._reported_byte_count = 0
-        # The only computing worker begins the next step while the holders finish this one. With
-        # several, each would delay the summaries of the others (journal/one-host-step.md).
-        self._runs_ahead = 0 < thread_counts[start.rank] == sum(thread_counts)
+        # Either all computing workers begin the next step before this one has ended, or none:
+        # they must cut its batch by the same split.
+        self._computes = thread_counts[start.rank] > 0
+        self._is_only_trainer = self._runs_ahead = np.count_nonzero(thread_counts) == 1
         self._next_slice: SlicePass | None = None
 
     def check_weights(self) -> None:
@@ -155,6 +159,8 @@ class StepLoop:
         )
         self._memory.commit_step(link_entry(job, previous, entry), self._start.generation)
         self._split.record_times(notes[:, _COMPUTE_TIME_US], notes[:, _BUSY_TIME_US])
+        is_short = notes[:, _COMPUTE_TIME_US].max() < _MAX_RUN_AHEAD_COMPUTE_TIME_US
+        self._runs_ahead = self._is_only_trainer or is_short
         return None, combine_votes(notes[:, _VOTE])
 
     def _select_slice(self, step: int, cursor: int) -> SlicePass:
@@ -182,7 +188,7 @@ class StepLoop:
             self._next_slice = prefetch.result()
             self._next_slice.run_forward()
 
-        if not self._runs_ahead or step == self._plan.last_step:
+        if not (self._computes and self._runs_ahead) or step == self._plan.last_step:
             return self._ring.run_step(step, write_note)
         prefetch = self._resources.pool.start_task(prefetch_next)
         return self._ring.run_step(step, write_note, start_next)
