@@ -134,7 +134,7 @@ def main() -> None:
     parser.add_argument("--hosts", nargs="+", required=True)
     parser.add_argument("--index", type=int, required=True, help="of this machine in --hosts")
     parser.add_argument("--port", type=int, default=7300)
-    parser.add_argument("--peer-counts", nargs="+", type=int, default=[1, 3])
+    parser.add_argument("--peer-counts", nargs="+", type=int, default=[1, 7])
     parser.add_argument("--seconds", type=float, default=3)
     parser.add_argument("--exchange-mb", type=float, default=10, help="sent by each machine")
     parser.add_argument("--verbose", action="store_true", help="print each machine's rate")
@@ -143,7 +143,7 @@ def main() -> None:
     mesh.gather_values(None)
     round_trips_s = mesh.gather_values(measure_round_trip_s(mesh, 1))
     lines.append(f"round trip {format_range(round_trips_s, 1e3)} ms")
-    for peer_count in options.peer_counts:
+    for peer_count in sorted({min(count, mesh.count - 1) for count in options.peer_counts}):
         rates = mesh.gather_values(measure_receive_rate(mesh, peer_count, options.seconds))
         exchange_s = time_exchanges(mesh, peer_count, int(options.exchange_mb * 1e6), 10)
         lines.append(

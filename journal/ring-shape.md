@@ -1,5 +1,7 @@
 # The shape of the ring
 
+The rings chosen here are now the shape `rings`. The default is [direct exchange](direct-exchange.md).
+
 ## Problem
 
 A flat ring pays 2(N-1) hop latencies, and real machines take 2.2 ms a hop. A spike with plain int32

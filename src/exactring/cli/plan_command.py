@@ -25,7 +25,10 @@ def run_plan(
     ] = None,
     bandwidth_mb_per_s: Annotated[
         float | None,
-        Option("--bandwidth", help="MB/s that each machine can send; by default unlimited."),
+        Option(
+            "--bandwidth",
+            help="MB/s that each machine can send to eight others at once; by default unlimited.",
+        ),
     ] = None,
     latency_ms: Annotated[
         float, Option("--latency", help="Milliseconds from one machine to another, one way.")

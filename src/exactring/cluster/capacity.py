@@ -17,7 +17,7 @@ from exactring.ring.routes import MACHINE_GROUP_SIZE, TREE_FAN_IN, choose_group_
 DEFAULT_GIGAOPS_PER_CORE = 560.0  # the AVX-512 VNNI kernel with all cores busy
 
 _OPERATIONS_PER_PRODUCT = 6  # forward, backward and weight gradient: a multiply and an add each
-_PACKED_SUM_BYTES = 2.0
+_PACKED_SUM_BYTES = 1.5  # with all units active; inactive ReLU units cost nearly nothing
 _PACKED_DIFFERENCE_BYTES = 0.3
 _ROW_NUMBER_BYTES = 2.0
 
@@ -28,6 +28,9 @@ _EMBEDDING_SAMPLE_S = 5e-9  # look-up and gradient, per sample
 _EMBEDDING_EXCHANGE_S = 2e-9  # every worker: differences of all touched rows
 _EMBEDDING_UPDATE_S = 25e-9
 _WORKER_STEP_S = 6e-3  # the interpreter's share of a step
+_SENT_BYTE_S = 2.7e-9  # TLS and sockets, to send one byte and receive one, on one thread a worker
+# A step waits for its slowest machine. This share is added for each doubling of real machines.
+_STRAGGLER_SHARE = 0.1
 
 _PROCESS_BYTES = 30_000_000  # private to a forked worker
 _SHARED_BYTES = 200_000_000  # interpreter, libraries and kernels, once per machine
@@ -42,7 +45,7 @@ class Hardware:
     thread_count: int = 1  # per worker
     replica_count: int = 3
     machine_core_count: int | None = None  # None: one core per thread
-    bandwidth_bytes_per_s: float | None = None  # that one machine sends; None: unlimited
+    bandwidth_bytes_per_s: float | None = None  # of a machine to all its peers; None: unlimited
     latency_s: float = 0.0  # one way, between machines
     gigaops_per_core: float = DEFAULT_GIGAOPS_PER_CORE
 
@@ -82,10 +85,12 @@ def estimate_capacity(job: Job, layout: Layout, hardware: Hardware) -> Capacity:
     operation_count = _OPERATIONS_PER_PRODUCT * layout.dense_parameter_count * job.global_batch_size
     gemm_s = operation_count / (hardware.core_count * hardware.gigaops_per_core * 1e9)
     other_s = _estimate_other_compute_s(job, layout, hardware, touched_count)
+    other_s += sent_bytes * _SENT_BYTE_S / _count_machine_workers(hardware)
     transfer_s = sent_bytes / (hardware.bandwidth_bytes_per_s or math.inf)
     latency_s = _count_hops(hardware) * hardware.latency_s
     # No gradient exists before the forward pass, a third of the GEMM time, has ended.
-    step_s = max(gemm_s + other_s, gemm_s / 3 + transfer_s) + latency_s
+    step_s = max(gemm_s + other_s, gemm_s / 3 + transfer_s) * _estimate_slowdown(hardware)
+    step_s += latency_s
     held_share = hardware.copy_count / max(hardware.worker_count, hardware.machine_count)
     archive_bytes = round(held_share * layout.parameter_count * STATE_BYTES_PER_VALUE)
     return Capacity(
@@ -132,13 +137,18 @@ def _count_machine_workers(hardware: Hardware) -> float:
     return max(1.0, hardware.worker_count / hardware.machine_count)
 
 
+def _estimate_slowdown(hardware: Hardware) -> float:
+    """Without a bandwidth, the machines are taken to be directories on one host."""
+    if hardware.bandwidth_bytes_per_s is None:
+        return 1.0
+    return 1 + _STRAGGLER_SHARE * math.log2(hardware.machine_count)
+
+
 def _count_hops(hardware: Hardware) -> int:
     """Return the hops between machines on a step's longest path: reduce, copy, gather, summary."""
-    ring_hops = sum(
-        size - 1 for size in choose_group_sizes(hardware.machine_count, MACHINE_GROUP_SIZE)
-    )
+    level_count = len(choose_group_sizes(hardware.machine_count, MACHINE_GROUP_SIZE))
     tree_depth = math.ceil(math.log(hardware.machine_count, TREE_FAN_IN))
-    return 2 * ring_hops + hardware.copy_count - 1 + 2 * tree_depth
+    return 2 * level_count + (hardware.copy_count > 1) + 2 * tree_depth
 
 
 def _estimate_machine_traffic(job: Job, layout: Layout, hardware: Hardware) -> float:
