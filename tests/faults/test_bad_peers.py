@@ -27,7 +27,7 @@ def build_frame(content):
 
 
 def build_hello(purpose, generation=0):
-    return build_frame(struct.pack("<8sB8sQI", b"EXRING\0\1", purpose, b"", generation, 0))
+    return build_frame(struct.pack("<8sB8sQI", b"EXRING\0\2", purpose, b"", generation, 0))
 
 
 def exchange_bytes(address, tls, request):

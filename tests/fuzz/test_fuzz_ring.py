@@ -186,7 +186,7 @@ def test_request_frames_are_decoded_or_refused(fuzzer):
 
 @pytest.mark.filterwarnings("error::pytest.PytestUnhandledThreadExceptionWarning")
 def test_an_endpoint_outlives_damaged_handshakes(fuzzer):
-    hello = struct.pack("<Q8sB8sQI", 29, b"EXRING\x00\x01", 1, bytes(8), 1, 0)
+    hello = struct.pack("<Q8sB8sQI", 29, b"EXRING\x00\x02", 1, bytes(8), 1, 0)
 
     def run_case(random):
         with socket.create_connection(("127.0.0.1", endpoint.port)) as stream:

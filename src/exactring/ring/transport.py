@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from exactring.ring.connection import Connection
 
-_MAGIC = b"EXRING\x00\x01"  # ends with the format version
+_MAGIC = b"EXRING\x00\x02"  # ends with the format version
 _HELLO = struct.Struct("<8sB8sQI")  # magic, purpose, run digest, generation, link id
 _REQUEST, _REMOTE_LINK, _LOCAL_LINK = range(3)
 _KEEP_TLS, _DROP_TLS = b"\x00", b"\x01"
