@@ -19,7 +19,7 @@ from exactring.ring import links
 from exactring.ring.connection import Connection
 from exactring.ring.errors import ChecksumError, LinkError, RingAborted
 from exactring.ring.frames import Kind
-from exactring.ring.packing import MalformedFrame, add_and_pack, pack_values, unpack_values
+from exactring.ring.packing import MalformedFrame, add_packed, pack_values, unpack_values
 from exactring.ring.sparse_rows import RowCodec
 from exactring.ring.transport import Endpoint, open_request_connection
 from tests.fuzz.cases import HANG_TIMEOUT_S, NESTING_DEPTH, mutate_bytes, mutate_document
@@ -63,11 +63,12 @@ def test_packed_blocks_stay_inside_their_buffers(fuzzer):
         unpack_values(payloads.copy_array(random, packed), values)
         assert np.array_equal(values, expected)
         mutated = payloads.copy_mutated(random, packed)
+        if random.random() < 0.5:
+            is_valid = add_packed(values, mutated)
+            pack_values(values)
+            return "decoded" if is_valid else "refused"
         try:
-            if values.dtype == np.int64 and random.random() < 0.5:
-                add_and_pack(values, [mutated], 0, True)
-            else:
-                unpack_values(mutated, values)
+            unpack_values(mutated, values)
         except MalformedFrame:
             return "refused"
         return "decoded"

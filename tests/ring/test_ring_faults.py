@@ -194,6 +194,7 @@ def test_no_holder_updates_before_a_holder_only_worker_enters_the_step(cluster, 
     futures = [cluster.executor.submit(worker.run_step, 1) for worker in cluster.workers[:-1]]
     wait(futures, timeout=1.0)
     assert not any(len(w.held_state._find_pending_dense_chunks()) for w in cluster.workers)
+    assert not any(worker.held_state._undo_log for worker in cluster.workers)  # embedding rows
     assert cluster.workers[-1].run_step(1).digest == expected_digest
 
 
