@@ -138,7 +138,9 @@ chunks are four times larger than the caches would like, and the passes keep 7 t
 The cache stops at a quarter of the memory, which is about 140M rows on 128 GB. Writing and reading 220
 bytes a row on a disk of 125 MB/s would cap `prepare` at 0.3M rows/s; that is arithmetic, not a
 measurement. Larger inputs are read twice. Before the calls were reduced, that gave 0.7M CSV rows/s
-and 1.0M Parquet rows/s at 8M rows, start-up included.
+and 1.0M Parquet rows/s at 8M rows, start-up included. So **such inputs gain little over 0.1.0**: on 6
+cores of a busy host, 5M Parquet rows without the cache gave 272k (with compilation), 562k and 477k
+rows/s against 468k, 470k and 472k. The final code was not timed that way on 16 cores.
 
 ### Memory now
 
@@ -149,6 +151,7 @@ rows add 4 to 10% for CSV and 12 to 18% for Parquet, against 21 to 28% and 24 to
 
 ## Next
 
+- Without the cache, the first pass parses every number, although the quantiles need only a sample.
 - Processes instead of threads would remove the 12 ms per chunk, and allow smaller chunks.
 - Loading cached kernels makes Numba import its compiler's registries, about 0.3 s.
 - A chunk never spans files, so files of 10,000 rows pay the cost per chunk two to four times as often.
