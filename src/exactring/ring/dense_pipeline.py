@@ -12,7 +12,7 @@ from numba import carray, types
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
 from exactring.kernels.clock import read_clock_ns
-from exactring.kernels.jit import compile_kernel, helper_kernel
+from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.memory import fetch_and_add, to_byte_pointer
 from exactring.kernels.parallel import get_scratch, parallel_kernel
 from exactring.kernels.sha256 import DIGEST_BYTES
@@ -53,6 +53,7 @@ class Total(enum.IntEnum):
 
 
 _TOTAL_COUNT = len(Total)
+_NEEDS_DIFFERENCES = Action.REPORT | Action.PACK_DIFFERENCES | Action.ADD_DIFFERENCES
 
 
 class ChunkBatch(NamedTuple):
@@ -64,13 +65,43 @@ class ChunkBatch(NamedTuple):
     weight_locations: Int64s2D
 
 
+@inline_kernel
+def _add_total(totals: Int64Array, total: Total, amount: int) -> None:
+    fetch_and_add(totals, total.value, np.int64(amount))
+
+
 @helper_kernel
 def _add_payloads(values: Any, payloads: Int64Array, totals: Int64Array) -> bool:
     for address, size in payloads:
         if not add_packed(values, carray(to_byte_pointer(address), size)):
-            fetch_and_add(totals, Total.MALFORMED_COUNT.value, 1)
+            _add_total(totals, Total.MALFORMED_COUNT, 1)
             return False
     return True
+
+
+@inline_kernel
+def _compute_sums(
+    gradients: GradientInputs, chunk: int, sums: Int64Array, totals: Int64Array
+) -> int:
+    """Write this worker's own sums, and return their checksum."""
+    start_ns = read_clock_ns()
+    compute_gradients(gradients, chunk, sums)
+    _add_total(totals, Total.GRADIENT_TIME_NS, read_clock_ns() - start_ns)
+    checksum = checksum_sums(sums, chunk)
+    _add_total(totals, Total.GRADIENT_CHECKSUM, checksum)
+    return checksum
+
+
+@inline_kernel
+def _use_differences(batch: ChunkBatch, index: int, differences: Bytes, totals: Int64Array) -> None:
+    actions, chunks = batch.actions[index], batch.chunk_indices[index : index + 1]
+    checksum = checksum_bytes(differences, chunks[0])
+    if actions & Action.REPORT:
+        _add_total(totals, Total.REPORTED_DIFFERENCE_CHECKSUM, checksum)
+    if actions & Action.ADD_DIFFERENCES:
+        if not add_to_chunks(batch.weight_storage, batch.weight_locations, chunks, differences):
+            raise ValueError("a chunk does not match its differences")
+        _add_total(totals, Total.APPLIED_DIFFERENCE_CHECKSUM, checksum)
 
 
 @parallel_kernel
@@ -85,58 +116,42 @@ def _process_chunk(
     outputs: tuple[Int64Array, Bytes, list[Bytes], list[Bytes]],
 ) -> None:
     totals, digests, packed_sums, packed_differences = outputs
-    chunk, chunks = batch.chunk_indices[index], batch.chunk_indices[index : index + 1]
-    actions, scratch = batch.actions[index], get_scratch(context)
-    payloads = payload_table[index]
+    chunks, actions = batch.chunk_indices[index : index + 1], batch.actions[index]
+    payloads, scratch = payload_table[index], get_scratch(context)
     sums = scratch[: 8 * batch.value_counts[index]].view(np.int64)
-    differences = scratch[_DIFFERENCES_START : _DIFFERENCES_START + batch.byte_counts[index]]
-    checksum = np.int64(0)
-
-    if actions & Action.COMPUTE_GRADIENTS:
-        start_ns = read_clock_ns()
-        compute_gradients(gradients, chunk, sums)
-        fetch_and_add(totals, Total.GRADIENT_TIME_NS.value, read_clock_ns() - start_ns)
-        checksum = np.int64(checksum_sums(sums, chunk))
-        fetch_and_add(totals, Total.GRADIENT_CHECKSUM.value, checksum)
-    elif actions & Action.UPDATE:
-        sums.fill(0)
+    byte_count = batch.byte_counts[index] if actions & _NEEDS_DIFFERENCES else 0
+    differences = scratch[_DIFFERENCES_START : _DIFFERENCES_START + byte_count]
     if actions & Action.GATHER:
         differences.fill(0)
-        if not _add_payloads(differences, payloads, totals):
-            return
-    elif not _add_payloads(sums, payloads, totals):
+        if _add_payloads(differences, payloads, totals):
+            _use_differences(batch, index, differences, totals)
+        return
+
+    checksum: Any = np.uint64(0)
+    if actions & Action.COMPUTE_GRADIENTS:
+        checksum = _compute_sums(gradients, chunks[0], sums, totals)
+    else:
+        sums.fill(0)
+    if not _add_payloads(sums, payloads, totals):
         return
     if actions & Action.PACK_SUMS:
         packed_sums[index] = pack_with_buffer(sums, scratch[_BUFFER_START:])
+    if not actions & Action.UPDATE:
+        return
 
-    if actions & Action.UPDATE:
-        if len(payloads):
-            checksum = np.int64(checksum_sums(sums, chunk))
-        if actions & Action.REPORT:
-            fetch_and_add(totals, Total.REPORTED_TOTAL_CHECKSUM.value, checksum)
-        else:
-            fetch_and_add(totals, Total.REPLICA_TOTAL_CHECKSUM.value, checksum)
-        needs_differences = actions & (Action.REPORT | Action.ADD_DIFFERENCES)
-        counts = update_chunks(
-            state, chunks, sums, differences if needs_differences else scratch[:0]
-        )
-        if counts[0] < 0:
-            raise ValueError("a chunk to update is not held")
-        if actions & Action.REPORT:
-            update_trees(
-                trees, chunks, state.words, state.newest_offsets, digests[index : index + 1]
-            )
+    if len(payloads):
+        checksum = checksum_sums(sums, chunks[0])
+    if update_chunks(state, chunks, sums, differences)[0] < 0:
+        raise ValueError("a chunk to update is not held")
+    if actions & Action.REPORT:
+        _add_total(totals, Total.REPORTED_TOTAL_CHECKSUM, checksum)
+        update_trees(trees, chunks, state.words, state.newest_offsets, digests[index : index + 1])
+    else:
+        _add_total(totals, Total.REPLICA_TOTAL_CHECKSUM, checksum)
     if actions & Action.PACK_DIFFERENCES:
         packed_differences[index] = pack_with_buffer(differences, scratch[_BUFFER_START:])
-
-    if actions & (Action.REPORT | Action.ADD_DIFFERENCES):
-        checksum = np.int64(checksum_bytes(differences, chunk))
-    if actions & Action.REPORT:
-        fetch_and_add(totals, Total.REPORTED_DIFFERENCE_CHECKSUM.value, checksum)
-    if actions & Action.ADD_DIFFERENCES:
-        if not add_to_chunks(batch.weight_storage, batch.weight_locations, chunks, differences):
-            raise ValueError("a chunk does not match its differences")
-        fetch_and_add(totals, Total.APPLIED_DIFFERENCE_CHECKSUM.value, checksum)
+    if actions & _NEEDS_DIFFERENCES:
+        _use_differences(batch, index, differences, totals)
 
 
 @compile_kernel(
