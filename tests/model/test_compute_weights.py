@@ -8,7 +8,7 @@ from tests.support.jobs import build_job
 from tests.support.network import draw_tensors, encode_chunks, load_weights
 
 
-@pytest.fixture(params=[(1, 1), (256, 512), (257, 70, 1, 300)])
+@pytest.fixture(params=[(1, 1), (256, 512), (257, 70, 1, 300), (30_000, 1)])
 def layout(request):
     return Layout(
         build_job(

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from exactring.job.arrays import Bytes, Int32Array, Int64Array, SparseRows
-from exactring.job.layout import TILE_SIZE, Layout, Tensor
+from exactring.job.layout import Layout, Tensor
 from exactring.kernels.buffers import allocate_arrays, round_up
 from exactring.kernels.gemm import PANEL_WIDTH, QUAD_BYTES, UNSIGNED_OFFSET, pack_quads
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
@@ -250,7 +250,6 @@ def add_to_chunks(
 @compile_kernel("void(u1[::1], i8[:, ::1], u1[::1])")
 def _read_chunks(storage: Bytes, locations: Int64Array, compute_bytes: Bytes) -> None:
     quads = storage.view(np.int32)
-    row_bytes = np.empty(TILE_SIZE + CACHE_LINE_BYTES, np.uint8)
     start = 0
     for location in locations:
         byte_count, column_count = location[_BYTE_COUNT], location[_COLUMN_COUNT]
@@ -258,6 +257,7 @@ def _read_chunks(storage: Bytes, locations: Int64Array, compute_bytes: Bytes) ->
             _copy_bytes(compute_bytes, start, storage, location[_OFFSET], byte_count)
         else:
             offset, stride = location[_BACKWARD_OFFSET], location[_BACKWARD_STRIDE]
+            row_bytes = np.empty(column_count + CACHE_LINE_BYTES, np.uint8)
             for row in range(byte_count // column_count):
                 for column in range(0, column_count, LANE_COUNT):
                     lanes = load_lanes(quads, _locate_quad(offset, stride, column, row) // 4)
