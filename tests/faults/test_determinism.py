@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from tests.faults.disks import read_event_log
 from tests.faults.workloads import Workload
 
 MODEL_5M = Workload(
@@ -76,7 +77,9 @@ def test_5m_model_is_killed_and_resumed_on_8_3_and_5_workers(create_train_run):
 @pytest.mark.parametrize(("record_count", "batch_size"), [(3, 3), (3, 8), (101, 1)])
 def test_fewer_samples_than_workers(create_train_run, record_count, batch_size):
     workload = Workload(steps=20, batch_size=batch_size, record_count=record_count, exclusions=())
-    finish_run(create_train_run(workload), 7)
+    finish_run(run := create_train_run(workload), 7)
+    events = read_event_log(run.run_directory / "coordinator")
+    assert [event["event"] for event in events].count("generation_started") == 1
 
 
 @pytest.mark.slow

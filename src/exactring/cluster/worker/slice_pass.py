@@ -29,7 +29,8 @@ class SlicePass:
 
     def prefetch_records(self) -> None:
         """Read the first records, on any thread. It does not use the trainer."""
-        self._prefetched = self._read_records(self._positions[:_MAX_PREFETCHED_COUNT])
+        if self._positions:
+            self._prefetched = self._read_records(self._positions[:_MAX_PREFETCHED_COUNT])
 
     def run_forward(self) -> None:
         started_at_s, positions = time.monotonic(), self._positions
