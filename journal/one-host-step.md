@@ -39,7 +39,7 @@ children's summaries arrive, and each level of the tree would add a forward pass
 ## What would close the gap
 
 The embedding step needs about 26 ms for 2x. That takes one kernel call per thread and phase, with the task queue,
-gradient, packing, update and hash inside compiled code. It crosses four layers, and was not attempted.
+gradient, packing, update and hash inside compiled code. It crosses four layers; native-tasks.md is that work.
 
 ## The comparison afterwards
 
