@@ -25,8 +25,8 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 
 _PACKAGE_ROOT = Path(__file__).parent.parent
 _OPTIONS = {"nogil": True, "error_model": "numpy"}
-# Besides its own package and kernels/, these have kernels that a package's kernels call.
-_CALLED_PACKAGES = {"ring": ("model", "optimizer", "training")}
+# Besides its own package and kernels/, these have code that a package's kernels include.
+_CALLED_PACKAGES = {"fitting": ("data",), "ring": ("model", "optimizer", "training")}
 _pending_kernels: "list[PendingKernel] | None" = None
 
 

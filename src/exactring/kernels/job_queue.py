@@ -169,7 +169,7 @@ def run_job(context: int, task_count: int, function: int, arguments: int) -> Non
         has_failed = load_word(slot + _HAS_FAILED)
         keep_word_bits(queue + _USED, ~(1 << slot_index))
     if has_failed:
-        raise RuntimeError("a parallel task raised an exception, probably for lack of memory")
+        raise RuntimeError("a parallel task ran out of memory or refused its arguments")
 
 
 @compile_kernel("void(int64)")

@@ -90,16 +90,12 @@ class Segment(NamedTuple):
     chunk_indices: Int64Array
 
 
-def cut_segments(
-    plan: RingPlan, classes: Int64Array, sizes: Int64Array, max_size: int
-) -> list[Segment]:
-    """Group the first len(classes) chunks by class and holders, up to a total of max_size."""
+def cut_segments(plan: RingPlan, sizes: Int64Array, max_size: int) -> list[Segment]:
+    """Group the chunks by their holders, up to a total of max_size."""
     groups: list[list[int]] = []
-    open_groups: dict[tuple[int, bytes], tuple[list[int], int]] = {}
-    for index, (chunk_class, size) in enumerate(
-        zip(classes.tolist(), sizes.tolist(), strict=False)
-    ):
-        key = (chunk_class, plan.holders[index].tobytes())
+    open_groups: dict[bytes, tuple[list[int], int]] = {}
+    for index, size in enumerate(sizes.tolist()):
+        key = plan.holders[index].tobytes()
         group, total = open_groups.get(key, ([], 0))
         if not group or total + size > max_size:
             group, total = [], 0

@@ -67,7 +67,7 @@ class Ring:
         held_state: HeldState,
         pool: ThreadPool,
     ) -> None:
-        """A holder-only worker never uses weights or trainer."""
+        """A holder-only worker never changes weights or runs trainer."""
         thread_count = 1 if plan.has_many_links else pool.thread_count
         self._dataflow = dataflow = Dataflow(pool, thread_count, lambda: self._links.interrupt())
         self._links = Links(endpoint, plan, rank, dataflow)

@@ -27,9 +27,8 @@ class Synchronizer:
     def __init__(self, context: RingContext, tree: SummaryTree) -> None:
         self._context, self._tree = context, tree
         layout = context.layout
-        classes = np.zeros(layout.chunk_count, np.int64)
         self._segments = cut_segments(
-            context.plan, classes, layout.chunk_compute_byte_counts, _SEGMENT_BYTES
+            context.plan, layout.chunk_compute_byte_counts, _SEGMENT_BYTES
         )
         self.payload_limits: dict[tuple[int, int], int] = {
             (Kind.REPAIR, segment.item): _SEGMENT_BYTES for segment in self._segments
