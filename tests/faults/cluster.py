@@ -27,6 +27,8 @@ class Cluster(Scenario):
         *,
         machine_count=4,
         workers_per_machine=1,
+        thread_count=1,
+        holder_only_machines=(),
         coordinator_count=1,
         min_workers=1,
         options=(),
@@ -43,6 +45,8 @@ class Cluster(Scenario):
         self.coordinators = [f"coordinator-{index}" for index in range(coordinator_count)]
         self.etcd_members = [f"etcd-{index}" for index in range(3 if coordinator_count > 1 else 0)]
         self.workers_per_machine = workers_per_machine
+        self._thread_count = thread_count
+        self._holder_only_machines = set(holder_only_machines)
         self._options = options
         self._mounts_disks = mounts_disks
         self.credentials = directory / "credentials" if is_isolated or uses_tls else None
@@ -86,9 +90,11 @@ class Cluster(Scenario):
 
     def wait_for_all_machines(self):
         """Wait until every worker of every started machine trains and saves."""
-        machine_count = len(self.processes.keys() & self.machines)
-        worker_count = machine_count * self.workers_per_machine
-        return self.wait_for_progress(state="running", worker_count=worker_count)
+        machines = self.processes.keys() & self.machines
+        worker_count = len(machines - self._holder_only_machines) * self.workers_per_machine
+        return self.wait_for_progress(
+            state="running", worker_count=worker_count, machine_count=len(machines)
+        )
 
     def signal_hosts(self, signal_number, hosts):
         self.log_fault(f"{signal_number.name} {' '.join(hosts)}")
@@ -129,7 +135,8 @@ class Cluster(Scenario):
     def _build_worker_command(self, host, address, directory):
         command = [*self.product_command, "worker", "--coordinator", self.urls, "--machine", host]
         command += ["--data-dir", directory, "--listen", f"{address}:{WORKER_PORT}"]
-        command += ["--workers", self.workers_per_machine, "--threads", 1]
+        command += ["--workers", self.workers_per_machine, "--threads", self._thread_count]
+        command += ["--holder-only"] * (host in self._holder_only_machines)
         return command + self.credential_options
 
     def _build_etcd_command(self, host, address, directory):

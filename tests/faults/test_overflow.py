@@ -35,6 +35,16 @@ def test_overflow_stops_every_worker_count_at_the_same_step(create_train_run):
     assert "optimizer.learning_rate" in reason
 
 
+def test_overflow_stops_every_thread_count_at_the_same_step(create_train_run):
+    outcomes = set()
+    for worker_count, thread_count in ((1, 1), (1, 3), (3, 3), (4, 2)):
+        run = create_train_run(OVERFLOWING)
+        status = run.train_to_exit(worker_count, "--threads", thread_count, expected_exit_code=3)
+        outcomes.add(tuple(status[key] for key in ("state", "step", "reason", "chain_hash")))
+        run.check_promises(allows_overflow=True)
+    assert len(outcomes) == 1
+
+
 def test_largest_batch_has_the_one_worker_ledger(create_train_run):
     workload = Workload(steps=2, batch_size=512 * 4096, cardinalities=(1, 50), hidden_sizes=(32,))
     run = create_train_run(workload)
