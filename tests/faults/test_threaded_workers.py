@@ -9,6 +9,7 @@ import time
 import pytest
 
 from tests.faults import faults
+from tests.faults.disks import read_event_log
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 from tests.faults.workloads import Workload
 
@@ -37,6 +38,18 @@ def start_processor_load(scenario):
         scenario.start_process(f"load-{index}", "hub", [sys.executable, "-c", "while True: pass"])
 
 
+def assert_no_worker_errors(coordinator_directory):
+    """A recovery hides a wrong checksum or an exception from readers, so read the event log."""
+    events = read_event_log(coordinator_directory)
+    reasons = [event["reason"] for event in events if event["event"] == "generation_ended"]
+    assert not [reason for reason in reasons if reason.endswith((": error", "inconsistent"))]
+
+
+def finish_without_errors(cluster):
+    cluster.finish()
+    assert_no_worker_errors(cluster.get_directory("coordinator-0"))
+
+
 def list_step_failpoints(shape):
     """Return failpoints that each step reaches. The only computing worker receives no sums."""
     names = ["reduce", "update", "sparse"] + ["replicate", "gather"] * (shape != "one-trainer")
@@ -57,7 +70,7 @@ def test_worker_fails_in_each_phase_of_a_step(start_cluster, shape, action):
             time.sleep(1.5 * FAILURE_TIMEOUT_S)
             cluster.signal_hosts(signal.SIGCONT, cluster.machines)
         cluster.wait_for_all_machines()
-    cluster.finish()
+    finish_without_errors(cluster)
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -77,7 +90,7 @@ def test_machines_are_killed_and_paused_at_random_times(start_cluster, shape, se
             with faults.pause_hosts(cluster, *machines):
                 time.sleep(generator.uniform(0, 2 * FAILURE_TIMEOUT_S))
         cluster.wait_for_progress()
-    cluster.finish()
+    finish_without_errors(cluster)
 
 
 def test_run_ahead_is_discarded_when_the_slices_change(start_cluster):
@@ -91,7 +104,7 @@ def test_run_ahead_is_discarded_when_the_slices_change(start_cluster):
         cluster.wait_for_all_machines()
         cluster.start_hosts(machine)
         cluster.wait_for_all_machines()
-    cluster.finish()
+    finish_without_errors(cluster)
 
 
 def test_run_ahead_over_several_micro_batches_is_discarded(create_train_run):
@@ -106,3 +119,4 @@ def test_run_ahead_over_several_micro_batches_is_discarded(create_train_run):
     run.wait_for_progress(state="running", machine_count=2)
     run.terminate()
     run.check_promises()
+    assert_no_worker_errors(run.run_directory / "coordinator")
