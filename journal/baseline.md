@@ -16,3 +16,13 @@ Median step in ms; the chain hashes were equal in every run.
 | dense, 1 x 16 | 544, 550, 554 | 506, 546, 552: no gain beyond the noise |
 | embedding, 1 x 16 | 104, 104, 106 | 88, 88, 89 |
 | embedding, 16 x 1 | 126, 126, 130 | 121, 122, 122 |
+
+## After the parallel kernels and the direct exchange
+
+Commit `f59d83b`, by the same method. The chain hashes were equal in every run.
+
+| Workload, layout | `baseline` | `f59d83b` |
+|---|---|---|
+| dense, 1 x 16 | 597, 587, 590 | 479, 427, 438 |
+| embedding, 1 x 16 | 119, 109, 110 | 77, 81, 77 |
+| embedding, 16 x 1 | 137, 134, 132 | 114, 114, 115 |

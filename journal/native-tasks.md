@@ -28,7 +28,17 @@ L2; the earlier segments of eight chunks did not.
 
 ## Each change by itself
 
-@@SERIES@@
+Consecutive commits, 1 x 16, batch 4,096, on 16 Zen 5 cores beside running tests. Median step in ms of three
+alternating runs; the hashes were equal.
+
+| Commit | Change | Embedding | Dense |
+|---|---|---|---|
+| c78124a | Release 0.1.0 | 47.1, 42.4, 40.4 | 116, 111, 110 |
+| c9bd4bc | The queue; one call each for reading, the blocks and a batch of chunks | 32.4, 27.2, 27.4 | 89, 94, 85 |
+| 1308aa2 | Parallel kernels for embedding rows instead of stripes; prefetch; three Python threads | 27.6, 23.7, 24.5 | 89, 93, 88 |
+| 86fa285 | Borrowed arrays; a larger prefetch | 27.1, 22.9, 24.1 | 94, 92, 81 |
+| 781a7e6 | Batches, waves and frames that grow with the threads | 24.2, 24.5, 24.4 | 83, 81, 79 |
+| 9b3f897 | Corked TLS frames (link-io.md); two waves for a small model | 21.4, 22.8, 21.5 | 83, 82, 81 |
 
 On an idle Zen 3 host (AVX2 kernel, so GEMM dominates), 0.1.0 against these changes together with those of link-io.md
 and direct-exchange.md; three alternating runs, median step in ms, equal hashes:
