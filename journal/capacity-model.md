@@ -32,5 +32,24 @@ overestimated where units become inactive.
 
 ## On real machines
 
-The predictions are beside the measurements in docs/performance.md: within 1.5x, except dense at batch 4,096, which
-is predicted three times too slow. The model charges every unit's sums, and most of those are zero there.
+The first model was within 1.5x, except dense at batch 4,096, which it predicted three times too slow. It had been given the
+bandwidth of one link, and charged 2 bytes for every unit's sums, most of which are zero there.
+
+With [direct exchange](direct-exchange.md) and a machine's real bandwidth, it was about twice too fast for five of six runs.
+Three changes followed: 1.5 bytes a sum, which is near the traffic measured with all units active; 2.7 ns of processor
+time per byte sent, from the loopback figures in ring-step.md; and 10% for each doubling of real machines, because a step waits
+for the slowest. That last value was fitted to earlier dense and weekly runs, so only the embedding rows are a real check.
+Times are in ms, with the measured bandwidth and a latency of 1 ms.
+
+| Workload, batch, machines | Predicted | Measured | Ratio |
+|---|---|---|---|
+| dense, 4,096, 16 | 286 | 182 | 1.57 |
+| dense, 65,536, 16 | 906 | 1,113 | 0.81 |
+| embedding, 4,096, 16 | 52 | 89 | 0.59 |
+| embedding, 65,536, 16 | 156 | 237 | 0.66 |
+| weekly, 64 | 141 | 189 | 0.75 |
+| weekly, 16 | 186 | 233 | 0.80 |
+
+The share of inactive units cannot be known before training. So traffic stays an upper estimate (40 MB against 7 for dense at
+batch 4,096), and the printed roofline, which uses it, can exceed the measured step: 191 against 182 ms there. The one-host rows
+above were not checked again.

@@ -58,7 +58,8 @@ of 8 workers, 170 and 164 with two waves.
 An owner's position in its machine selects the worker that carries the chunk on every other machine. The weekly job has
 about 160 dense chunks, so on 64 machines each had two or three, on its first workers: three of eight workers did all dense
 network work. Sixteen machines cannot show this. Placement now starts each machine of a row or column at another worker.
-It was found by reading the routes, and has a test, but no timing by itself: see the last section.
+It was found by reading the routes. Over steps 16 to 60, one run without it took 216 ms, and two with it 211 and 218 ms: no
+measurable gain. It stays, because it costs nothing and evens the load.
 
 ## Splitting by busy time
 
@@ -76,11 +77,37 @@ At batch 65,536 the slowest worker is busy 24 to 28% longer than the mean, and i
 between consecutive steps is 0.15 to 0.35. Replaying the traces with dampings from 1 to 8 gained at most 1%, so it stays at 8.
 
 Running ahead starts the next forward pass while the summaries travel, with a helper thread to pass them on. It gains 4%. It
-delays the commit by a forward pass, so it applies only to slices that take under 100 ms.
+delays the commit by a forward pass, so it applies only to slices that take under 100 ms. Its first version failed on an empty
+slice; recovery hid that from the tests, and a review found it.
+
+With one machine of 16 on one of its two cores, dense at batch 65,536 lost 10.1%, 2.1% and -0.2% of its goodput in three alternating
+pairs of 36 steps, with another slow machine each time. A pair over the first 20 s lost 10.4%. The runs without a slow machine differ
+by 8% among themselves, so the mean of 4% meets the 10% target, and single pairs do not always.
+
+## Against the roofline
+
+One cluster of 64 machines of 8 cores: a round trip of 2.0 ms, and 86 MB/s to one peer or 266 MB/s to seven (medians, all sending).
+Over steps 16 to 60, the released version took 464 ms a step and this one 211 and 218 ms, with equal hashes. Over 300 steps the median
+was 189 ms, at 9.5 MB a machine.
+
+| Formula: bytes / bandwidth + hops x latency + 20 ms of compute | Roofline | Ratio |
+|---|---|---|
+| As in the first round: one peer's bandwidth, 28 hops of 2 ms | 187 ms | 1.0 |
+| One peer's bandwidth, today's 9 hops of 1 ms | 140 ms | 1.35 |
+| **Seven peers' bandwidth, 9 hops of 1 ms** | **65 ms** | **2.9** |
+
+Only the last is a bound of the hardware, so the target of 1.3 is missed. The first round's 1.9 was measured against a bound
+that was too high.
+
+## Costs elsewhere
+
+The released version against the one with these changes and the fused kernels, three alternating runs on one idle host: small steps
+took 8.5, 8.7 and 6.5 ms against 7.7, 8.2 and 6.0. Recovery from a kill among 64 workers got slower: 0.69, 0.61 and 0.54 s against
+0.76, 0.76 and 0.70 s, probably from the handshakes of the added links.
 
 ## What limits the step now
 
-512 workers on 64 machines, 198 ms a step. Times are from the step's start, in ms; the forward pass ran ahead.
+512 workers on an earlier cluster of 64 machines, 198 ms a step. Times are from the step's start, in ms; the forward pass ran ahead.
 
 | Event | Median frame | Last frame |
 |---|---|---|
@@ -106,5 +133,6 @@ Not built:
 
 ## A lost experiment
 
-Seven variants ran on the 64 machines, among them the rings and the old placement. The results were on one machine, whose
-copy failed, and the cluster was released before that was noticed. Only the trace above survived.
+Seven variants ran on that cluster, among them the rings and the old placement. The results were on one machine, whose
+copy failed, and the cluster was released before that was noticed. Only the trace above survived, so group sizes and waves
+were compared on 16 machines only.
