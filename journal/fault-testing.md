@@ -118,6 +118,34 @@ the second. A drawn fault counts even if it hit a follower or a quarantined mach
 - After the last power loss, one `events.jsonl` ended in zero bytes, where unsynced `saved` lines had been.
   The product drops an incomplete last line; a script that reads the file directly must do so too.
 
+### After the rewrite of the data plane
+
+A reviewer who wrote none of the product repeated the check at `52a8e83`, after kernels got helper
+threads and the direct exchange replaced the rings. The batch was 4,096. Two runs shared the three
+coordinators' machines and etcd, because rings of up to three workers use other threads than larger ones:
+
+- **Large:** eight machines with one worker of two threads, and eight with two workers of one thread.
+- **Small:** two machines with one worker of two threads, and one holder-only machine.
+
+| Run | Faults | Reads | Violations | Last step read, and resumed at | Longest time without a new saved step |
+|---|---|---|---|---|---|
+| Large | 115 | 74,030 | 0 | 7,956 and 7,964 | 9.0 s |
+| Small | 24, and those of the coordinators | 77,648 | 0 | 14,698 and 14,698 | 9.9 s |
+
+The large run had the fault seeds of the third run, two destroyed machines, and five more partitions of 4 s
+between all coordinators and all its machines. The small run had kills, power losses, pauses and partitions.
+One more kill found no process and is not counted. Then all machines lost power, and once more after a stop.
+
+- The reference was one worker of one thread at the same commit. Its 24,161 entries equal, byte by byte,
+  those of the released `c78124a`, so a bug that the new kernels have for every worker count is excluded too.
+- The large run had 146 generations and the small one 38. In each, only the one after the outage started
+  from disk: no partition of the leader discarded unsaved steps, as one had in the third run.
+- No generation ended in a checksum error or an exception, and no worker logged an error.
+- A coordinator logs a `ClientConnectionResetError` with a traceback if a worker has given up its
+  connection before the handshake's response: once here, and in local scenarios with a paused coordinator.
+- Not checked: the disks between faults, more than two threads or two workers a machine, a dataset on disk,
+  a dense model large enough for several waves, and processors without AVX-512 VNNI.
+
 ## Review of the changed tests
 
 These tests were changed after their first version, and were compared with it in the Git history. The first
@@ -137,6 +165,30 @@ seven, and the planted bugs, passed in one run at `29c11cc`.
 Two responses of the fault model have no test, and were tried once by hand at `29c11cc`. A retired data
 directory is refused and left unchanged, also after a restart of the coordinator. Altered data on two machines
 fails the job; the coordinator then exits with code 2 at once, so readers may never see `failed`.
+
+### Tests changed with the data plane
+
+Each change since `c78124a` was compared with the old test. Mutations were patched in from outside.
+
+| Test | Verdict |
+|---|---|
+| No update before a holder-only worker enters the step | As strict: it fails without READY frames, and if only the dense tasks ignore them. It passed if only the embedding tasks ignored them, which the old version did not observe either. It now fails then too. |
+| Planted: a step applied twice | As strict, but another bug: the step size doubles, and the moments are updated once. The test still requires exactly two broken promises, so a patch without effect fails it. Not mutated. |
+| Planted: a doubled segment | The same verdicts. It doubles a whole chunk instead of its first 4,096 sums. Not mutated. |
+| Partials and their checksums | Narrower: the function that did both is gone. That the checksum precedes the additions is now left to the tests of whole steps, which verify it in every step. |
+| Links of 1,000 workers | **Weaker by design:** the default shape may have 24 outgoing links instead of 8. The shape `rings` keeps 8. |
+| Routes with random holders | The same assertions. Ten of the 40 seeds moved from the default shape to `rings`. |
+| Fuzzing of packed blocks | **Broken:** the module imported a removed function, so none of its tests ran. It now calls `add_packed`, for differences too. |
+| Wait for reconnecting workers (new) | It fails if the leader never waits, and its counterpart fails if the leader waits for ever. |
+| Placement, work split, handshake version, small buffers of `prepare`, the simulator's worker | As strict: only arguments, constants and a default changed. |
+
+No fault scenario had workers of several threads. `test_threaded_workers.py` adds them. Its first version
+had two wrong guesses, and was corrected before it was committed: three workers with three replicas never
+reach `ring.gather`, and its larger model does not overflow within 1,000 steps.
+
+The record cannot show an error that a recovery repairs, such as a wrong checksum followed by a correct
+retry. The new scenarios therefore also read the event log. That check fails on the logs of the bit flip and
+of the altered data, as it should.
 
 ## Not covered
 
