@@ -98,3 +98,11 @@ units active loses more here. At batch 100 the dense model is bound by updating 
 
 A random test of ring shapes, written for the review of this change, corrupted the heap. The queue was the suspect; the
 cause was a buffer of one tile in `_read_chunks`, which a hidden layer of width 1 had always overrun.
+
+## Sixteen processes at batch 65,536
+
+Dense at 16 x 1 takes 1.5 s a step, where 1 x 16 takes 1.0 s, and that ratio to the peer is the closest to its target. One series
+gave 1.86x, so it was compared with 0.1.0 in two alternating pairs: 1,522 and 1,623 ms before, 1,510 and 1,530 now. It is no
+regression. That series measured only a few steps a run; windows of 20 s gave 2.04x. In single runs, a backward pass without layers
+(1,531 ms), blocks of 384 rows (1,489) and equal slices (1,500) were all inside the unchanged code's range of 1,510 to 1,760.
+The untested explanation is memory traffic: sixteen private copies of the weights do not share the L3 cache.
