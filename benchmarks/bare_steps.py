@@ -13,13 +13,13 @@ import numpy as np
 
 from benchmarks.observation import Throughput
 from exactring.cluster.worker.allocator import configure_allocator
-from exactring.data.job_loading import load_job
-from exactring.data.schedule import Schedule
 from exactring.data.source import open_source
+from exactring.ingest.job_loading import load_job
 from exactring.kernels.threads import ThreadPool
-from exactring.ring.dense_pipeline import Action, ChunkBatch, process_chunks
-from exactring.training.local_trainer import LocalTrainer
-from exactring.training.slice_trainer import SliceTrainer
+from exactring.numerics.sampling.schedule import Schedule
+from exactring.numerics.slice_trainer import SliceTrainer
+from exactring.step.dense_pipeline import Action, ChunkBatch, process_chunks
+from exactring.step.local_trainer import LocalTrainer
 
 WARMUP_STEP_COUNT = 3
 

@@ -10,7 +10,6 @@ import time
 from pathlib import Path
 
 from exactring.data.manifest import read_data_summary
-from exactring.data.schedule import Schedule
 from exactring.data.source import open_source
 from exactring.job.job_file import (
     DataSection,
@@ -20,6 +19,7 @@ from exactring.job.job_file import (
     summarize_synthetic,
 )
 from exactring.job.spec import DataSummary, Exclusion, Job, SyntheticSpec
+from exactring.numerics.sampling.schedule import Schedule
 
 BATCH_SIZES = (100, 4096, 65_536, 2_097_152)
 WORKER_COUNT = 16

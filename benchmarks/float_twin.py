@@ -6,13 +6,13 @@ from numpy.typing import NDArray
 from torch.nn.functional import binary_cross_entropy_with_logits
 
 from benchmarks.float_model import FloatModel
-from exactring.data.schedule import Schedule
 from exactring.data.source import RecordSource
 from exactring.job.arrays import MISSING_LEVEL, Batch
 from exactring.job.layout import INPUT_FRACTION, MASTER_FRACTION, Layout
 from exactring.job.spec import Job
-from exactring.optimizer.initialization import initialize_master
-from exactring.optimizer.schedule import RATE_FRACTION, compute_learning_rate
+from exactring.numerics.optimizer.initialization import initialize_master
+from exactring.numerics.optimizer.schedule import RATE_FRACTION, compute_learning_rate
+from exactring.numerics.sampling.schedule import Schedule
 
 BETAS = (7 / 8, 127 / 128)
 MICRO_BATCH_SIZE = 8192

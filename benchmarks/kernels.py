@@ -18,8 +18,8 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks import workloads
-from exactring.data.job_loading import load_job
 from exactring.data.source import open_source
+from exactring.ingest.job_loading import load_job
 from exactring.job.arrays import Batch
 from exactring.job.layout import CHUNK_VALUE_COUNT
 from exactring.kernels.backend import get_backend_index, get_backend_name
@@ -28,8 +28,8 @@ from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS, multiply_tile
 from exactring.kernels.jit import compile_kernel
 from exactring.kernels.memory import get_address
 from exactring.kernels.threads import ThreadPool
-from exactring.training.local_trainer import LocalTrainer
-from exactring.training.slice_trainer import SliceTrainer
+from exactring.numerics.slice_trainer import SliceTrainer
+from exactring.step.local_trainer import LocalTrainer
 
 PEAK_DEPTH = 1024
 PEAK_TILE_COUNT = 10_000

@@ -15,12 +15,12 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.workloads import write_job_file
-from exactring.data.job_loading import load_job
+from exactring.ingest.job_loading import load_job
 from exactring.job.arrays import SparseRows
 from exactring.job.layout import CHUNK_VALUE_COUNT, Layout
 from exactring.kernels.threads import ThreadPool
-from exactring.training.held_state import HeldState
-from exactring.training.weights_hash import combine_digests
+from exactring.numerics.held_state import HeldState
+from exactring.numerics.weights_hash import combine_digests
 
 CHUNKS_PER_CALL = 4
 REPEAT_COUNT = 15

@@ -49,7 +49,7 @@ def build_table(shape: str | None, row_count: int, start: int, stop: int) -> Any
     import pyarrow as pa
 
     from exactring.data.synthetic import SyntheticSource
-    from exactring.data.synthetic_files import build_synthetic_loans
+    from exactring.ingest.synthetic_files import build_synthetic_loans
 
     factor = 10 if shape == "wide" else 1
     spec = SyntheticSpec(

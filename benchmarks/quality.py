@@ -15,17 +15,17 @@ import torch
 from numpy.typing import NDArray
 
 from benchmarks.float_twin import FloatTwin
-from exactring.data.encoding import encode_inputs
-from exactring.data.job_loading import load_job
-from exactring.data.options import PrepareOptions
-from exactring.data.prepare import prepare_dataset
 from exactring.data.source import open_source
+from exactring.ingest.encoding import encode_inputs
+from exactring.ingest.job_loading import load_job
+from exactring.ingest.options import PrepareOptions
+from exactring.ingest.prepare import prepare_dataset
 from exactring.job.arrays import Batch
 from exactring.job.spec import Job
 from exactring.kernels.threads import ThreadPool
-from exactring.model.formats import LOGIT_FRACTION
-from exactring.model.inference import compute_logits
-from exactring.training.local_trainer import LocalTrainer
+from exactring.numerics.model.formats import LOGIT_FRACTION
+from exactring.numerics.model.inference import compute_logits
+from exactring.step.local_trainer import LocalTrainer
 
 HMEQ_PATH = Path(__file__).parents[2] / "shared/data/hmeq.csv"
 SEEDS = (1, 2, 3)

@@ -20,8 +20,9 @@ from benchmarks.workloads import WORKLOADS, write_job_file
 from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.worker.allocator import configure_allocator
-from exactring.data.job_loading import load_job
-from exactring.ring import dense_flow, routes
+from exactring.collective import routes
+from exactring.ingest.job_loading import load_job
+from exactring.step import dense_flow
 from tests.support.rings import RingWorker, build_members, build_plan
 
 CLONE_NEWNET = 0x40000000

@@ -13,8 +13,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from exactring.audit.export import export_bundle
-from exactring.audit.metrics import Metrics
-from exactring.audit.prediction import evaluate_run, predict_probabilities
 from exactring.audit.replay import ReplayResult, replay_bundle
 from exactring.audit.run_settings import load_run_settings
 from exactring.audit.verify import Verification
@@ -22,10 +20,12 @@ from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import LocalClusterSettings
 from exactring.cluster.settings import RunOptions
 from exactring.cluster.status import Status
-from exactring.data.options import Dialect, PrepareOptions
-from exactring.data.prepare import PrepareResult, prepare_dataset
-from exactring.data.tables.sources import Inputs
 from exactring.errors import MismatchError, build_error
+from exactring.ingest.options import Dialect, PrepareOptions
+from exactring.ingest.prepare import PrepareResult, prepare_dataset
+from exactring.ingest.tables.sources import Inputs
+from exactring.scoring.metrics import Metrics
+from exactring.scoring.prediction import evaluate_run, predict_probabilities
 
 __all__ = [
     "Dialect",

@@ -5,8 +5,8 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 
-from exactring.data.options import PrepareOptions
-from exactring.data.prepare import prepare_dataset
+from exactring.ingest.options import PrepareOptions
+from exactring.ingest.prepare import prepare_dataset
 from tests.support.bundles import train_and_export
 
 LOAN_JOB = """

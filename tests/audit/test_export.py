@@ -2,13 +2,13 @@ import shutil
 
 import pytest
 
-from exactring.audit import sources
-from exactring.audit.chunk_reader import ChunkUnavailableError
 from exactring.audit.export import export_bundle
-from exactring.audit.prediction import evaluate_run
 from exactring.audit.verify import verify_bundle
 from exactring.cluster.disk.run_directory import read_cluster_info
 from exactring.errors import InputError
+from exactring.saved_state import sources
+from exactring.saved_state.chunk_reader import ChunkUnavailableError
+from exactring.scoring.prediction import evaluate_run
 from tests.support.bundles import train_and_export
 from tests.support.commands import (
     run_command,

@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 from safetensors import safe_open
 
-from exactring.audit.bundle import Bundle
-from exactring.audit.float_export import export_float_model
-from exactring.audit.prediction import encode_rows
-from exactring.audit.scoring import load_model, score_batches
-from exactring.audit.sources import open_saved_run
 from exactring.data.source import open_source
+from exactring.saved_state.bundle import Bundle
+from exactring.saved_state.sources import open_saved_run
+from exactring.scoring.float_export import export_float_model
+from exactring.scoring.prediction import encode_rows
+from exactring.scoring.saved_model import load_model, score_batches
 from tests.support.bundles import train_and_export
 
 DOCUMENT = Path(__file__).parents[2] / "docs" / "audit.md"

@@ -9,11 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from exactring.audit.prediction import predict_probabilities
 from exactring.audit.replay import replay_bundle
 from exactring.audit.verify import verify_bundle
-from exactring.data.options import PrepareOptions
-from exactring.data.prepare import prepare_dataset
+from exactring.ingest.options import PrepareOptions
+from exactring.ingest.prepare import prepare_dataset
+from exactring.scoring.prediction import predict_probabilities
 
 GOLDEN = Path(__file__).parent / "golden"
 LOANS = GOLDEN / "loans" / "loans.csv"

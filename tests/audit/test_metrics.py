@@ -3,8 +3,8 @@ import pytest
 from msgspec.structs import replace
 from sklearn import metrics as oracle
 
-from exactring.audit.metrics import ScoreHistogram
 from exactring.errors import InputError
+from exactring.scoring.metrics import ScoreHistogram
 
 
 def evaluate_rows(probabilities, labels, batch_count=1):

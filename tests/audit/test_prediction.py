@@ -9,11 +9,11 @@ import pytest
 from sklearn.metrics import log_loss, roc_auc_score
 
 from exactring import api
-from exactring.audit.bundle import Bundle
-from exactring.audit.prediction import evaluate_run, predict_probabilities, write_predictions
-from exactring.data.options import PrepareOptions
-from exactring.data.prepare import prepare_dataset
 from exactring.errors import InputError, MismatchError
+from exactring.ingest.options import PrepareOptions
+from exactring.ingest.prepare import prepare_dataset
+from exactring.saved_state.bundle import Bundle
+from exactring.scoring.prediction import evaluate_run, predict_probabilities, write_predictions
 from tests.support.bundles import train_and_export
 from tests.support.commands import run_command, run_json_command
 

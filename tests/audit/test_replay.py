@@ -3,14 +3,14 @@ import shutil
 import pyarrow.parquet
 import pytest
 
-from exactring.audit.bundle import Bundle
 from exactring.audit.replay import replay_bundle
 from exactring.audit.run_settings import load_run_settings
 from exactring.audit.verify import verify_bundle
 from exactring.cluster.settings import RunOptions
-from exactring.data.options import PrepareOptions
-from exactring.data.prepare import prepare_dataset
 from exactring.errors import InputError, MismatchError
+from exactring.ingest.options import PrepareOptions
+from exactring.ingest.prepare import prepare_dataset
+from exactring.saved_state.bundle import Bundle
 from tests.support.bundles import edit_summary, forge_checkpoint, forge_ledger, train_and_export
 from tests.support.commands import run_command, run_json_command
 

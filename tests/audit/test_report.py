@@ -2,10 +2,10 @@ from html.parser import HTMLParser
 
 import pytest
 
-from exactring.audit.bundle import Bundle
 from exactring.audit.replay import replay_bundle
 from exactring.audit.report.page import write_report
 from exactring.errors import InputError, MismatchError
+from exactring.saved_state.bundle import Bundle
 from tests.support.bundles import edit_summary, forge_ledger
 
 

@@ -6,11 +6,11 @@ from pathlib import Path
 
 import pytest
 
-from exactring.audit.bundle import Bundle
-from exactring.audit.checksums import write_checksums
 from exactring.audit.verify import verify_bundle
 from exactring.errors import InputError, MismatchError
 from exactring.job.spec import Exclusion, ModelSpec
+from exactring.saved_state.bundle import Bundle
+from exactring.saved_state.checksums import write_checksums
 from tests.support.bundles import edit_summary, forge_checkpoint, forge_job, forge_ledger
 from tests.support.commands import run_command, run_json_command
 

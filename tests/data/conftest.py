@@ -12,14 +12,14 @@ def preparer(tmp_path):
 def use_small_buffers(monkeypatch):
     """Make small tables take the paths of large ones: many chunks, thinning, spills, deep trees."""
     for name, value in {
-        "tables.csv_blocks.BLOCK_BYTES": 3000,
-        "tables.csv_reader.HEAD_BYTES": 500,
-        "tables.arrow_reader.CHUNK_ROW_COUNT": 97,
-        "fitting.quantiles.MAX_SAMPLE_SIZE": 100,
-        "fitting.key_counts.MAX_PENDING_KEY_COUNT": 150,
-        "fitting.writer._MIN_SEALED_BYTES": 2000,
-        "fitting.schema.INFERENCE_ROW_COUNT": 120,
-        "pages.MAX_GROUP_COUNT": 3,
-        "pages.MAX_PAGE_BYTES": 64,
+        "ingest.tables.csv_blocks.BLOCK_BYTES": 3000,
+        "ingest.tables.csv_reader.HEAD_BYTES": 500,
+        "ingest.tables.arrow_reader.CHUNK_ROW_COUNT": 97,
+        "ingest.fitting.quantiles.MAX_SAMPLE_SIZE": 100,
+        "ingest.fitting.key_counts.MAX_PENDING_KEY_COUNT": 150,
+        "ingest.fitting.writer._MIN_SEALED_BYTES": 2000,
+        "ingest.fitting.schema.INFERENCE_ROW_COUNT": 120,
+        "data.pages.MAX_GROUP_COUNT": 3,
+        "data.pages.MAX_PAGE_BYTES": 64,
     }.items():
-        monkeypatch.setattr(f"exactring.data.{name}", value)
+        monkeypatch.setattr(f"exactring.{name}", value)

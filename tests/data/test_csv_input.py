@@ -11,12 +11,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from exactring.data.options import Dialect
-from exactring.data.parallel import OrderedPool
-from exactring.data.tables.reader import read_chunks
-from exactring.data.tables.request import ReadRequest
-from exactring.data.tables.sources import list_sources
 from exactring.errors import InputError
+from exactring.ingest.options import Dialect
+from exactring.ingest.parallel import OrderedPool
+from exactring.ingest.tables.reader import read_chunks
+from exactring.ingest.tables.request import ReadRequest
+from exactring.ingest.tables.sources import list_sources
 from tests.support.tables import assert_batches_equal, build_loan_columns, format_csv
 
 COLUMNS = build_loan_columns()
@@ -207,9 +207,9 @@ def test_bad_files_are_refused(preparer, tmp_path):
 @pytest.mark.parametrize("seed", range(60))
 def test_blocks_give_the_records_of_the_standard_parser(preparer, monkeypatch, seed):
     generator = random.Random(seed)
-    monkeypatch.setattr("exactring.data.tables.csv_blocks.BLOCK_BYTES", generator.randint(30, 60))
-    monkeypatch.setattr("exactring.data.tables.csv_blocks._TAIL_BYTES", generator.randint(1, 40))
-    monkeypatch.setattr("exactring.data.tables.csv_reader.HEAD_BYTES", generator.randint(5, 20))
+    monkeypatch.setattr("exactring.ingest.tables.csv_blocks.BLOCK_BYTES", generator.randint(30, 60))
+    monkeypatch.setattr("exactring.ingest.tables.csv_blocks._TAIL_BYTES", generator.randint(1, 40))
+    monkeypatch.setattr("exactring.ingest.tables.csv_reader.HEAD_BYTES", generator.randint(5, 20))
     fields = [
         "x",
         '5"',

@@ -10,8 +10,8 @@ import pyarrow as pa
 import pytest
 
 from exactring.data.dataset import DatasetSource
-from exactring.data.encoding import encode_inputs
 from exactring.errors import InputError
+from exactring.ingest.encoding import encode_inputs
 from tests.support.tables import assert_batches_equal, build_loan_columns
 
 
@@ -98,8 +98,8 @@ def test_altered_vocabulary_is_detected(preparer, table):
 @pytest.mark.parametrize(
     ("modules", "absent"),
     [
-        ("exactring.data.source, exactring.data.schedule", {"pyarrow"}),
-        ("exactring.data.job_loading, exactring.cli.data_commands", {"pyarrow", "numba"}),
+        ("exactring.data.source, exactring.numerics.sampling.schedule", {"pyarrow"}),
+        ("exactring.ingest.job_loading, exactring.cli.data_commands", {"pyarrow", "numba"}),
     ],
 )
 def test_modules_do_not_import_heavy_libraries(modules, absent):

@@ -5,9 +5,9 @@ from datetime import datetime, timedelta
 import pyarrow as pa
 import pytest
 
-from exactring.data.job_loading import load_job
 from exactring.data.source import open_source
 from exactring.errors import InputError
+from exactring.ingest.job_loading import load_job
 from tests.support.commands import COMMAND
 from tests.support.stream_reference import iterate_steps
 from tests.support.tables import build_loan_columns, format_csv

@@ -16,13 +16,13 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
-from exactring.data.encoding import encode_inputs
-from exactring.data.fitting.prepare_input import PrepareInput
 from exactring.data.manifest import list_preprocessing_files
-from exactring.data.options import ColumnFilter, PrepareOptions
-from exactring.data.parallel import OrderedPool
-from exactring.data.prepare import prepare_dataset
 from exactring.errors import InputError
+from exactring.ingest.encoding import encode_inputs
+from exactring.ingest.fitting.prepare_input import PrepareInput
+from exactring.ingest.options import ColumnFilter, PrepareOptions
+from exactring.ingest.parallel import OrderedPool
+from exactring.ingest.prepare import prepare_dataset
 from exactring.job.arrays import MISSING_LEVEL, Batch
 from tests.support.stream_reference import draw
 from tests.support.tables import assert_batches_equal, build_loan_columns, format_csv
@@ -275,7 +275,7 @@ def test_row_cache_saves_a_read_and_changes_nothing(
 ):
     table, options = build_typed_table(900), {"keys": ["opened"], "excluded_rows": [(90, 300)]}
     expected = preparer.prepare_inputs(table, **options)
-    monkeypatch.setattr("exactring.data.fitting.parsed_rows.MAX_CACHE_BYTES", max_cache_bytes)
+    monkeypatch.setattr("exactring.ingest.fitting.parsed_rows.MAX_CACHE_BYTES", max_cache_bytes)
     map_rows = mock.create_autospec(PrepareInput.map_rows, side_effect=PrepareInput.map_rows)
     monkeypatch.setattr(PrepareInput, "map_rows", map_rows)
     assert preparer.prepare_inputs(table, **options) == expected

@@ -7,10 +7,10 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from exactring.data.permutation import invert_value, permute_values
-from exactring.data.schedule import Schedule, compute_index_digest
 from exactring.errors import InputError
 from exactring.job.spec import Exclusion
+from exactring.numerics.sampling.permutation import invert_value, permute_values
+from exactring.numerics.sampling.schedule import Schedule, compute_index_digest
 from tests.support.jobs import build_job
 from tests.support.stream_reference import draw, iterate_steps, iterate_stream
 

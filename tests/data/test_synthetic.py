@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from exactring.data.synthetic import SyntheticSource
-from exactring.data.synthetic_files import write_synthetic_loans
+from exactring.ingest.synthetic_files import write_synthetic_loans
 from exactring.job.arrays import MISSING_LEVEL
 from exactring.job.spec import SyntheticSpec
 from tests.support.stream_reference import SPECIFICATION

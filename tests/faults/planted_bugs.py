@@ -31,8 +31,8 @@ def keep_one_copy():
 
 def apply_step_twice():
     """Every holder moves its weights twice as far, so all of the product's checksums agree."""
-    from exactring.optimizer.coefficients import Coefficients
-    from exactring.training.held_state import HeldState
+    from exactring.numerics.held_state import HeldState
+    from exactring.numerics.optimizer.coefficients import Coefficients
 
     real_describe = HeldState.describe_arrays
 
@@ -68,8 +68,8 @@ def double_segment():
     """Add one worker's sums of one chunk twice, before the product's own checksum covers them."""
     import numpy as np
 
-    from exactring.model.weight_gradients import compute_gradients
-    from exactring.training.slice_trainer import SliceTrainer
+    from exactring.numerics.model.weight_gradients import compute_gradients
+    from exactring.numerics.slice_trainer import SliceTrainer
 
     real_forward, real_describe = SliceTrainer.run_forward, SliceTrainer.describe_gradients
 
@@ -103,7 +103,7 @@ def ignore_min_workers():
 
 def flip_bit_in_memory():
     """A hardware fault rather than a bug: once per process, one moment of one holder changes."""
-    from exactring.training.held_state import HeldState
+    from exactring.numerics.held_state import HeldState
 
     real_commit, commit_counts = HeldState.commit, itertools.count()
 

@@ -10,17 +10,17 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from exactring.audit.checksums import write_checksums
 from exactring.audit.verify import verify_bundle
 from exactring.data.dataset import DatasetSource
-from exactring.data.encoding import encode_inputs
-from exactring.data.job_loading import load_job
 from exactring.data.source import open_source
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError
+from exactring.ingest.encoding import encode_inputs
+from exactring.ingest.job_loading import load_job
 from exactring.job.spec import Job, hash_job
 from exactring.kernels.threads import ThreadPool
-from exactring.training.local_trainer import LocalTrainer
+from exactring.saved_state.checksums import write_checksums
+from exactring.step.local_trainer import LocalTrainer
 from tests.fuzz.cases import mutate_bytes, mutate_json, restore_files
 from tests.support.bundles import edit_summary, forge_ledger
 from tests.support.tables import Preparer, assert_batches_equal, build_loan_columns, format_csv

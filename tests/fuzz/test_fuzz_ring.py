@@ -13,15 +13,15 @@ import numpy as np
 import pytest
 
 from exactring.cluster.network.chunk_transfer import DiskRequest, MemoryRequest, receive_request
+from exactring.codec.packing import MalformedFrame, add_packed, pack_values, unpack_values
+from exactring.collective import links
 from exactring.job.arrays import SparseRows
 from exactring.job.layout import Layout
-from exactring.ring import links
-from exactring.ring.connection import Connection
-from exactring.ring.errors import ChecksumError, LinkError, RingAborted
-from exactring.ring.frames import Kind
-from exactring.ring.packing import MalformedFrame, add_packed, pack_values, unpack_values
-from exactring.ring.sparse_rows import RowCodec
-from exactring.ring.transport import Endpoint, open_request_connection
+from exactring.step.sparse_rows import RowCodec
+from exactring.transport.connection import Connection
+from exactring.transport.endpoint import Endpoint, open_request_connection
+from exactring.transport.errors import ChecksumError, LinkError, RingAborted
+from exactring.transport.frames import Kind
 from tests.fuzz.cases import HANG_TIMEOUT_S, NESTING_DEPTH, mutate_bytes, mutate_document
 from tests.support.jobs import build_job
 from tests.support.rings import start_cluster

@@ -46,7 +46,7 @@ def test_kernels_compiled_for_an_older_processor_give_the_same_bits(cpu_name, fe
     script = (
         "import pytest, sys; from exactring.kernels.backend import get_backend_name;"
         f"assert get_backend_name() == {expected!r};"
-        "sys.exit(pytest.main(['-q', '-p', 'no:cacheprovider', 'tests/model']))"
+        "sys.exit(pytest.main(['-q', '-p', 'no:cacheprovider', 'tests/numerics/model']))"
     )
     result = subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True)
     assert result.returncode == 0, (result.stdout + result.stderr).decode()

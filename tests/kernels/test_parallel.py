@@ -6,9 +6,9 @@ import numba
 import numpy as np
 import pytest
 
-from exactring.kernels.job_queue import SERIAL_CONTEXT
 from exactring.kernels.memory import fetch_and_add
 from exactring.kernels.parallel import get_scratch, parallel_kernel
+from exactring.kernels.task_queue import SERIAL_CONTEXT
 from exactring.kernels.threads import ThreadPool
 from tests.support.waiting import wait_until
 

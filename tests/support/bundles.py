@@ -6,8 +6,6 @@ from pathlib import Path
 
 import msgspec
 
-from exactring.audit.bundle import Bundle
-from exactring.audit.checksums import write_checksums
 from exactring.audit.export import export_bundle
 from exactring.audit.run_settings import load_run_settings
 from exactring.checkpoint.chunk_file import ChunkState
@@ -18,6 +16,8 @@ from exactring.cluster.launch.local_cluster import LocalClusterSettings
 from exactring.cluster.settings import RunOptions
 from exactring.job.spec import Job, hash_job
 from exactring.ledger.entry import decode_entries, encode_entries, link_entry
+from exactring.saved_state.bundle import Bundle
+from exactring.saved_state.checksums import write_checksums
 
 
 @dataclass(frozen=True)

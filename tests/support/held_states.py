@@ -3,8 +3,8 @@
 import numpy as np
 
 from exactring.job.arrays import SparseRows
-from exactring.training.held_state import HeldState
-from exactring.training.weights_hash import combine_digests
+from exactring.numerics.held_state import HeldState
+from exactring.numerics.weights_hash import combine_digests
 
 
 def build_held_state(job, layout, chunk_indices=None):

@@ -6,8 +6,8 @@ import numpy as np
 
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, MISSING_LEVEL, UNIT_SAMPLE_WEIGHT, Batch
 from exactring.kernels.threads import ThreadPool
-from exactring.model.compute_weights import ComputeWeights
-from exactring.training.slice_trainer import SliceTrainer
+from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.slice_trainer import SliceTrainer
 from tests.support.step_reference import ReferenceStep, describe_tensors
 
 

@@ -5,16 +5,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from exactring.data.schedule import Schedule
+from exactring.collective.plan import RingMember, RingPlan
 from exactring.data.source import open_source
 from exactring.job.layout import Layout
 from exactring.kernels.threads import ThreadPool
-from exactring.model.compute_weights import ComputeWeights
-from exactring.ring.exchange import Ring
-from exactring.ring.plan import RingMember, RingPlan
-from exactring.ring.transport import Endpoint
-from exactring.training.held_state import HeldState
-from exactring.training.slice_trainer import SliceTrainer
+from exactring.numerics.held_state import HeldState
+from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.sampling.schedule import Schedule
+from exactring.numerics.slice_trainer import SliceTrainer
+from exactring.step.exchange import Ring
+from exactring.transport.endpoint import Endpoint
 
 
 def build_members(machines, thread_count=1):

@@ -9,8 +9,8 @@ from datetime import date, timedelta
 import numpy as np
 
 from exactring.data.dataset import DatasetSource
-from exactring.data.options import PrepareOptions
-from exactring.data.prepare import prepare_dataset
+from exactring.ingest.options import PrepareOptions
+from exactring.ingest.prepare import prepare_dataset
 
 
 def build_loan_columns(row_count=80, seed=1):

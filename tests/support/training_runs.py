@@ -5,7 +5,7 @@ import numpy as np
 
 from exactring.data.source import open_source
 from exactring.kernels.threads import ThreadPool
-from exactring.training.local_trainer import LocalTrainer
+from exactring.step.local_trainer import LocalTrainer
 
 
 class WeightedSource:

@@ -1,1 +1,1 @@
-"""Bundles, verification, replay, evaluation and reports."""
+"""Export, verification, replay and reports."""

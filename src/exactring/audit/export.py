@@ -10,22 +10,7 @@ from pathlib import Path
 import msgspec
 
 import exactring
-from exactring.audit.bundle import (
-    CHECKPOINTS_NAME,
-    EVENTS_NAME,
-    JOB_NAME,
-    LEDGER_NAME,
-    PREPROCESSING_NAME,
-    SUMMARY_NAME,
-    Bundle,
-    BundleSummary,
-)
-from exactring.audit.checksums import hash_file, write_checksums
-from exactring.audit.chunk_reader import ChunkUnavailableError
-from exactring.audit.outputs import write_output_directory
-from exactring.audit.sources import BundleSource, ClusterSource, get_manifest, open_saved_run
 from exactring.audit.verify import Verification, check_contents, verify_bundle
-from exactring.audit.weights import extract_master
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.model_file import write_model_file
@@ -35,6 +20,21 @@ from exactring.files import create_directory, replace_durably, write_durably
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_job, hash_json
 from exactring.ledger.entry import encode_entries
+from exactring.saved_state.bundle import (
+    CHECKPOINTS_NAME,
+    EVENTS_NAME,
+    JOB_NAME,
+    LEDGER_NAME,
+    PREPROCESSING_NAME,
+    SUMMARY_NAME,
+    Bundle,
+    BundleSummary,
+)
+from exactring.saved_state.checksums import hash_file, write_checksums
+from exactring.saved_state.chunk_reader import ChunkUnavailableError
+from exactring.saved_state.outputs import write_output_directory
+from exactring.saved_state.sources import BundleSource, ClusterSource, get_manifest, open_saved_run
+from exactring.saved_state.weights import extract_master
 from exactring.version import read_version
 
 COPY_THREAD_COUNT = 4

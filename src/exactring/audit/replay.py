@@ -7,7 +7,6 @@ from typing import Literal
 
 import msgspec
 
-from exactring.audit.bundle import Bundle, BundleSummary
 from exactring.audit.run_settings import load_run_settings
 from exactring.cluster.client import UnavailableError
 from exactring.cluster.launch.launcher import run_local_cluster
@@ -19,6 +18,7 @@ from exactring.cluster.status import State, Status
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError, build_error
 from exactring.files import write_durably
+from exactring.saved_state.bundle import Bundle, BundleSummary
 
 RESULT_NAME = "replay-result.json"
 

@@ -5,15 +5,15 @@ from pathlib import Path
 
 import msgspec
 
-from exactring.audit.bundle import CHECKPOINTS_NAME, Bundle, is_bundle
 from exactring.audit.verify import verify_bundle
 from exactring.audit.warm_start import check_warm_start
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
-from exactring.data.job_loading import load_job
 from exactring.data.manifest import hash_manifest, read_manifest
 from exactring.errors import InputError, MismatchError
 from exactring.files import create_directory, write_durably
+from exactring.ingest.job_loading import load_job
 from exactring.job.spec import Job, JobPaths
+from exactring.saved_state.bundle import CHECKPOINTS_NAME, Bundle, is_bundle
 
 REPLAY_MARKER_NAME = "replay.json"
 

@@ -7,15 +7,6 @@ from pathlib import Path
 
 import msgspec
 
-from exactring.audit.bundle import EVENTS_NAME, PREPROCESSING_NAME, SUMMARY_NAME, Bundle
-from exactring.audit.checksums import (
-    CHECKSUMS_NAME,
-    HASH_THREAD_COUNT,
-    check_all_files,
-    hash_file,
-    require_file,
-)
-from exactring.audit.weights import check_masters, extract_master, read_bundle_masters
 from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.model_file import MODEL_FILE_NAME
 from exactring.data.manifest import list_preprocessing_files, read_data_summary, read_manifest
@@ -24,6 +15,15 @@ from exactring.job.arrays import Int32Array
 from exactring.job.job_file import summarize_synthetic
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.ledger.entry import LedgerEntry
+from exactring.saved_state.bundle import EVENTS_NAME, PREPROCESSING_NAME, SUMMARY_NAME, Bundle
+from exactring.saved_state.checksums import (
+    CHECKSUMS_NAME,
+    HASH_THREAD_COUNT,
+    check_all_files,
+    hash_file,
+    require_file,
+)
+from exactring.saved_state.weights import check_masters, extract_master, read_bundle_masters
 
 
 class Verification(msgspec.Struct, frozen=True, kw_only=True):

@@ -2,11 +2,11 @@
 
 from pathlib import Path
 
-from exactring.audit.bundle import PREPROCESSING_NAME, Bundle
 from exactring.audit.verify import verify_bundle
 from exactring.data.manifest import read_manifest
 from exactring.errors import InputError
 from exactring.job.spec import Job, JobPaths
+from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
 
 
 def check_warm_start(job: Job, paths: JobPaths) -> None:

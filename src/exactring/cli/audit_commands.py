@@ -13,8 +13,8 @@ from exactring.cli.data_commands import (
     SeparatorOption,
 )
 from exactring.cli.output import print_result
-from exactring.data.options import Dialect
 from exactring.errors import ExactringError, MismatchError
+from exactring.ingest.options import Dialect
 
 if TYPE_CHECKING:
     from exactring.audit.replay import ReplayResult
@@ -116,7 +116,7 @@ def run_evaluate(
     as_json: options.JsonOption = False,
 ) -> None:
     """Print AUC, log loss, Brier score and KS statistic of the saved model on labelled rows."""
-    from exactring.audit.prediction import evaluate_run
+    from exactring.scoring.prediction import evaluate_run
 
     dialect = Dialect(
         separator=separator, decimal_mark=decimal_mark, header_rows=header_rows, encoding=encoding
@@ -145,7 +145,7 @@ def run_predict(
     as_json: options.JsonOption = False,
 ) -> None:
     """Write one bit-exact probability per row, in input order."""
-    from exactring.audit.prediction import write_predictions
+    from exactring.scoring.prediction import write_predictions
 
     dialect = Dialect(
         separator=separator, decimal_mark=decimal_mark, header_rows=header_rows, encoding=encoding
@@ -202,7 +202,7 @@ def run_export_float(
     as_json: options.JsonOption = False,
 ) -> None:
     """Write the saved model in float32, for PyTorch or ONNX Runtime."""
-    from exactring.audit.float_export import export_float_model
+    from exactring.scoring.float_export import export_float_model
 
     print_result(export_float_model(run, output_path, credentials), as_json)
 

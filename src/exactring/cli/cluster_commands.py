@@ -71,7 +71,7 @@ def run_train(
     )
     with ExitStack() as stack:
         if validation_inputs:
-            from exactring.audit.validation import validate_during_training
+            from exactring.scoring.validation import validate_during_training
 
             stack.enter_context(
                 validate_during_training(
@@ -114,11 +114,11 @@ def run_coordinator(
     as_json: options.JsonOption = False,
 ) -> None:
     """Run one coordinator of a real cluster. Given a bundle, it replays it."""
-    from exactring.audit.bundle import is_bundle
     from exactring.audit.replay import conclude_replay
     from exactring.audit.run_settings import load_run_settings
     from exactring.cluster.coordinator import server
     from exactring.cluster.launch.logs import configure_logging
+    from exactring.saved_state.bundle import is_bundle
 
     configure_logging("coordinator")
     host, port = parse_listen_address(listen)

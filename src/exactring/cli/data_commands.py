@@ -11,17 +11,17 @@ from exactring.cli.imports import shorten_imports
 from exactring.cli.options import JobArgument, JsonOption
 from exactring.cli.output import print_json
 from exactring.data.manifest import RESERVED_CATEGORY_COUNT, PercentMode
-from exactring.data.options import (
+from exactring.errors import InputError
+from exactring.ingest.options import (
     DEFAULT_MAX_CATEGORIES,
     DEFAULT_MIN_CATEGORY_COUNT,
     ColumnFilter,
     Dialect,
     PrepareOptions,
 )
-from exactring.errors import InputError
 
 if TYPE_CHECKING:
-    from exactring.data.prepare import PrepareResult
+    from exactring.ingest.prepare import PrepareResult
 
 _PRINTED_INDEX_COUNT = 1 << 16
 
@@ -127,7 +127,7 @@ def run_prepare(
         separator=separator, decimal_mark=decimal_mark, header_rows=header_rows, encoding=encoding
     )
     with shorten_imports():
-        from exactring.data.prepare import prepare_dataset
+        from exactring.ingest.prepare import prepare_dataset
 
     _print_dataset(prepare_dataset(inputs, output, options, dialect, workers), as_json)
 
@@ -144,8 +144,8 @@ def run_samples(
     """Print the records of a step, or the steps of a record, one per line."""
     if (step is None) == (record is None):
         raise InputError("pass exactly one of --step and --record")
-    from exactring.data.job_loading import load_job
-    from exactring.data.schedule import Schedule
+    from exactring.ingest.job_loading import load_job
+    from exactring.numerics.sampling.schedule import Schedule
 
     job, _ = load_job(job_path, lambda _: "")  # samples do not depend on a warm start
     schedule = Schedule(job)

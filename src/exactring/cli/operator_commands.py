@@ -16,8 +16,8 @@ def run_status(
     run: RunArgument, credentials: CredentialsOption = None, as_json: JsonOption = False
 ) -> None:
     """Print the state, the saved step and its hashes."""
-    from exactring.audit.bundle import Bundle, is_bundle
     from exactring.cluster.run_reader import is_url, open_run
+    from exactring.saved_state.bundle import Bundle, is_bundle
 
     if not is_url(run) and is_bundle(Path(run)):
         print_result(Bundle(Path(run)).status, as_json)
@@ -32,9 +32,9 @@ def run_ledger(
     _as_json: Annotated[bool, Option("--json", help="The output is always JSON Lines.")] = False,
 ) -> None:
     """Print the published entries as JSON Lines."""
-    from exactring.audit.bundle import Bundle, is_bundle
     from exactring.cluster.run_reader import is_url, open_run
     from exactring.ledger.entry import encode_entries
+    from exactring.saved_state.bundle import Bundle, is_bundle
 
     if not is_url(run) and is_bundle(Path(run)):
         content = encode_entries(

@@ -44,7 +44,7 @@ def run_plan(
     from exactring.cluster.capacity import DEFAULT_GIGAOPS_PER_CORE, Hardware, estimate_capacity
     from exactring.job.layout import Layout
     from exactring.job.spec import hash_job
-    from exactring.model.bounds import prove_bounds
+    from exactring.numerics.model.bounds import prove_bounds
 
     job, _ = load_job_or_bundle(job_path)
     layout = Layout(job)

@@ -15,7 +15,7 @@ from exactring.cluster.launch.local_cluster import (
 from exactring.cluster.status import Status
 
 if TYPE_CHECKING:
-    from exactring.audit.metrics import Metrics
+    from exactring.scoring.metrics import Metrics
 
 LINE_INTERVAL_S = 10.0  # when standard error is not a terminal
 

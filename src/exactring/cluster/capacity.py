@@ -9,10 +9,10 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import Struct
 
+from exactring.collective.routes import MACHINE_GROUP_SIZE, TREE_FAN_IN, choose_group_sizes
 from exactring.errors import InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
-from exactring.ring.routes import MACHINE_GROUP_SIZE, TREE_FAN_IN, choose_group_sizes
 
 DEFAULT_GIGAOPS_PER_CORE = 560.0  # the AVX-512 VNNI kernel with all cores busy
 

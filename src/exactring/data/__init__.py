@@ -1,1 +1,1 @@
-"""Datasets, the synthetic source and the sample stream."""
+"""Datasets as verified pages, and the synthetic source."""

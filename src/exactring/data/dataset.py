@@ -14,10 +14,10 @@ from exactring.data.pages import plan_pages
 from exactring.errors import InputError
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, Batch, Bytes, Int8Array, Int32Array, Int64Array
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
-from exactring.kernels.job_queue import SERIAL_CONTEXT
 from exactring.kernels.memory import copy_bytes, get_address
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.sha256 import DIGEST_BYTES, allocate_address_table, hash_scattered_messages
+from exactring.kernels.task_queue import SERIAL_CONTEXT
 
 _BUFFER_BYTES = 1 << 16  # pages are hashed and unpacked while they are in the L2 cache
 _MIN_BUFFER_PAGE_COUNT = 16  # fills the lanes of the hash

@@ -8,7 +8,7 @@ from exactring.data.synthetic import SyntheticSource
 from exactring.errors import InputError
 from exactring.job.arrays import Batch, Int64Array
 from exactring.job.spec import Job
-from exactring.kernels.job_queue import SERIAL_CONTEXT
+from exactring.kernels.task_queue import SERIAL_CONTEXT
 
 
 class RecordSource(Protocol):

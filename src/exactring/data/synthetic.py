@@ -6,9 +6,9 @@ from exactring.data.batches import RECORDS_PER_TASK, allocate_batch, check_indic
 from exactring.job.arrays import MISSING_LEVEL, Batch, Int8Array, Int32Array, Int64Array
 from exactring.job.spec import SyntheticSpec
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
-from exactring.kernels.job_queue import SERIAL_CONTEXT
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import Stream, derive_key, draw_bits
+from exactring.kernels.task_queue import SERIAL_CONTEXT
 
 # The label depends on this many leading columns; the others are noise.
 _SIGNAL_NUMERIC_COUNT = 8

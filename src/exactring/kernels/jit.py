@@ -1,7 +1,7 @@
 """Numba decorators with a cache that notices edits in other files.
 
 Numba invalidates a cached function only when its own file changes. The cache directory here is
-named after the source of the function's package and of the packages that it may call into.
+named after the source of the function's module and of every module that it imports, transitively.
 Numba neither syncs nor verifies its cache files, so each kernel's files get a checksum here.
 """
 
@@ -25,8 +25,7 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 
 _PACKAGE_ROOT = Path(__file__).parent.parent
 _OPTIONS = {"nogil": True, "error_model": "numpy"}
-# Besides its own package and kernels/, these have code that a package's kernels include.
-_CALLED_PACKAGES = {"fitting": ("data",), "ring": ("model", "optimizer", "training")}
+_IMPORT_PATTERN = re.compile(rb"^from exactring([\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
 _pending_kernels: "list[PendingKernel] | None" = None
 
 
@@ -35,7 +34,7 @@ class PendingKernel:
 
     def __init__(self, function: Callable[..., Any], signature: object) -> None:
         self._function, self._signature = function, signature
-        self._directory = _find_cache_directory(Path(function.__code__.co_filename).parent)
+        self._directory = _find_cache_directory(Path(function.__code__.co_filename))
         self.lock_path = self._directory / f"{function.__module__}.{function.__name__}.lock"
 
     @functools.cached_property
@@ -109,14 +108,29 @@ def _checksum_files(directory: Path, pattern: str) -> bytes:
 
 
 @functools.cache
-def _find_cache_directory(package_directory: Path) -> Path:
+def _read_module(path: Path) -> tuple[bytes, frozenset[Path]]:
+    """Return the SHA-256 of the file at path, and the paths of the project's modules it imports."""
+    source = path.read_bytes()
+    candidates: set[Path] = set()
+    for module_name, names in _IMPORT_PATTERN.findall(source):
+        base = _PACKAGE_ROOT.joinpath(*module_name.decode().split("."))
+        if base.is_dir():
+            candidates.update(base / f"{name}.py" for name in re.findall(r"\w+", names.decode()))
+        else:
+            candidates.add(base.with_suffix(".py"))
+    return hashlib.sha256(source).digest(), frozenset(filter(Path.exists, candidates))
+
+
+@functools.cache
+def _find_cache_directory(module_path: Path) -> Path:
+    paths, unvisited_paths = set(), {module_path}
+    while unvisited_paths:
+        path = unvisited_paths.pop()
+        paths.add(path)
+        unvisited_paths |= _read_module(path)[1] - paths
     digest = hashlib.sha256(f"{numba.__version__} {llvmlite.__version__}".encode())
-    names = "kernels", *_CALLED_PACKAGES.get(package_directory.name, ())
-    directories = {package_directory, *(_PACKAGE_ROOT / name for name in names)}
-    constants = [_PACKAGE_ROOT / "job" / name for name in ("arrays.py", "layout.py")]
-    for path in constants + sorted(path for item in directories for path in item.glob("*.py")):
-        digest.update(path.read_bytes())
-    directory = find_cache_root() / f"{package_directory.name}-{digest.hexdigest()[:16]}"
+    digest.update(b"".join(_read_module(path)[0] for path in sorted(paths)))
+    directory = find_cache_root() / f"{module_path.stem}-{digest.hexdigest()[:16]}"
     with suppress(OSError):  # then the kernels compile without a cache
         directory.mkdir(exist_ok=True)
     return directory

@@ -12,8 +12,8 @@ from numba.extending import intrinsic
 from exactring.job.arrays import Bytes
 from exactring.kernels.intrinsics import INT64, Value, to_pointer
 from exactring.kernels.jit import helper_kernel, inline_kernel
-from exactring.kernels.job_queue import CONTEXT_SCRATCH, TASK_FUNCTION_TYPE, run_job
 from exactring.kernels.memory import to_byte_pointer
+from exactring.kernels.task_queue import CONTEXT_SCRATCH, TASK_FUNCTION_TYPE, run_job
 
 CONTEXT_BYTES = 2 << 20  # one huge page, so that scratch memory uses all sets of the L2 cache
 SCRATCH_BYTES = CONTEXT_BYTES - CONTEXT_SCRATCH

@@ -10,7 +10,8 @@ import numpy as np
 
 from exactring.job.arrays import Bytes
 from exactring.kernels.buffers import allocate_arrays
-from exactring.kernels.job_queue import (
+from exactring.kernels.parallel import CONTEXT_BYTES
+from exactring.kernels.task_queue import (
     CONTEXT_QUEUE,
     CONTEXT_SCRATCH,
     QUEUE_BYTES,
@@ -18,7 +19,6 @@ from exactring.kernels.job_queue import (
     initialize_queue,
     serve_jobs,
 )
-from exactring.kernels.parallel import CONTEXT_BYTES
 
 Result = TypeVar("Result")
 

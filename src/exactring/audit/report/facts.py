@@ -7,24 +7,24 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from exactring.audit.metrics import Curves, Evaluation, Metrics
-from exactring.audit.prediction import encode_rows, require_dataset_hash
 from exactring.audit.replay import ReplayResult, read_replay_result
-from exactring.audit.scoring import SavedModel, evaluate_batches, load_model
-from exactring.audit.sources import BundleSource, Source, open_saved_run
-from exactring.audit.validation import VALIDATION_EVENT
 from exactring.audit.verify import Verification, verify_bundle
 from exactring.cluster.status import Status
-from exactring.data.options import Dialect
-from exactring.data.ranges import complement_ranges, merge_ranges
 from exactring.data.source import open_source
 from exactring.data.synthetic import SyntheticSource
-from exactring.data.tables.sources import Inputs
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError
+from exactring.ingest.options import Dialect
+from exactring.ingest.tables.sources import Inputs
 from exactring.job.arrays import Int64Array
 from exactring.job.spec import Job
 from exactring.ledger.entry import LedgerEntry, find_broken_link
+from exactring.numerics.sampling.ranges import complement_ranges, merge_ranges
+from exactring.saved_state.sources import BundleSource, Source, open_saved_run
+from exactring.scoring.metrics import Curves, Evaluation, Metrics
+from exactring.scoring.prediction import encode_rows, require_dataset_hash
+from exactring.scoring.saved_model import SavedModel, evaluate_batches, load_model
+from exactring.scoring.validation import VALIDATION_EVENT
 
 SAMPLE_ROW_COUNT = 20_000
 

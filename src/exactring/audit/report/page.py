@@ -8,14 +8,14 @@ from xml.etree.ElementTree import Element, tostring
 
 import msgspec
 
-from exactring.audit.outputs import check_output_file, write_output_file
 from exactring.audit.report import plots
 from exactring.audit.report.facts import Event, Facts, collect_facts
 from exactring.audit.report.verdict import decide_verdict
-from exactring.data.options import Dialect
-from exactring.data.tables.sources import Inputs
+from exactring.ingest.options import Dialect
+from exactring.ingest.tables.sources import Inputs
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_job
+from exactring.saved_state.outputs import check_output_file, write_output_file
 
 MAX_TABLE_ROW_COUNT = 200
 _ROUTINE_EVENTS = "saved", "validation", "training_resumed", "term_started", "term_ended"

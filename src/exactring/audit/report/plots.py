@@ -9,10 +9,10 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator
 
-from exactring.audit.metrics import Curves
 from exactring.audit.report.facts import Event
-from exactring.audit.validation import VALIDATION_EVENT
 from exactring.ledger.entry import LedgerEntry
+from exactring.scoring.metrics import Curves
+from exactring.scoring.validation import VALIDATION_EVENT
 
 MAX_POINT_COUNT = 1000
 _WIDE, _SQUARE = (9.0, 2.8), (4.4, 3.6)

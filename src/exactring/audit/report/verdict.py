@@ -3,7 +3,7 @@
 from typing import Literal, NamedTuple
 
 from exactring.audit.report.facts import Facts
-from exactring.data.ranges import count_indices, merge_ranges
+from exactring.numerics.sampling.ranges import count_indices, merge_ranges
 
 
 class Verdict(NamedTuple):

@@ -12,9 +12,9 @@ import numpy as np
 
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
+from exactring.collective.routes import MACHINE_GROUP_SIZE
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import Layout
-from exactring.ring.routes import MACHINE_GROUP_SIZE
 
 
 def place_on_machines(

@@ -9,8 +9,8 @@ from exactring.checkpoint.chunk_file import MAX_CHUNK_BYTES
 from exactring.checkpoint.manifest import HASH_SIZE, hash_chunk_state
 from exactring.cluster.record import Natural
 from exactring.decoding import DECODE_ERRORS
-from exactring.ring.connection import Connection
-from exactring.ring.transport import TlsContexts, open_request_connection
+from exactring.transport.connection import Connection
+from exactring.transport.endpoint import TlsContexts, open_request_connection
 
 MAX_REQUEST_BYTES = 8 << 20
 

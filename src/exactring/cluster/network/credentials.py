@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING
 from exactring.errors import InputError
 
 if TYPE_CHECKING:
-    from exactring.ring.transport import TlsContexts
+    from exactring.transport.endpoint import TlsContexts
 
 AUTHORITY_FILE = "ca.pem"
 CERTIFICATE_FILE = "certificate.pem"
@@ -32,7 +32,7 @@ def load_client_context(directory: Path) -> ssl.SSLContext:
 
 def load_tls_contexts(directory: Path | None) -> "TlsContexts | None":
     # Imported here because the transport loads NumPy, which `status` has no time for.
-    from exactring.ring.transport import TlsContexts
+    from exactring.transport.endpoint import TlsContexts
 
     if directory is None:
         return None

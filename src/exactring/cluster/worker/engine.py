@@ -5,12 +5,12 @@ from typing import NamedTuple
 
 from exactring.cluster.protocol import Plan
 from exactring.cluster.worker.resources import Resources
-from exactring.data.schedule import Schedule
 from exactring.data.source import RecordSource, open_source
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
-from exactring.model.compute_weights import ComputeWeights
-from exactring.training.slice_trainer import SliceTrainer
+from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.sampling.schedule import Schedule
+from exactring.numerics.slice_trainer import SliceTrainer
 
 
 class Engine(NamedTuple):

@@ -17,13 +17,13 @@ from exactring.cluster.worker.reporter import Reporter
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.saving import Saver, Vote
 from exactring.cluster.worker.step_loop import StepLoop
+from exactring.collective.plan import RingMember, RingPlan
 from exactring.errors import ExactringError, MismatchError
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_job
-from exactring.ring.errors import LinkError, RingAborted
-from exactring.ring.exchange import Ring
-from exactring.ring.plan import RingMember, RingPlan
-from exactring.ring.transport import Endpoint
+from exactring.step.exchange import Ring
+from exactring.transport.endpoint import Endpoint
+from exactring.transport.errors import LinkError, RingAborted
 
 _logger = logging.getLogger(__name__)
 

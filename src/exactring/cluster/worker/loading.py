@@ -21,9 +21,9 @@ from exactring.cluster.worker.cancellation import Cancellation
 from exactring.cluster.worker.resources import Resources
 from exactring.errors import InputError
 from exactring.job.layout import Layout
-from exactring.ring.errors import LinkError
-from exactring.ring.transport import open_request_connection
-from exactring.training.held_state import HeldState
+from exactring.numerics.held_state import HeldState
+from exactring.transport.endpoint import open_request_connection
+from exactring.transport.errors import LinkError
 
 MAX_PARALLEL_FETCHES = 4
 

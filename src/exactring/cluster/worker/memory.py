@@ -10,7 +10,7 @@ from exactring.cluster.protocol import MemoryState, Plan, Start
 from exactring.job.layout import Layout
 from exactring.job.spec import Job, hash_job
 from exactring.ledger.entry import LedgerEntry
-from exactring.training.held_state import HeldState
+from exactring.numerics.held_state import HeldState
 
 
 class Memory:

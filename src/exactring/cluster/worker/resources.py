@@ -9,7 +9,7 @@ from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, WorkerSettings
 from exactring.cluster.worker.threads import SerialThread
 from exactring.cluster.worker.watchdog import Watchdog
 from exactring.kernels.threads import ThreadPool
-from exactring.ring.transport import TlsContexts
+from exactring.transport.endpoint import TlsContexts
 
 # Sends on one particular connection, from any thread. It does nothing once that is closed, so an
 # answer never reaches a leader that did not ask.

@@ -15,7 +15,7 @@ from exactring.cluster.protocol import DiskFailed, Saved
 from exactring.cluster.worker.cancellation import Cancellation, CancelledError
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.job.arrays import Int64Array
-from exactring.training.held_state import HeldState
+from exactring.numerics.held_state import HeldState
 
 MIN_INTERVAL_S = 0.25
 MAX_INTERVAL_S = 30.0

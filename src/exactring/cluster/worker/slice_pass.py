@@ -6,8 +6,8 @@ import numpy as np
 
 from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.resources import Resources
-from exactring.data.schedule import compute_index_digest
 from exactring.job.arrays import Batch, Int64Array
+from exactring.numerics.sampling.schedule import compute_index_digest
 
 # A slow disk is not a stuck one, so the watchdog sees progress at least this often.
 _RECORDS_PER_READ_AND_THREAD = 256

@@ -18,11 +18,11 @@ from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout
 from exactring.ledger.comparison import describe_mismatch
 from exactring.ledger.entry import LedgerEntry, link_entry
-from exactring.ring.errors import ChecksumError
-from exactring.ring.exchange import Ring, StepOutcome
-from exactring.training.held_state import HeldState
-from exactring.training.step_summary import summarize_step
-from exactring.training.work_split import WorkSplit
+from exactring.numerics.held_state import HeldState
+from exactring.numerics.step_summary import summarize_step
+from exactring.step.exchange import Ring, StepOutcome
+from exactring.step.work_split import WorkSplit
+from exactring.transport.errors import ChecksumError
 
 # The columns of a step's notes.
 _SAMPLE_COUNT, _INDEX_DIGEST, _COMPUTE_TIME_US, _BUSY_TIME_US, _VOTE = range(5)

@@ -9,8 +9,8 @@ from exactring.cluster.worker.memory import Memory
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.threads import SerialThread
 from exactring.job.layout import Layout
-from exactring.ring.connection import Connection
-from exactring.ring.transport import Endpoint
+from exactring.transport.connection import Connection
+from exactring.transport.endpoint import Endpoint
 
 
 class TrainingThread:

@@ -1,0 +1,1 @@
+"""Lossless encodings and checksums of the arrays that workers exchange."""

@@ -1,0 +1,1 @@
+"""The routes of a collective and their dataflow. It knows arrays, not models."""

@@ -1,0 +1,182 @@
+"""Opens, uses and closes all links of one worker in one generation."""
+
+import itertools
+import socket
+import threading
+import time
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+
+from exactring.collective.plan import RingPlan
+from exactring.job.arrays import Bytes
+from exactring.transport.connection import Connection
+from exactring.transport.endpoint import Endpoint, make_generation_key, open_link
+from exactring.transport.errors import LinkError
+from exactring.transport.frames import (
+    FrameKey,
+    Header,
+    Kind,
+    decode_header,
+    encode_header,
+)
+from exactring.transport.link_io import NO_PAYLOAD, FrameSink, IncomingLink, IoThread, OutgoingLink
+
+_COMPUTE_THREADS_PER_IO_THREAD = 2
+_COMPUTE_THREADS_PER_LINK = 4
+_MAX_LINKS_PER_PEER = 2  # more readers only contend for the GIL (journal/ring-step.md)
+_DIAL_THREAD_COUNT = 3
+_MAX_UNSENT_SOCKET_BYTES = 256 << 10
+_TCP_NOTSENT_LOWAT = 25  # from linux/tcp.h; some builds of Python lack the constant
+
+
+class Links:
+    """A link id is the rank at the other end, plus the member count for each parallel link."""
+
+    def __init__(self, endpoint: Endpoint, plan: RingPlan, rank: int, sink: FrameSink) -> None:
+        self._endpoint, self._plan, self._rank, self._sink = endpoint, plan, rank, sink
+        self._key = make_generation_key(plan.run_key, plan.generation)
+        self._lock = threading.Lock()
+        self._is_interrupted = False
+        self._connections: list[Connection] = []
+        self._dialing: set[Connection] = set()
+        self._missing_sources: set[int] = set()
+        self._target_ids: dict[int, range] = {}
+        self._outgoing: dict[int, OutgoingLink] = {}
+        self._turns = itertools.count()
+        self._io_threads: list[IoThread] = []
+
+    def count_sent_bytes(self, is_remote_only: bool) -> int:
+        links = list(self._outgoing.items())
+        return sum(
+            link.sent_byte_count
+            for link_id, link in links
+            if not (is_remote_only and self._is_local(self._get_peer(link_id)))
+        )
+
+    def find_only_io_thread(self) -> IoThread | None:
+        return self._io_threads[0] if len(self._io_threads) == 1 else None
+
+    def connect(self, sources: Iterable[int], targets: Iterable[int]) -> None:
+        """Open the links to targets. Links from sources are adopted whenever they arrive.
+
+        A source has no deadline, since it may be loading state. It reports its own failed dial.
+        """
+        with self._lock:
+            if self._is_interrupted:
+                return
+            self._missing_sources = {i for peer in sources for i in self._list_link_ids(peer)}
+            self._target_ids = {peer: self._list_link_ids(peer) for peer in targets}
+            thread_count = self._count_threads(self._rank) // _COMPUTE_THREADS_PER_IO_THREAD
+            ping = self._encode_signal(Kind.PING, 0)
+            for _ in range(max(1, min(thread_count, len(self._missing_sources)))):
+                self._io_threads.append(IoThread(self._plan.link_timeout_s, ping, self._sink))
+        self._endpoint.claim_links(self._key, self._adopt_link)
+        with ThreadPoolExecutor(_DIAL_THREAD_COUNT, "ring-dial") as executor:
+            list(executor.map(self._dial_link, itertools.chain(*self._target_ids.values())))
+
+    def send(self, header: Header, payload: Bytes, is_urgent: bool) -> None:
+        """Queue a frame; payload must not change afterwards. Urgent frames pass queued ones."""
+        link_ids = self._target_ids[header.key.peer]
+        link = self._outgoing[link_ids[next(self._turns) % len(link_ids)]]
+        link.send(encode_header(self._key, header), payload, is_urgent)
+
+    def interrupt(self) -> None:
+        """Unblock connect, send and IoThread.serve_sockets, from any thread."""
+        with self._lock:
+            self._is_interrupted = True
+            dialing, links = list(self._dialing), list(self._outgoing.values())
+            for thread in self._io_threads:
+                thread.wake_server()
+        for connection in dialing:
+            connection.close()
+        for link in links:
+            link.discard_bulk_frames()
+
+    def close(self, finished_collective: int, wait_s: float) -> None:
+        """Tell the targets, within wait_s, that nothing follows finished_collective."""
+        self._endpoint.release_links(self._key)
+        self.interrupt()
+        goodbye = self._encode_signal(Kind.GOODBYE, finished_collective)
+        deadline_s = time.monotonic() + wait_s
+        for link in list(self._outgoing.values()):
+            link.send(goodbye, NO_PAYLOAD, is_urgent=True)
+        for link in list(self._outgoing.values()):
+            link.wait_until_sent(deadline_s)
+        with self._lock:  # interrupt must not write to a descriptor that stop has closed
+            io_threads, self._io_threads = self._io_threads, []
+        for thread in io_threads:
+            thread.stop()
+        for connection in self._connections:
+            connection.close()
+
+    def _list_link_ids(self, peer: int) -> range:
+        """One connection encrypts on one thread at a time, so many threads need several."""
+        members = self._plan.members
+        thread_count = min(self._count_threads(peer), self._count_threads(self._rank))
+        count = min(max(1, thread_count // _COMPUTE_THREADS_PER_LINK), _MAX_LINKS_PER_PEER)
+        return range(peer, count * len(members), len(members))
+
+    def _count_threads(self, rank: int) -> int:
+        return 1 if self._plan.has_many_links else self._plan.members[rank].thread_count
+
+    def _get_peer(self, link_id: int) -> int:
+        return link_id % len(self._plan.members)
+
+    def _is_local(self, peer: int) -> bool:
+        return self._plan.members[peer].machine == self._plan.members[self._rank].machine
+
+    def _encode_signal(self, kind: Kind, collective: int) -> bytes:
+        return encode_header(self._key, Header(0, collective, FrameKey(kind, 0, 0), 0))
+
+    def _adopt_link(self, link_id: int, connection: Connection) -> None:
+        source = self._get_peer(link_id)
+        with self._lock:
+            if self._is_interrupted or link_id not in self._missing_sources:
+                connection.close()
+                return
+            self._missing_sources.remove(link_id)
+            self._connections.append(connection)
+            link = IncomingLink(
+                source,
+                connection,
+                lambda buffer: decode_header(self._key, source, buffer),
+                self._sink,
+            )
+            self._io_threads[len(self._missing_sources) % len(self._io_threads)].add_incoming(link)
+
+    def _register_dial(self, connection: Connection) -> None:
+        with self._lock:
+            if self._is_interrupted:
+                raise ConnectionAbortedError("the generation has ended")
+            self._dialing.add(connection)
+
+    def _dial_link(self, link_id: int) -> None:
+        target = self._get_peer(link_id)
+        member = self._plan.members[target]
+        try:
+            connection = open_link(
+                member.host,
+                member.port,
+                self._endpoint.tls,
+                self._plan.link_timeout_s,
+                key=self._key,
+                link_id=link_id - target + self._rank,
+                is_local=self._is_local(target),
+                register=self._register_dial,
+            )
+        except OSError as error:
+            self._sink.fail(LinkError(target, f"cannot connect: {error}", is_silent=True))
+            return
+        with self._lock:
+            if self._is_interrupted:
+                connection.close()
+                return
+            self._dialing.remove(connection)
+            self._connections.append(connection)
+            if not self._is_local(target):
+                # Bulk data waits in our queue, where urgent frames can pass it.
+                connection.socket.setsockopt(
+                    socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _MAX_UNSENT_SOCKET_BYTES
+                )
+            thread = self._io_threads[len(self._outgoing) % len(self._io_threads)]
+            self._outgoing[link_id] = thread.add_outgoing(connection)

@@ -1,0 +1,1 @@
+"""From Parquet and CSV files to datasets and encoded rows."""

@@ -1,0 +1,93 @@
+"""The input of `prepare`, which each of its passes reads again."""
+
+from collections.abc import Callable, Generator, Iterator, Sequence
+from typing import TypeVar
+
+import numpy as np
+
+from exactring.data.manifest import ValueRules
+from exactring.errors import InputError
+from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
+from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
+from exactring.ingest.parallel import OrderedPool
+from exactring.ingest.tables.chunk import Chunk
+from exactring.ingest.tables.reader import read_chunks
+from exactring.ingest.tables.request import ReadRequest
+from exactring.ingest.tables.sources import Source, Warn
+from exactring.ingest.tables.targets import parse_labels, parse_weights
+from exactring.ingest.tables.text import canonicalize_text
+from exactring.job.arrays import UNIT_SAMPLE_WEIGHT, Bytes, Int32Array
+
+Result = TypeVar("Result")
+
+MAX_LABEL_COUNT = 1000
+
+
+class PrepareInput:
+    def __init__(
+        self,
+        sources: Sequence[Source],
+        options: PrepareOptions,
+        rules: ValueRules,
+        dialect: Dialect,
+        pool: OrderedPool,
+        warn: Warn,
+        feature_names: Sequence[str] | None,
+    ) -> None:
+        """feature_names is None if every column without another role is a feature."""
+        self.options, self.rules, self.pool, self.warn = options, rules, pool, warn
+        self.selector = RowSelector(options, rules)
+        self.ignored_names = frozenset(map(normalize_name, options.ignore))
+        self.label = normalize_name(options.label)
+        self.weight = None if options.weight is None else normalize_name(options.weight)
+        self.positive_labels = tuple(sorted(set(map(canonicalize_text, options.positive_labels))))
+        self.seen_labels: set[str] = set()
+        self._sources = sources
+        self._request = ReadRequest(
+            required_columns=[*options.list_named_columns(), *(feature_names or ())],
+            ignored_columns=self.ignored_names if feature_names is None else None,
+            label=self.label,
+            dialect=dialect,
+            warn=warn,
+        )
+
+    def map_rows(self, function: Callable[[IncludedRows], Result]) -> Generator[Result, None, None]:
+        """Apply function to all chunks in parallel, and yield the results in order."""
+        return self.pool.map_items(
+            lambda chunk: function(self.selector.select_rows(chunk)), self._read_chunks()
+        )
+
+    def iterate_included_chunks(self) -> Generator[Chunk, None, None]:
+        """Yield the included rows without reading ahead, for a caller that may stop early."""
+        return (self.selector.select_rows(chunk).chunk for chunk in self._read_chunks())
+
+    def parse_targets(self, chunk: Chunk) -> tuple[Bytes, Int32Array]:
+        """Return labels and weights, and add the labels' texts to seen_labels."""
+        column = chunk.get_column(self.label, self.rules)
+        labels, texts = parse_labels(column, self.positive_labels)
+        self.seen_labels.update(texts)
+        if len(self.seen_labels) > MAX_LABEL_COUNT:
+            raise InputError(
+                f"label column {column.spelling!r} has more than {MAX_LABEL_COUNT} distinct "
+                "values, so it is not a class"
+            )
+        if self.weight is None:
+            return labels, np.full(len(labels), UNIT_SAMPLE_WEIGHT, np.int32)
+        return labels, parse_weights(chunk.get_column(self.weight, self.rules))
+
+    def _read_chunks(self) -> Iterator[Chunk]:
+        first: tuple[str, dict[str, str]] | None = None
+        for chunk in read_chunks(self._sources, self._request, self.pool):
+            first = first or (chunk.source_name, chunk.spellings)
+            if self._request.ignored_columns is not None:
+                self._check_same_columns(*first, chunk)
+            yield chunk
+        if first is None:
+            raise InputError("the input has no rows")
+
+    def _check_same_columns(self, first_name: str, spellings: dict[str, str], chunk: Chunk) -> None:
+        for name in sorted((spellings.keys() ^ chunk.spellings.keys()) - self.ignored_names):
+            raise InputError(
+                f"column {(spellings | chunk.spellings)[name]!r} is in only one of {first_name} "
+                f"and {chunk.source_name}; add it to both, or pass --ignore COLUMN"
+            )

@@ -1,0 +1,160 @@
+"""Quantile levels from order statistics of a sample that depends only on the global indices."""
+
+import threading
+from collections.abc import Sequence
+
+import numpy as np
+from llvmlite import ir
+from numba import types
+
+from exactring.data.manifest import NumericColumn
+from exactring.ingest.features import Float32Array, NumericKind
+from exactring.job.arrays import MISSING_LEVEL, Bytes, Int8Array, Int64Array
+from exactring.kernels.intrinsics import (
+    INT16,
+    INT32,
+    INT64,
+    CallSite,
+    Value,
+    define_intrinsic,
+    emit_shuffle,
+)
+from exactring.kernels.jit import compile_kernel
+from exactring.kernels.random import draw_bits
+from exactring.kernels.vectors import count_trailing_zeros
+
+MAX_SAMPLE_SIZE = 1 << 17
+_COLUMNS_PER_LOCK = 32
+_LEVEL_COUNT = 255
+_FAN_OUT = 16
+_TABLE_SIZE = _FAN_OUT**2
+_TILE_ROW_COUNT = 256
+
+
+@define_intrinsic(types.int64)
+def _count_not_above(site: CallSite, array: Value, index: Value, value: Value) -> Value:
+    """Return how many of the _FAN_OUT float32 from array[index] on are at most value."""
+    builder, vector_type = site.builder, ir.VectorType(ir.FloatType(), _FAN_OUT)
+    pointer = builder.bitcast(site.get_pointer(array, index), vector_type.as_pointer())
+    first_lane = builder.insert_element(vector_type(None), value, INT32(0))
+    values = emit_shuffle(builder, first_lane, first_lane, [0] * _FAN_OUT)
+    mask = builder.fcmp_ordered("<=", builder.load(pointer, align=4), values)
+    return builder.zext(builder.ctpop(builder.bitcast(mask, INT16)), INT64)
+
+
+@compile_kernel(
+    "void(float32[:, ::1], float32[:, ::1], float32[:, ::1], int8[:, ::1], int8[:, ::1])"
+)
+def _find_levels(
+    values: Float32Array,
+    coarse_edges: Float32Array,
+    edges: Float32Array,
+    tables: Int8Array,
+    levels: Int8Array,
+) -> None:
+    for start in range(0, len(levels), _TILE_ROW_COUNT):
+        for column in range(len(values)):
+            for row in range(start, min(start + _TILE_ROW_COUNT, len(levels))):
+                value = values[column, np.uint64(row)]
+                rank = _FAN_OUT * _count_not_above(coarse_edges, column * _FAN_OUT, value)
+                rank += _count_not_above(edges, column * _TABLE_SIZE + rank, value)
+                level = tables[column, np.uint64(rank)]
+                levels[np.uint64(row), column] = MISSING_LEVEL if np.isnan(value) else level
+
+
+@compile_kernel("int64(int64[::1], int64, int64[::1], uint8[::1])")
+def _select_rows(indices: Int64Array, min_rank: int, rows: Int64Array, ranks: Bytes) -> int:
+    """Store the rows whose rank is at least min_rank, which has probability 2**-min_rank."""
+    row_count = 0
+    for row in range(len(indices)):
+        rank = count_trailing_zeros(draw_bits(np.uint64(0), indices[row]))
+        rows[row_count], ranks[row_count] = row, rank
+        row_count += rank >= min_rank
+    return row_count
+
+
+@compile_kernel(
+    "void(float32[:, ::1], int64[::1], uint8[::1], float32[:, ::1], uint8[:, ::1], int64[:, ::1])"
+)
+def _extend_samples(
+    values: Float32Array,
+    rows: Int64Array,
+    ranks: Bytes,
+    samples: Float32Array,
+    sample_ranks: Bytes,
+    states: Int64Array,
+) -> None:
+    """Append the values of rows, and thin a sample whenever it is full."""
+    for column in range(len(values)):
+        sample, kept_ranks = samples[column], sample_ranks[column]
+        size, min_rank = states[column, 0], states[column, 1]
+        for index in range(len(rows)):
+            value, rank = values[column, np.uint64(rows[index])], ranks[index]
+            sample[np.uint64(size)], kept_ranks[np.uint64(size)] = value, rank
+            size += (rank >= min_rank) & (not np.isnan(value))
+            while size == len(sample):
+                min_rank, size = min_rank + 1, 0
+                for item in range(len(sample)):
+                    rank = kept_ranks[item]
+                    sample[np.uint64(size)], kept_ranks[np.uint64(size)] = sample[item], rank
+                    size += rank >= min_rank
+        states[column, 0], states[column, 1] = size, min_rank
+
+
+class LevelTables:
+    def __init__(self, columns: Sequence[NumericColumn]) -> None:
+        self._edges = np.full((len(columns), _TABLE_SIZE), np.inf, np.float32)
+        self._levels = np.zeros((len(columns), _TABLE_SIZE), np.int8)
+        for index, column in enumerate(columns):
+            self._edges[index, : len(column.edges)] = column.edges
+            self._levels[index, : len(column.levels)] = column.levels
+        self._coarse_edges = self._edges[:, _FAN_OUT - 1 :: _FAN_OUT].copy()
+
+    def write_levels(self, values: Float32Array, levels: Int8Array) -> None:
+        """values is indexed by column and row, and levels by row and column."""
+        _find_levels(values, self._coarse_edges, self._edges, self._levels, levels)
+
+
+class QuantileSampler:
+    """Keeps each column's values of at least the lowest rank that leaves MAX_SAMPLE_SIZE or fewer.
+
+    That set is the same in whatever order the chunks arrive. add_values is thread-safe.
+    """
+
+    def __init__(self, column_count: int) -> None:
+        self._locks = [
+            (threading.Lock(), slice(start, start + _COLUMNS_PER_LOCK))
+            for start in range(0, column_count, _COLUMNS_PER_LOCK)
+        ]
+        self._values = np.empty((column_count, MAX_SAMPLE_SIZE + 1), np.float32)
+        self._ranks = np.empty(self._values.shape, np.uint8)
+        self._states = np.zeros((column_count, 2), np.int64)  # size and lowest rank
+
+    def add_values(self, values: Float32Array, indices: Int64Array) -> None:
+        """Add values, by column and row, whose rows have these global indices."""
+        rows, ranks = np.empty(len(indices), np.int64), np.empty(len(indices), np.uint8)
+        row_count = _select_rows(indices, self._states[:, 1].min(initial=64), rows, ranks)
+        for lock, columns in self._locks:
+            state = self._values[columns], self._ranks[columns], self._states[columns]
+            with lock:
+                _extend_samples(values[columns], rows[:row_count], ranks[:row_count], *state)
+
+    def count_values(self, column: int) -> tuple[Float32Array, Int64Array]:
+        """Return a sample's distinct values in increasing order, and their counts."""
+        values = self._values[column, : self._states[column, 0]] + np.float32(0)  # no -0.0
+        return np.unique(values, return_counts=True)
+
+
+def fit_levels(
+    name: str, kind: NumericKind, values: Float32Array, counts: Int64Array
+) -> NumericColumn:
+    """Give each of the increasing values the level of the middle of its ranks."""
+    doubled_ranks = 2 * np.cumsum(counts) - counts
+    levels = _LEVEL_COUNT * doubled_ranks // (2 * max(1, counts.sum())) - _LEVEL_COUNT // 2
+    levels, first_rows = np.unique(levels, return_index=True)
+    return NumericColumn(
+        name=name,
+        kind=kind,
+        edges=tuple(values[first_rows[1:]].tolist()),
+        levels=tuple(levels.tolist()) or (0,),
+    )

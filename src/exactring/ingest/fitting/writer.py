@@ -1,0 +1,134 @@
+"""The last pass of `prepare`: it encodes the rows and writes the dataset's files."""
+
+import hashlib
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from exactring.data.manifest import (
+    INDEX_NAME,
+    RECORDS_NAME,
+    KeyColumn,
+    Manifest,
+    Preprocessing,
+    get_keys_name,
+)
+from exactring.data.pages import pack_records, plan_pages, seal_groups
+from exactring.errors import InputError
+from exactring.files import replace_durably, write_durably
+from exactring.ingest.encoding import Encoder
+from exactring.ingest.fitting.parsed_rows import ParsedRows
+from exactring.ingest.fitting.passes import Passes
+from exactring.ingest.tables.filters import check_range_count
+from exactring.job.arrays import Bytes, Int64Array
+from exactring.numerics.sampling.ranges import convert_mask_to_ranges, merge_ranges
+
+_MIN_SEALED_BYTES = 8 << 20  # sealing makes as many calls that need the GIL for fewer bytes
+
+
+class _EncodedChunk(NamedTuple):
+    records: Bytes
+    positive_count: int
+    excluded_ranges: Int64Array
+    key_lines: list[Bytes]
+
+
+class DatasetWriter:
+    def __init__(
+        self, passes: Passes, preprocessing: Preprocessing, record_count: int, directory: Path
+    ) -> None:
+        self._passes, self._preprocessing, self._keys = passes, preprocessing, passes.keys
+        self._directory = directory
+        self._encoder = Encoder(preprocessing, directory, passes.data.pool)
+        self._layout = plan_pages(preprocessing, record_count)
+        self._key_digests = [hashlib.sha256() for _ in passes.keys]
+        self._excluded_ranges = [np.empty((0, 2), np.int64)]
+        self._range_count = 0
+        self._positive_count = 0
+
+    def write_files(self) -> Manifest:
+        """Write records, index and keys, and return the manifest that describes them."""
+        roots = bytearray()
+        with replace_durably(self._directory / RECORDS_NAME) as file:
+            for pages, page_roots in self._passes.data.pool.map_items(
+                lambda records: seal_groups(self._layout, records), self._iterate_groups()
+            ):
+                file.write(pages.data)
+                roots += page_roots.tobytes()
+        write_durably(self._directory / INDEX_NAME, bytes(roots))
+        ranges = merge_ranges(np.vstack(self._excluded_ranges))
+        return Manifest(
+            record_count=self._layout.record_count,
+            positive_count=self._positive_count,
+            excluded_ranges=tuple((start, stop) for start, stop in ranges.tolist()),
+            index_hash=hashlib.sha256(roots).hexdigest(),
+            key_columns=tuple(
+                KeyColumn(name=name, file_hash=digest.hexdigest())
+                for name, digest in zip(self._keys, self._key_digests, strict=True)
+            ),
+            preprocessing=self._preprocessing,
+        )
+
+    def _iterate_groups(self) -> Iterator[Bytes]:
+        """Yield the records in whole groups; the last one is filled with zeros."""
+        group_size, record_count, pending_count = self._layout.group_record_count, 0, 0
+        pending: list[Bytes] = []
+        for records in self._iterate_records():
+            pending.append(records)
+            record_count += len(records)
+            pending_count += len(records)
+            if pending_count >= max(group_size, _MIN_SEALED_BYTES // self._layout.record_bytes):
+                whole, rest = np.split(
+                    np.vstack(pending), [pending_count // group_size * group_size]
+                )
+                pending, pending_count = [rest], len(rest)
+                yield whole
+        if record_count != self._layout.record_count:
+            raise InputError(
+                f"the input changed while it was read: it had {self._layout.record_count} rows, "
+                f"then {record_count}"
+            )
+        if pending_count > 0:
+            yield np.pad(np.vstack(pending), ((0, -pending_count % group_size), (0, 0)))
+
+    def _iterate_records(self) -> Iterator[Bytes]:
+        with ExitStack() as stack:
+            key_files = [
+                stack.enter_context(replace_durably(self._directory / get_keys_name(index)))
+                for index in range(len(self._keys))
+            ]
+            for encoded in self._passes.map_last_pass(self._encode_rows):
+                self._positive_count += encoded.positive_count
+                if len(encoded.excluded_ranges) > 0:
+                    self._add_ranges(encoded.excluded_ranges)
+                for index, lines in enumerate(encoded.key_lines):
+                    key_files[index].write(lines.data)
+                    self._key_digests[index].update(lines.data)
+                yield encoded.records
+
+    def _add_ranges(self, ranges: Int64Array) -> None:
+        is_continued = self._range_count > 0 and self._excluded_ranges[-1][-1, 1] == ranges[0, 0]
+        self._range_count += len(ranges) - int(is_continued)
+        check_range_count(self._range_count)
+        self._excluded_ranges.append(ranges)
+
+    def _encode_rows(self, rows: ParsedRows) -> _EncodedChunk:
+        batch = self._encoder.encode_features(rows.features)
+        records = pack_records(
+            self._layout, batch._replace(labels=rows.labels, weights=rows.weights)
+        )
+        excluded_ranges = np.empty((0, 2), np.int64)
+        if len(records) < len(rows.is_included):  # excluded rows keep their index and nothing else
+            included_records = records
+            records = np.zeros((len(rows.is_included), self._layout.record_bytes), np.uint8)
+            records[rows.is_included] = included_records
+            excluded_ranges = convert_mask_to_ranges(~rows.is_included, rows.first_index)
+        return _EncodedChunk(
+            records,
+            int(np.count_nonzero(rows.labels)),
+            excluded_ranges,
+            rows.key_lines,
+        )

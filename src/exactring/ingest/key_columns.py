@@ -1,0 +1,89 @@
+"""Key columns: raw values stored beside the records, so that a job can exclude rows by value."""
+
+import hashlib
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from exactring.data.manifest import (
+    ColumnKind,
+    ValueRules,
+    check_file_hash,
+    get_keys_name,
+    read_manifest,
+)
+from exactring.errors import InputError
+from exactring.ingest.options import ColumnFilter, normalize_name
+from exactring.ingest.tables.chunk import Column
+from exactring.ingest.tables.dates import parse_dates
+from exactring.ingest.tables.filters import build_matcher, check_range_count
+from exactring.ingest.tables.lines import split_lines
+from exactring.ingest.tables.numbers import parse_numbers
+from exactring.ingest.tables.text import DEFAULT_MISSING_VALUES, parse_texts
+from exactring.job.arrays import Int64Array
+from exactring.numerics.sampling.ranges import convert_mask_to_ranges, merge_ranges
+
+_READ_BYTES = 8 << 20
+_STORED_RULES = ValueRules(literal_values=DEFAULT_MISSING_VALUES)  # only an empty line is missing
+
+
+def format_keys(column: Column, kind: ColumnKind) -> pa.Array:
+    """Return the values as text that does not depend on the file's types or notation."""
+    if kind == "date":
+        seconds = parse_dates(column)
+        stamps = pa.array(np.nan_to_num(seconds).astype("datetime64[s]"), mask=np.isnan(seconds))
+        return parse_texts(Column(column.name, column.spelling, stamps))
+    texts = parse_texts(column)
+    if kind == "text":
+        return texts
+    values = parse_numbers(column)
+    # Integers keep their digits, which a float would round above 2**53.
+    is_integer = pc.and_(pc.match_substring_regex(texts, r"^-?\d+$"), ~np.isnan(values))
+    others = pc.if_else(is_integer, None, values)
+    return pc.if_else(is_integer, texts, parse_texts(Column(column.name, column.spelling, others)))
+
+
+def find_matching_ranges(directory: Path, column_filter: ColumnFilter) -> Int64Array:
+    """Return the merged index ranges of the records of a dataset that column_filter selects."""
+    key_columns = read_manifest(directory).key_columns
+    names, name = [column.name for column in key_columns], normalize_name(column_filter.column)
+    if name not in names:
+        raise InputError(
+            f"an exclusion names column {column_filter.column!r}, but the key columns of "
+            f"{directory} are {names}; run `prepare` with --key {column_filter.column}"
+        )
+    path = directory / get_keys_name(names.index(name))
+    match_rows, ranges, first_index = build_matcher(column_filter), np.empty((0, 2), np.int64), 0
+    for texts in _read_keys(path, key_columns[names.index(name)].file_hash):
+        column = _build_stored_column(path, name, texts, first_index)
+        found = convert_mask_to_ranges(match_rows(column), first_index)
+        ranges = merge_ranges(np.vstack((ranges, found)))
+        check_range_count(len(ranges))
+        first_index += len(texts)
+    return ranges
+
+
+def _build_stored_column(path: Path, name: str, texts: pa.Array, first_index: int) -> Column:
+    return Column(
+        name,
+        name,
+        texts,
+        _STORED_RULES,
+        describe_row=lambda row: f"{path}, line {first_index + row + 1}",
+    )
+
+
+def _read_keys(path: Path, expected_hash: str) -> Iterator[pa.Array]:
+    """Yield the lines in blocks. The caller must not use its result before the end."""
+    digest = hashlib.sha256()
+    try:
+        with path.open("rb") as file:
+            while content := file.read(_READ_BYTES) + file.readline(_READ_BYTES * 4):
+                digest.update(content)
+                yield split_lines(content)
+    except (OSError, pa.ArrowInvalid) as error:
+        raise InputError(f"dataset file {path} was altered or is unreadable: {error}") from error
+    check_file_hash(path, digest.hexdigest(), expected_hash)

@@ -1,0 +1,128 @@
+"""Consecutive raw rows, with what is needed to interpret their cells and to locate them."""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import DTypeLike, NDArray
+
+from exactring.data.manifest import ValueRules
+from exactring.errors import InputError
+from exactring.ingest.tables.notation import Notation
+from exactring.job.arrays import Int64Array
+
+Mask = NDArray[np.bool_]
+
+_MAX_QUOTED_LENGTH = 80
+
+
+@dataclass(frozen=True)
+class Column:
+    name: str  # normalized
+    spelling: str  # as in the file
+    cells: pa.Array
+    rules: ValueRules = field(default_factory=ValueRules)
+    notation: Notation = field(default_factory=Notation)
+    describe_row: Callable[[int], str] = "value {}".format
+
+    def take_rows(self, rows: Int64Array) -> "Column":
+        """Return the column of the given increasing row numbers."""
+        if len(rows) == len(self.cells):
+            return self
+        return replace(
+            self,
+            cells=self.cells.take(rows),
+            describe_row=lambda row: self.describe_row(int(rows[row])),
+        )
+
+    def refuse_rows(self, is_invalid: Mask, problem: str) -> None:
+        """Raise InputError for the first row where is_invalid is true, if there is one."""
+        if is_invalid.any():
+            row = int(is_invalid.argmax())
+            try:
+                value = self.cells[row].as_py()
+            except ValueError:  # nanoseconds, which only pandas has a type for
+                value = self.cells[row].cast(pa.string()).as_py()
+            text = "no value" if value is None else repr(str(value)[:_MAX_QUOTED_LENGTH])
+            raise InputError(
+                f"{self.describe_row(row)}: column {self.spelling!r} has {text}, {problem}"
+            )
+
+
+@dataclass(frozen=True)
+class Chunk:
+    source_name: str
+    spellings: dict[str, str]  # by normalized name, for all named columns of the file
+    table: pa.Table  # the requested columns, under their normalized names
+    describe_row: Callable[[int], str]  # locates a row of table
+    byte_count: float  # about the size of these rows in the uncompressed source
+    separator: str | None = None  # of a CSV file
+    notation: Notation = field(default_factory=Notation)
+    first_index: int = 0  # the global index of the first row of table
+    rows: Int64Array | None = None  # the rows of table that belong to the chunk, or None for all
+
+    @property
+    def row_count(self) -> int:
+        return int(self.table.num_rows) if self.rows is None else len(self.rows)
+
+    def get_column(self, name: str, rules: ValueRules) -> Column:
+        return self.stack_columns([name], rules)
+
+    def stack_columns(self, names: Sequence[str], rules: ValueRules) -> Column:
+        """Join columns of one type end to end. Only the first one's rows can be described."""
+        name, row_count = names[0], self.table.num_rows
+        parts = [part for item in names for part in self.table[item].chunks if len(part) > 0]
+        if pa.types.is_dictionary(parts[0].type):
+            parts = [_simplify_cells(part) for part in parts]
+        cells = _simplify_cells(parts[0] if len(parts) == 1 else pa.concat_arrays(parts))
+        column = Column(name, self.spellings[name], cells, rules, self.notation, self.describe_row)
+        if self.rows is None:
+            return column
+        return column.take_rows((np.arange(len(names))[:, None] * row_count + self.rows).ravel())
+
+    def take_rows(self, rows: Int64Array) -> "Chunk":
+        """Return the chunk of the given increasing row numbers."""
+        if len(rows) == self.row_count:
+            return self
+        return replace(self, rows=rows if self.rows is None else self.rows[rows])
+
+
+def allocate_array(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
+    """Like np.empty, from Arrow's pool, which reuses large buffers without page faults."""
+    buffer = pa.allocate_buffer(math.prod(shape) * np.dtype(dtype).itemsize)
+    return np.ndarray(shape, dtype, buffer)
+
+
+def _simplify_cells(cells: pa.Array) -> pa.Array:
+    """Replace the layouts for which Arrow lacks compute functions."""
+    if isinstance(cells, pa.DictionaryArray):
+        return _simplify_cells(cells.dictionary).take(cells.indices)
+    if cells.type == pa.string_view():
+        return cells.cast(pa.large_string())
+    return cells.cast(pa.float32()) if cells.type == pa.float16() else cells
+
+
+def convert_to_mask(condition: pa.Array) -> Mask:
+    """Return an Arrow boolean array as a NumPy one, with null as false."""
+    return convert_to_numpy(condition.fill_null(False) if condition.null_count else condition)
+
+
+def convert_to_numpy(values: pa.Array) -> NDArray[Any]:
+    """Return an array that may be read-only, with null as NaN."""
+    is_number = pa.types.is_floating(values.type) or pa.types.is_signed_integer(values.type)
+    if is_number and len(values) > 0 and values.null_count == 0:  # without releasing the GIL
+        dtype = np.dtype(
+            f"{'f' if pa.types.is_floating(values.type) else 'i'}{values.type.byte_width}"
+        )
+        return np.frombuffer(
+            values.buffers()[1], dtype, len(values), values.offset * dtype.itemsize
+        )
+    array: NDArray[Any] = values.to_numpy(zero_copy_only=False)
+    return array
+
+
+def has_text_type(cells: pa.Array | pa.ChunkedArray) -> bool:
+    return bool(cells.type == pa.string() or cells.type == pa.large_string())

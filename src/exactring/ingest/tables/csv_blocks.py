@@ -1,0 +1,126 @@
+"""Cutting a CSV byte stream into blocks of whole records, which can be parsed in parallel."""
+
+import codecs
+import contextlib
+import lzma
+import zipfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from exactring.errors import InputError
+from exactring.ingest.tables.chunk import allocate_array
+from exactring.job.arrays import Bytes
+from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
+
+BLOCK_BYTES = 8 << 20  # a block is a chunk: smaller ones need the GIL more often
+MAX_RECORD_BYTES = 16 << 20
+_TAIL_BYTES = 1 << 15  # this scan is sequential, so it tries the end of a block first
+_ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+_QUOTE, _LINE_FEED, _CARRIAGE_RETURN = b'"\n\r'
+
+
+class Block(NamedTuple):
+    content: Bytes
+    first_line: int
+
+
+@inline_kernel
+def _ends_line(content: Bytes, index: int) -> bool:
+    is_lone_return = (content[index] == _CARRIAGE_RETURN) & (content[index + 1] != _LINE_FEED)
+    return bool((content[index] == _LINE_FEED) | is_lone_return)
+
+
+@compile_kernel("int64(uint8[::1])")
+def _count_lines(content: Bytes) -> int:
+    """Count the line ends before the last byte."""
+    line_count = np.int32(0)
+    for index in range(len(content) - 1):
+        line_count = np.int32(line_count + _ends_line(content, index))
+    return int(line_count)
+
+
+@helper_kernel
+def _scan_records(content: Bytes, start: int, separator: int) -> int:
+    """Return the last record end, or 0. The byte at start must not be inside quotes."""
+    end, closing_quote, is_quoted = 0, -2, False
+    for index in range(start, len(content) - 1):
+        if content[index] == _QUOTE:
+            if is_quoted:
+                is_quoted, closing_quote = False, index
+            else:  # as in Arrow's parser, a quote inside an unquoted field is ordinary text
+                is_quoted = index in (end, closing_quote + 1) or content[index - 1] == separator
+        elif not is_quoted and _ends_line(content, index):
+            end = index + 1
+    return end
+
+
+@compile_kernel("int64(uint8[::1], int64, int64)")
+def _find_last_record_end(content: Bytes, separator: int, tail_size: int) -> int:
+    """Return the offset after the last line end outside quotes, not counting the last byte."""
+    tail_start = max(1, len(content) - tail_size)
+    for index in range(tail_start, len(content) - 1):
+        # A lone quote after ordinary text closes a field or is text: either way none stays open.
+        before, is_lone = content[index - 1], content[index] == _QUOTE != content[index + 1]
+        if is_lone and before not in (separator, _QUOTE, _LINE_FEED, _CARRIAGE_RETURN):
+            end = _scan_records(content, index + 1, separator)
+            return end or _scan_records(content, 0, separator)
+    quote_count = np.int32(0)
+    for index in range(len(content)):
+        quote_count = np.int32(quote_count + (content[index] == _QUOTE))
+    end = _scan_records(content, tail_start, separator) if quote_count == 0 else 0
+    return end or _scan_records(content, 0, separator)
+
+
+@contextlib.contextmanager
+def open_as_utf8(path: Path, encoding: str) -> Iterator[pa.NativeFile]:
+    """Open path, decompressed according to its suffix and transcoded from encoding."""
+    suffix = path.suffix.lower()
+    with contextlib.ExitStack() as stack:
+        if suffix == ".xz":
+            stream = pa.PythonFile(stack.enter_context(lzma.open(path)), "r")
+        elif suffix == ".zip":
+            archive = stack.enter_context(zipfile.ZipFile(path))
+            if len(names := archive.namelist()) != 1:
+                raise InputError(f"{path} has {len(names)} members, not 1; extract it")
+            stream = pa.PythonFile(stack.enter_context(archive.open(names[0])), "r")
+        else:
+            stream = stack.enter_context(pa.input_stream(path, _ARROW_CODECS.get(suffix)))
+        yield pa.transcoding_input_stream(stream, codecs.lookup(encoding).name, "utf-8")
+
+
+def _fill_buffer(stream: pa.NativeFile, buffer: Bytes) -> int:
+    """Return the number of bytes read, which is below len(buffer) only at the end of stream."""
+    size = 0
+    while size < len(buffer) and (read_size := stream.readinto(buffer[size:].data)):
+        size += read_size
+    return size
+
+
+def split_blocks(
+    stream: pa.NativeFile, start: Block, separator: str, source_name: str
+) -> Iterator[Block]:
+    """Yield the records of start.content, already read from stream, and of all that follows."""
+    remainder, line = start
+    is_last = False
+    while not is_last:
+        content = allocate_array((len(remainder) + BLOCK_BYTES + 2,), np.uint8)
+        content[: len(remainder)] = remainder
+        size = len(remainder) + _fill_buffer(stream, content[len(remainder) : -2])
+        if is_last := size < len(content) - 2:
+            lacks_line_end = size > 0 and content[size - 1] not in (_LINE_FEED, _CARRIAGE_RETURN)
+            content[size : size + 2] = (_LINE_FEED, 0) if lacks_line_end else (0, 0)
+            size += 1 + lacks_line_end  # the scanner looks one byte past a line end
+        end = _find_last_record_end(content[:size], ord(separator), _TAIL_BYTES)
+        if end > 0:
+            yield Block(content[:end], line)
+            line += _count_lines(content[: end + 1])
+        remainder = content[end:size]
+        if len(remainder) > (1 if is_last else MAX_RECORD_BYTES):
+            raise InputError(
+                f"{source_name}, line {line}: a quote is never closed, or the record is longer "
+                f"than the limit of {MAX_RECORD_BYTES} bytes"
+            )

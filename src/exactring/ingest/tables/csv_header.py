@@ -1,0 +1,71 @@
+"""Finding the separator and the row of column names, below any title rows."""
+
+import codecs
+import csv
+import io
+import itertools
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from exactring.errors import InputError
+from exactring.ingest.options import normalize_name
+from exactring.ingest.tables.request import ReadRequest
+
+HEAD_BYTES = 1 << 20
+_SEPARATORS = ",;\t|"
+_MAX_TITLE_ROWS = 100
+
+
+class Header(NamedTuple):
+    names: list[str]
+    separator: str
+    title_row_count: int
+    line_count: int  # of everything before the first record
+
+
+def iterate_records(content: bytes, separator: str) -> Iterator[tuple[list[str], int]]:
+    """Yield each record with the count of lines up to its end. Slow; for headers and errors."""
+    stream = io.BytesIO(content.removeprefix(codecs.BOM_UTF8))
+    lines = io.TextIOWrapper(stream, "utf-8", "surrogateescape", newline="")
+    reader = csv.reader(lines, delimiter=separator)
+    try:
+        for fields in reader:
+            yield fields, reader.line_num
+    except csv.Error:  # a field above the module's size limit, which is global to the process
+        return
+
+
+def find_header(head: bytes, request: ReadRequest, source_name: str) -> Header:
+    """Return the first of the widest rows among those that name the most required columns."""
+    required = {normalize_name(name) for name in request.required_columns}
+    candidates = [
+        Header(fields, separator, row, line_count)
+        for separator in request.dialect.separator or _SEPARATORS
+        for row, (fields, line_count) in enumerate(
+            itertools.islice(iterate_records(head, separator), _MAX_TITLE_ROWS + 1)
+        )
+    ]
+    header, best_score = Header([], ",", 0, 0), (-1, 0)
+    for candidate in candidates:
+        if (len(required), len(candidate.names)) > best_score:  # else its names cannot matter
+            score = len(required & set(map(normalize_name, candidate.names))), len(candidate.names)
+            if score > best_score:
+                header, best_score = candidate, score
+    if any(map(_has_bad_bytes, header.names)):
+        raise build_encoding_error(f"{source_name}, line {header.line_count}", request)
+    rows = itertools.islice(
+        iterate_records(head, header.separator),
+        header.title_row_count + request.dialect.header_rows,
+    )
+    return header._replace(line_count=max((line_count for _, line_count in rows), default=0))
+
+
+def build_encoding_error(location: str, request: ReadRequest) -> InputError:
+    return InputError(
+        f"{location} is not {request.dialect.encoding} text; pass --encoding, such as cp1252 or "
+        "utf-16, or name a compressed file with its suffix"
+    )
+
+
+def _has_bad_bytes(name: str) -> bool:
+    return any(character == "\0" or "\udc80" <= character <= "\udcff" for character in name)

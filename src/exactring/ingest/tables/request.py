@@ -1,0 +1,69 @@
+"""Which columns a pass over the input needs, checked against each file's header."""
+
+import difflib
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from exactring.errors import InputError
+from exactring.ingest.options import Dialect, normalize_name
+from exactring.ingest.tables.sources import Source, Warn
+
+MAX_COLUMN_COUNT = 4096
+_MAX_LISTED_COLUMNS = 60
+_INDEX_NAME = re.compile(r"|__index_level_\d+__|unnamed: \d+")  # as data frame libraries write it
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReadRequest:
+    required_columns: Sequence[str]
+    ignored_columns: frozenset[str] | None  # normalized; None ignores all that are not required
+    label: str | None  # normalized; with a label, a row of only empty cells is not a record
+    dialect: Dialect
+    warn: Warn
+
+    def select_columns(self, source: Source, header: Sequence[str]) -> "Selection":
+        """Raises InputError if header has a name twice, or lacks a required column."""
+        required = {normalize_name(name): name for name in self.required_columns}
+        spellings = {normalize_name(name): name for name in source.partition_values}
+        positions: dict[str, int] = {}
+        for position, spelling in enumerate(header):
+            name = normalize_name(spelling)
+            if is_index_name(name) and name not in required:
+                self.warn(f"column {position + 1} has no name, or is a row index, and is ignored")
+                continue
+            spellings[name] = spelling.strip()
+            if name in positions:
+                raise InputError(f"{source.name} has column {spelling!r} twice, ignoring case")
+            if name in required or self._is_requested(name):
+                positions[name] = position
+        for name, spelling in required.items():
+            if name not in spellings:
+                raise build_missing_column_error(source.name, spelling, spellings)
+        if len(positions) > MAX_COLUMN_COUNT:
+            raise InputError(
+                f"{source.name} has {len(positions)} columns; the limit is {MAX_COLUMN_COUNT}"
+            )
+        return Selection(spellings, positions)
+
+    def _is_requested(self, name: str) -> bool:
+        return self.ignored_columns is not None and name not in self.ignored_columns
+
+
+@dataclass(frozen=True)
+class Selection:
+    spellings: dict[str, str]  # by normalized name, for all named columns
+    positions: dict[str, int]  # by normalized name, for the columns to read
+
+
+def is_index_name(name: str) -> bool:
+    return bool(_INDEX_NAME.fullmatch(name))
+
+
+def build_missing_column_error(
+    source_name: str, name: str, spellings: dict[str, str]
+) -> InputError:
+    similar = difflib.get_close_matches(normalize_name(name), spellings, n=1)
+    hint = f" (is it {spellings[similar[0]]!r}?)" if similar else ""
+    listed = [spelling[:80] for spelling in spellings.values()][:_MAX_LISTED_COLUMNS]
+    return InputError(f"{source_name} has no column {name!r}{hint}; its columns are {listed}")

@@ -1,0 +1,65 @@
+"""Cells as labels and as sample weights."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from exactring.ingest.tables.chunk import Column
+from exactring.ingest.tables.numbers import parse_numbers
+from exactring.ingest.tables.text import encode_texts
+from exactring.job.arrays import MAX_SAMPLE_WEIGHT, UNIT_SAMPLE_WEIGHT, Bytes, Int32Array
+
+_BINARY_LABELS = {"0": 0, "1": 1, "false": 0, "true": 1, "no": 0, "yes": 1, "n": 0, "y": 1}
+_MISSING, _NOT_BINARY, _DIFFERS_IN_CASE = 2, 3, 4
+_NOT_A_RECORD = (
+    "If the line is a second header, pass --header-rows 2; if it is a total or otherwise "
+    "not a record, remove it"
+)
+
+
+def parse_labels(column: Column, positive_labels: Sequence[str]) -> tuple[Bytes, list[str]]:
+    """Return the label of each row, and the texts that occur."""
+    encoded_texts, codes = encode_texts(column)
+    texts = encoded_texts.to_pylist()
+    classes = [_classify_label(text, positive_labels) for text in texts]
+    labels: Bytes = np.array(classes, np.uint8)[codes]
+    if max(classes, default=0) > 1:
+        _refuse_labels(column, labels, positive_labels)
+    return labels, texts
+
+
+def _refuse_labels(column: Column, labels: Bytes, positive_labels: Sequence[str]) -> None:
+    column.refuse_rows(labels == _MISSING, f"but every record needs a label. {_NOT_A_RECORD}")
+    column.refuse_rows(
+        labels == _NOT_BINARY,
+        "but the label must be binary: 0 or 1, false or true, no or yes. For other labels, "
+        f"pass each positive one to `prepare` with --positive-label VALUE. {_NOT_A_RECORD}",
+    )
+    column.refuse_rows(
+        labels == _DIFFERS_IN_CASE,
+        f"which differs only in letter case from one of the positive labels {list(positive_labels)}"
+        "; pass it with --positive-label too, or correct it",
+    )
+
+
+def _classify_label(text: str | None, positive_labels: Sequence[str]) -> int:
+    if text is None:
+        return _MISSING
+    if not positive_labels:
+        return _BINARY_LABELS.get(text.lower().replace(",0", ""), _NOT_BINARY)
+    if text in positive_labels:
+        return 1
+    return _DIFFERS_IN_CASE if text.casefold() in map(str.casefold, positive_labels) else 0
+
+
+def parse_weights(column: Column) -> Int32Array:
+    with np.errstate(over="ignore"):
+        scaled = parse_numbers(column).astype(np.float32) * UNIT_SAMPLE_WEIGHT
+    is_valid = (scaled == 0) | ((scaled >= 1) & (scaled <= MAX_SAMPLE_WEIGHT))
+    column.refuse_rows(
+        ~is_valid,
+        f"but a weight must be 0, or 1/{UNIT_SAMPLE_WEIGHT} to "
+        f"{MAX_SAMPLE_WEIGHT // UNIT_SAMPLE_WEIGHT}; scale the column to a mean near 1",
+    )
+    weights: Int32Array = np.rint(scaled).astype(np.int32)
+    return weights

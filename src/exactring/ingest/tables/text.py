@@ -1,0 +1,135 @@
+"""Cells as canonical text, so that a key is the same in CSV and in any Parquet type."""
+
+import functools
+import math
+import re
+import unicodedata
+from collections.abc import Iterable
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from exactring.data.manifest import ValueRules
+from exactring.errors import InputError
+from exactring.ingest.tables.chunk import Column, convert_to_mask, convert_to_numpy, has_text_type
+from exactring.job.arrays import Int32Array
+
+DEFAULT_MISSING_VALUES = (
+    *("NA", "N/A", "n/a", "na", "#N/A", "<NA>", "NaN", "nan", "NAN", "NaT"),
+    *("NULL", "Null", "null", "None", "\\N", "?", "-", "."),
+)
+# Listed, because the libraries' notions of white space differ and change with Unicode versions.
+SPACES = " \t\r\n\0\u00a0\u2009\u202f\u3000\ufeff"
+_TO_PLAIN_SPACES = str.maketrans(SPACES, " " * len(SPACES))
+_MAX_FEW_TEXT_COUNT = 64  # Python rewrites these in less time than Arrow compiles a pattern
+_MIDNIGHT = r"^(\d{4}-\d\d-\d\d)[ T]00:00:00(\.0+)?$"
+_NEEDS_REWRITING = rf"[^ -~]|^(?i:true|false)$|^-?\d+\.0+$|{_MIDNIGHT}"
+
+
+@functools.lru_cache(maxsize=1 << 15)  # each chunk has mostly the same keys
+def canonicalize_text(text: str) -> str:
+    """Return text without differences that do not distinguish keys, and without line breaks."""
+    text = unicodedata.normalize("NFC", text.translate(_TO_PLAIN_SPACES)).strip(" ")
+    if text.lower() in ("true", "false"):
+        return text.lower()
+    match = re.match(r"^(-?\d+)\.0+$", text, re.ASCII) or re.match(_MIDNIGHT, text, re.ASCII)
+    return match[1] if match else text
+
+
+def build_text_array(texts: Iterable[str | None]) -> pa.Array:
+    return pa.array(list(texts), pa.large_string())
+
+
+@functools.lru_cache(maxsize=1 << 14)
+def list_missing_values(rules: ValueRules, column_name: str) -> tuple[str, ...]:
+    """Return the canonical texts that mean a missing value in this column."""
+    values = ["", *(value for value in DEFAULT_MISSING_VALUES if value not in rules.literal_values)]
+    for item in rules.missing_values:
+        name, equals_sign, value = item.rpartition("=")
+        if not equals_sign or name == column_name:
+            values.append(value)
+    return tuple(values)
+
+
+@functools.lru_cache(maxsize=1 << 10)
+def _build_value_set(values: tuple[str, ...], text_type: pa.DataType) -> pa.Array:
+    return pa.array(values, text_type)
+
+
+def remove_missing(column: Column, texts: pa.Array) -> pa.Array:
+    """Return texts with null for each spelling of a missing value."""
+    missing_values = _build_value_set(list_missing_values(column.rules, column.name), texts.type)
+    is_missing = pc.is_in(texts, missing_values)
+    return pc.if_else(is_missing, None, texts) if is_missing.true_count else texts
+
+
+def trim_cells(column: Column) -> pa.Array:
+    """Return the cells of a text column without surrounding spaces, and null where missing."""
+    return remove_missing(column, pc.utf8_trim(column.cells, SPACES))
+
+
+def encode_texts(column: Column) -> tuple[pa.Array, Int32Array]:
+    """Return (texts, codes), where row i has texts[codes[i]]: canonical, or null if missing."""
+    try:
+        encoded = pc.dictionary_encode(column.cells, null_encoding="encode")
+        texts = _convert_to_texts(encoded.dictionary)
+    except (pa.ArrowNotImplementedError, pa.ArrowInvalid) as error:
+        raise build_type_error(column) from error
+    return remove_missing(column, texts), convert_to_numpy(encoded.indices)
+
+
+def parse_texts(column: Column) -> pa.Array:
+    texts, codes = encode_texts(column)
+    return texts.take(codes)
+
+
+def build_type_error(column: Column) -> InputError:
+    return InputError(
+        f"{column.describe_row(0)}: column {column.spelling!r} of type {column.cells.type} cannot "
+        "be read as numbers, dates or UTF-8 text; convert it, or pass --ignore COLUMN"
+    )
+
+
+def _convert_to_texts(values: pa.Array) -> pa.Array:
+    if pa.types.is_integer(values.type):
+        return values.cast(pa.large_string())
+    if pa.types.is_floating(values.type):
+        return _format_floats(values.to_numpy(zero_copy_only=False))
+    if pa.types.is_decimal(values.type):
+        values = build_text_array(map(_format_decimal, values.to_pylist()))
+    elif pa.types.is_duration(values.type):
+        raise pa.ArrowNotImplementedError("the text of a duration would depend on its unit")
+    elif not has_text_type(values):
+        values = values.cast(pa.large_string())
+    if len(values) <= _MAX_FEW_TEXT_COUNT:
+        return build_text_array(text and canonicalize_text(text) for text in values.to_pylist())
+    texts = pc.utf8_trim(values, SPACES).cast(pa.large_string())
+    needs_rewriting = convert_to_mask(pc.match_substring_regex(texts, _NEEDS_REWRITING))
+    if not needs_rewriting.any():
+        return texts
+    rewritten = build_text_array(map(canonicalize_text, texts.filter(needs_rewriting).to_pylist()))
+    return pc.replace_with_mask(texts, needs_rewriting, rewritten)
+
+
+def _format_floats(values: NDArray[np.floating]) -> pa.Array:
+    """Format in bulk the integer keys that a data frame with missing values stores as floats."""
+    is_exact = (values == np.floor(values)) & (abs(values) <= 2 << np.finfo(values.dtype).nmant)
+    texts = pa.array(np.where(is_exact, values, 0).astype(np.int64)).cast(pa.large_string())
+    others = build_text_array(map(_format_float, values[~is_exact]))
+    return pc.replace_with_mask(texts, ~is_exact, others)
+
+
+def _format_float(value: np.floating) -> str | None:
+    """Return the shortest digits that identify value in its own precision."""
+    if math.isnan(value):
+        return None
+    if abs(float(value)) >= 1e16:  # written out, it would look like a 64-bit key
+        return np.format_float_scientific(value, trim="-")
+    return np.format_float_positional(value, trim="-")
+
+
+def _format_decimal(value: Decimal | None) -> str | None:
+    return None if value is None else f"{value:f}"

@@ -1,0 +1,1 @@
+"""All that defines a hash: model, optimizer, sample stream and hash trees. No I/O."""

@@ -1,0 +1,165 @@
+"""The SHA-256 trees of chunks (docs/hashes.md), rehashed only above the leaves that changed."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numba import types
+
+from exactring.job.arrays import Bytes, Int32Array, Int64Array
+from exactring.job.layout import CHUNK_VALUE_COUNT
+from exactring.kernels.jit import compile_kernel
+from exactring.kernels.memory import get_address
+from exactring.kernels.parallel import divide_up, parallel_kernel
+from exactring.kernels.sha256 import (
+    DIGEST_BYTES,
+    allocate_address_table,
+    hash_scattered_messages,
+)
+from exactring.kernels.signatures import Bytes2D, Bytes3D, Int64s1D, describe_tuple
+from exactring.kernels.task_queue import SERIAL_CONTEXT
+
+_MESSAGE_BYTES = 512
+LEAF_VALUE_COUNT = _MESSAGE_BYTES // 4
+
+_MAX_LEAF_COUNT = CHUNK_VALUE_COUNT // LEAF_VALUE_COUNT
+_FAN_OUT = _MESSAGE_BYTES // DIGEST_BYTES
+# Index of each level's first digest. A level below the root is zero-padded to whole messages.
+_LEVEL_STARTS = (0, 512, 544, 560)
+_LEAVES_PER_NODE = tuple(_FAN_OUT**level for level in range(len(_LEVEL_STARTS)))
+_TREE_DIGEST_COUNT = _LEVEL_STARTS[-1] + 2  # whole cache lines
+_CHUNKS_PER_TASK = 32
+_FLAGS_PER_WORD = 8
+
+
+class TreeArrays(NamedTuple):
+    nodes: Bytes3D  # by slot
+    changed_leaves: Bytes2D  # by slot; whoever changes a master weight sets its leaf's flag to 1
+    slots: Int64s1D  # by chunk
+    leaf_counts: Int64s1D
+
+
+TREE_ARRAYS_TYPE = describe_tuple(TreeArrays)
+_UPDATE_TYPES = (
+    TREE_ARRAYS_TYPE,
+    types.int64[::1],
+    types.int32[::1],
+    types.int64[::1],
+    types.uint8[:, ::1],
+)
+
+
+class DigestTrees:
+    """One cached tree for each held chunk. Calls on distinct chunks may run concurrently."""
+
+    def __init__(self, slots: Int64Array, value_counts: Int64Array) -> None:
+        """slots numbers the held chunks from 0, and is -1 for the others."""
+        slot_count = slots.max() + 1
+        self.arrays = TreeArrays(
+            np.zeros((slot_count, _TREE_DIGEST_COUNT, DIGEST_BYTES), np.uint8),
+            np.ones((slot_count, _MAX_LEAF_COUNT), np.uint8),
+            slots,
+            -(-value_counts // LEAF_VALUE_COUNT),
+        )
+
+    def compute_roots(
+        self,
+        chunk_indices: Int64Array,
+        words: Int32Array,
+        offsets: Int64Array,
+        context: int = SERIAL_CONTEXT,
+    ) -> Bytes:
+        """Return the digests of chunk_indices.
+
+        The values of chunk i start at words[offsets[i]], and zeros follow them up to a whole leaf.
+        """
+        roots = np.empty((len(chunk_indices), DIGEST_BYTES), np.uint8)
+        if not _update_in_groups(context, self.arrays, chunk_indices, words, offsets, roots):
+            raise ValueError(f"chunk_indices = {chunk_indices} must be held")
+        return roots
+
+
+@compile_kernel(_UPDATE_TYPES)
+def update_trees(
+    trees: TreeArrays,
+    chunk_indices: Int64Array,
+    words: Int32Array,
+    offsets: Int64Array,
+    roots: Bytes,
+) -> bool:
+    """Hash level by level across all trees, so that the upper levels fill the lanes too."""
+    nodes, changed_leaves, slots, leaf_counts = trees
+    capacity = 0
+    for chunk in chunk_indices:
+        if not 0 <= chunk < len(slots) or slots[chunk] < 0:
+            return False
+        capacity += leaf_counts[chunk]
+    # A queue entry is chunk * _MAX_LEAF_COUNT + the node's index in its level.
+    queue, count = np.empty(capacity + 1, np.int64), 0
+    for chunk in chunk_indices:
+        flags = changed_leaves[slots[chunk]]
+        flag_words = flags.view(np.int64)
+        for word in range(divide_up(leaf_counts[chunk], _FLAGS_PER_WORD)):
+            if flag_words[word]:  # most leaves of an embedding table do not change
+                first_leaf = word * _FLAGS_PER_WORD
+                for leaf in range(
+                    first_leaf, min(first_leaf + _FLAGS_PER_WORD, leaf_counts[chunk])
+                ):
+                    queue[count] = chunk * _MAX_LEAF_COUNT + leaf
+                    count += flags[leaf] != 0
+                flag_words[word] = 0
+
+    sources, targets = allocate_address_table(count), allocate_address_table(count)
+    for level in range(len(_LEVEL_STARTS)):
+        parent_count = 0
+        for entry in range(count):
+            chunk, index = divmod(queue[entry], _MAX_LEAF_COUNT)
+            tree = get_address(nodes, slots[chunk] * _TREE_DIGEST_COUNT * DIGEST_BYTES)
+            below = get_address(words, offsets[chunk])
+            if level > 0:
+                below = tree + _LEVEL_STARTS[level - 1] * DIGEST_BYTES
+            sources[entry] = below + index * _MESSAGE_BYTES
+            targets[entry] = tree + (_LEVEL_STARTS[level] + index) * DIGEST_BYTES
+            parent = chunk * _MAX_LEAF_COUNT + index // _FAN_OUT
+            is_new = parent_count == 0 or queue[parent_count - 1] != parent
+            if is_new and leaf_counts[chunk] > _LEAVES_PER_NODE[level]:
+                queue[parent_count] = parent
+                parent_count += 1
+        hash_scattered_messages(sources, targets, count, _MESSAGE_BYTES)
+        count = parent_count
+
+    for position, chunk in enumerate(chunk_indices):
+        level = 0
+        while leaf_counts[chunk] > _LEAVES_PER_NODE[level]:
+            level += 1
+        for byte in range(DIGEST_BYTES):
+            roots[position, byte] = nodes[slots[chunk], _LEVEL_STARTS[level], byte]
+    return True
+
+
+@parallel_kernel
+def _update_group(
+    _context: int,
+    index: int,
+    trees: TreeArrays,
+    chunk_indices: Int64Array,
+    words: Int32Array,
+    offsets: Int64Array,
+    roots: Bytes,
+    is_valid: Bytes,
+) -> None:
+    group = slice(index * _CHUNKS_PER_TASK, (index + 1) * _CHUNKS_PER_TASK)
+    is_valid[index] = update_trees(trees, chunk_indices[group], words, offsets, roots[group])
+
+
+@compile_kernel((types.int64, *_UPDATE_TYPES))
+def _update_in_groups(
+    context: int,
+    trees: TreeArrays,
+    chunk_indices: Int64Array,
+    words: Int32Array,
+    offsets: Int64Array,
+    roots: Bytes,
+) -> bool:
+    is_valid = np.empty(divide_up(len(chunk_indices), _CHUNKS_PER_TASK), np.uint8)
+    _update_group(context, len(is_valid), (trees, chunk_indices, words, offsets, roots, is_valid))
+    return bool(is_valid.all())

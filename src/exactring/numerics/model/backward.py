@@ -1,0 +1,165 @@
+"""The backward pass over a block of rows, in one kernel call for any run of layers."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numba import types
+
+from exactring.job.arrays import Bytes, Int32Array
+from exactring.job.layout import DELTA_FRACTION, ERROR_FRACTION
+from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
+from exactring.kernels.random import draw_bits
+from exactring.kernels.signatures import (
+    Bytes3D,
+    Int8s3D,
+    Int32s2D,
+    Int64s1D,
+    Integer,
+    describe_input,
+    describe_tuple,
+)
+from exactring.numerics.model.deltas import (
+    Deltas,
+    Rounding,
+    multiply_deltas,
+    propagate_errors,
+    round_deltas,
+)
+from exactring.numerics.model.embedding_gradients import EmbeddingDeltas, record_keys
+from exactring.numerics.model.formats import OUTPUT_PRODUCT_SHIFT, UNIT_DROPOUT_SCALE
+from exactring.numerics.model.network import NETWORK_TYPE, Network
+from exactring.numerics.model.statistics import (
+    CLIPPED_LOGITS_INDEX,
+    FIRST_OVERFLOW_INDEX,
+    LAYER_STRIDE,
+    LOSS_INDEX,
+)
+from exactring.numerics.model.weight_gradients import PackedOperands, pack_operands
+
+
+class Workspace(NamedTuple):
+    """The state of one block between layers. Layer i has its deltas at index i % 2."""
+
+    activations: Bytes3D  # [layer, row, column]: the layer's input
+    mantissas: Int8s3D
+    exponents: Int32s2D
+    mantissa_sums: Int32s2D
+    # These two add up over all blocks that use the workspace.
+    statistics: Int64s1D
+    vector_sums: Int64s1D  # gradient sums: padded hidden biases, padded output weights, output bias
+
+
+class Block(NamedTuple):
+    first_position: Integer
+    first_sample: Integer  # its first row in EmbeddingDeltas
+    rounding_key: Integer  # the step's key, as a signed number
+    top_layer: Integer  # the call runs top_layer down to bottom_layer, both included
+    bottom_layer: Integer
+
+
+@inline_kernel
+def _select_deltas(workspace: Workspace, layer_index: int, row_count: int) -> Deltas:
+    side = layer_index % 2
+    return Deltas(
+        workspace.mantissas[side, :row_count],
+        workspace.exponents[side, :row_count],
+        workspace.mantissa_sums[side, :row_count],
+    )
+
+
+@helper_kernel
+def _round_lower_deltas(
+    network: Network,
+    workspace: Workspace,
+    embeddings: EmbeddingDeltas,
+    block: Block,
+    layer_index: int,
+    row_count: int,
+    totals: Int32Array,
+) -> None:
+    """Turn the totals of layer_index into the deltas of its inputs."""
+    if layer_index == len(network.layers):
+        product_fraction = ERROR_FRACTION + network.output_fraction - OUTPUT_PRODUCT_SHIFT
+        width, extra_fraction = len(network.output_weights), product_fraction - DELTA_FRACTION
+        is_residual = False
+    else:
+        layer = network.layers[layer_index]
+        width, extra_fraction = layer.fan_in, layer.weight_fraction
+        is_residual = layer.is_residual != 0
+    deltas = _select_deltas(workspace, layer_index - 1, row_count)
+    gates, scale, first_unit = workspace.activations[layer_index], network.dropout_scale, 0
+    if layer_index == 0:
+        samples = slice(block.first_sample, block.first_sample + row_count)
+        mantissas, exponents = embeddings.mantissas[samples], embeddings.exponents[samples]
+        deltas = Deltas(mantissas, exponents, deltas.mantissa_sums)
+        gates, scale, first_unit = embeddings.gates, UNIT_DROPOUT_SCALE, embeddings.first_column
+    key = draw_bits(np.uint64(block.rounding_key), layer_index)
+    rounding = Rounding(
+        width - first_unit,
+        extra_fraction,
+        is_residual,
+        scale,
+        key,
+        block.first_position,
+        first_unit,
+    )
+    upper, column_sums = _select_deltas(workspace, layer_index, row_count), totals[-1]
+    overflow_count = round_deltas(totals, upper, gates, rounding, deltas, column_sums)
+    workspace.statistics[FIRST_OVERFLOW_INDEX + LAYER_STRIDE * (layer_index - 1)] += overflow_count
+    if layer_index:
+        bias_sums = workspace.vector_sums[network.layers[layer_index - 1].first_unit :]
+        for unit in range(width):
+            bias_sums[unit] += column_sums[unit]
+
+
+@compile_kernel(
+    types.void(
+        types.int64,
+        NETWORK_TYPE,
+        describe_tuple(Workspace),
+        describe_tuple(PackedOperands),
+        describe_tuple(EmbeddingDeltas),
+        describe_tuple(Block),
+        types.int32[::1],
+        describe_input(types.uint8, 1),
+        describe_input(types.int32, 1),
+        describe_input(types.int32, 2),
+        types.int32[:, ::1],
+    )
+)
+def run_backward_block(
+    context: int,
+    network: Network,
+    workspace: Workspace,
+    operands: PackedOperands,
+    embeddings: EmbeddingDeltas,
+    block: Block,
+    logits: Int32Array,
+    labels: Bytes,
+    sample_weights: Int32Array,
+    categories: Int32Array,
+    totals: Int32Array,
+) -> None:
+    """totals is scratch memory with one row more than the block's whole tiles."""
+    row_count = len(logits)
+    for index in range(block.top_layer, block.bottom_layer - 1, -1):
+        deltas, inputs = _select_deltas(workspace, index, row_count), workspace.activations[index]
+        if index == len(network.layers):
+            weights, statistics = network.output_weights, workspace.statistics
+            sums = workspace.vector_sums[-len(weights) - 1 :]
+            counts = propagate_errors(logits, labels, sample_weights, inputs, weights, sums, totals)
+            statistics[LOSS_INDEX] += counts[0]
+            statistics[CLIPPED_LOGITS_INDEX] += counts[1]
+            deltas.exponents[:] = 0  # errors have no exponent,
+            deltas.mantissa_sums[:] = 0  # and output weights no offset
+        else:
+            layer, mantissas = network.layers[index], workspace.mantissas[index % 2]
+            pack_operands(operands, index, layer, mantissas, deltas.exponents, inputs)
+            if index == 0:
+                if len(embeddings.keys) == 0:
+                    break
+                row_starts = network.table_row_starts
+                record_keys(embeddings.keys, block.first_sample, categories, row_starts)
+            first_column = 0 if index else embeddings.first_column
+            multiply_deltas(context, network.backend, layer, deltas.mantissas, first_column, totals)
+        _round_lower_deltas(network, workspace, embeddings, block, index, row_count, totals)

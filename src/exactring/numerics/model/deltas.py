@@ -1,0 +1,203 @@
+"""The loss, and the deltas of one layer for a block of rows.
+
+A sample's deltas in one layer are int8 mantissas with one shared exponent. Every backward product
+is then a single 8-bit GEMM, whatever the size of the sample's error.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from exactring.job.arrays import Bytes, Int8Array, Int32Array, Int64Array
+from exactring.job.layout import ERROR_FRACTION
+from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS, UNSIGNED_OFFSET, multiply_tile
+from exactring.kernels.jit import helper_kernel, inline_kernel
+from exactring.kernels.lanes import LANE_COUNT
+from exactring.kernels.memory import get_address
+from exactring.kernels.parallel import divide_up, parallel_kernel
+from exactring.kernels.random import draw_bits
+from exactring.kernels.vectors import (
+    broadcast_lanes,
+    find_largest_lane,
+    keep_where_below,
+    load_lanes,
+    scale_lanes,
+    shift_right_logical,
+    store_lanes,
+    sum_lanes,
+    take_magnitude,
+    take_maximum,
+)
+from exactring.numerics.model.formats import (
+    ACTIVATION_LIMIT,
+    DROPOUT_FRACTION,
+    LOGIT_LIMIT,
+    MANTISSA_LIMIT,
+    MAX_EXPONENT,
+    OUTPUT_PRODUCT_SHIFT,
+    SAMPLE_WEIGHT_FRACTION,
+    UNIT_DROPOUT_SCALE,
+)
+from exactring.numerics.model.forward import draw_unit_words
+from exactring.numerics.model.loss import SIGMOID_TABLE, SOFTPLUS_TABLE
+from exactring.numerics.model.network import Layer, choose_task_width
+
+
+class Deltas(NamedTuple):
+    """One row per sample. A delta is mantissas[row, unit] << exponents[row]."""
+
+    mantissas: Int8Array
+    exponents: Int32Array
+    mantissa_sums: Int32Array  # cancels the offset of the unsigned weights
+
+
+@inline_kernel
+def _apply_sample_weight(value: int, sample_weight: int) -> int:
+    return (value * sample_weight + (1 << SAMPLE_WEIGHT_FRACTION - 1)) >> SAMPLE_WEIGHT_FRACTION
+
+
+@helper_kernel
+def propagate_errors(
+    logits: Int32Array,
+    labels: Bytes,
+    sample_weights: Int32Array,
+    inputs: Bytes,
+    weights: NDArray[np.int16],
+    gradient_sums: Int64Array,
+    totals: Int32Array,
+) -> tuple[int, int]:
+    """Run the output layer backward into totals; return (loss sum, count of clipped logits).
+
+    Adds to gradient_sums: the sums of the padded weights, and then that of the bias.
+    """
+    loss_sum = clipped_count = 0
+    for row in range(len(logits)):
+        logit = min(max(logits[row], -LOGIT_LIMIT), LOGIT_LIMIT)
+        clipped_count += logit != logits[row]
+        loss = SOFTPLUS_TABLE[LOGIT_LIMIT + (-logit if labels[row] else logit)]
+        loss_sum += _apply_sample_weight(loss, sample_weights[row])
+        error = SIGMOID_TABLE[LOGIT_LIMIT + logit] - (1 << ERROR_FRACTION if labels[row] else 0)
+        error = _apply_sample_weight(error, sample_weights[row])
+        gradient_sums[len(weights)] += error
+        for column in range(len(weights)):
+            gradient_sums[column] += np.int32(error) * np.int32(inputs[row, column])
+        for column in range(0, len(weights), LANE_COUNT):
+            products = scale_lanes(load_lanes(weights, column), error, OUTPUT_PRODUCT_SHIFT)
+            store_lanes(totals, (row, column), products)
+    return loss_sum, clipped_count
+
+
+@inline_kernel
+def multiply_deltas(
+    context: int,
+    backend: int,
+    layer: Layer,
+    mantissas: Int8Array,
+    column_start: int,
+    totals: Int32Array,
+) -> None:
+    """Multiply by the unsigned weights. totals starts at column_start, the start of a panel."""
+    width = choose_task_width(len(mantissas), layer.fan_out)
+    task_count = divide_up(layer.fan_in - column_start, width)
+    _multiply_columns(context, task_count, (width, backend, layer, mantissas, column_start, totals))
+
+
+@parallel_kernel
+def _multiply_columns(
+    _context: int,
+    task_index: int,
+    task_width: int,
+    backend: int,
+    layer: Layer,
+    mantissas: Int8Array,
+    column_start: int,
+    totals: Int32Array,
+) -> None:
+    row_count, quad_count = len(mantissas), (layer.fan_out + 3) // 4
+    first_column = column_start + task_index * task_width
+    for column in range(first_column, min(first_column + task_width, layer.fan_in), PANEL_WIDTH):
+        address = layer.backward_address + column // PANEL_WIDTH * layer.backward_stride
+        for row in range(0, row_count, TILE_ROWS):
+            multiply_tile(
+                backend,
+                True,
+                mantissas,
+                (0, row, row_count),
+                address,
+                address + layer.backward_stride,
+                quad_count,
+                get_address(totals, (row, column - column_start)),
+                totals.strides[0],
+            )
+
+
+class Rounding(NamedTuple):
+    """How the totals of one layer become deltas."""
+
+    width: int
+    extra_fraction: int  # the totals' fraction bits beyond those of the upper mantissas
+    is_residual: bool
+    dropout_scale: int
+    key: np.uint64
+    first_position: int
+    first_unit: int
+
+
+@helper_kernel
+def round_deltas(
+    totals: Int32Array,
+    upper: Deltas,
+    activations: Bytes,
+    rounding: Rounding,
+    deltas: Deltas,
+    column_sums: Int32Array,
+) -> int:
+    """Gate totals by activations and round them to deltas; return the count of overflowed rows.
+
+    A single row of activations gates every row. column_sums receives the sums of the deltas.
+    """
+    width, extra_fraction, is_residual, dropout_scale, key, first_position, first_unit = rounding
+    upper_mantissas, upper_exponents, upper_mantissa_sums = upper
+    mantissas, exponents, mantissa_sums = deltas
+    overflow_count = 0
+    column_sums[: width + LANE_COUNT] = 0
+    for row in range(len(mantissas)):
+        gate_row = min(row, len(activations) - 1)
+        offset = UNSIGNED_OFFSET * upper_mantissa_sums[row]
+        magnitudes = broadcast_lanes(0)
+        for column in range(0, width, LANE_COUNT):
+            values = load_lanes(totals, (row, column)) - offset
+            if is_residual:
+                values += load_lanes(upper_mantissas, (row, column)) << extra_fraction
+            if dropout_scale != UNIT_DROPOUT_SCALE:
+                values = scale_lanes(values, dropout_scale, DROPOUT_FRACTION)
+            gates = load_lanes(activations, (gate_row, column)) - 1
+            values = keep_where_below(values, gates, ACTIVATION_LIMIT - 1)
+            magnitudes = take_maximum(magnitudes, take_magnitude(values))
+            store_lanes(totals, (row, column), values)
+
+        peak = find_largest_lane(magnitudes)
+        unit_shift = extra_fraction - upper_exponents[row]
+        shift = max(unit_shift, 1)
+        while peak > MANTISSA_LIMIT << shift:
+            shift += 1
+        exponent = shift - unit_shift
+        if exponent > MAX_EXPONENT:  # the step is void; zeros keep the remaining sums in bounds
+            overflow_count += 1
+            totals[row] = 0
+            exponent = 0
+
+        sample_bits = draw_bits(key, first_position + row)
+        sums = broadcast_lanes(0)
+        for column in range(0, width, LANE_COUNT):
+            noise = shift_right_logical(
+                draw_unit_words(sample_bits, first_unit + column), 32 - shift
+            )
+            values = (load_lanes(totals, (row, column)) + noise) >> shift
+            store_lanes(mantissas, (row, column), values)
+            store_lanes(column_sums, column, load_lanes(column_sums, column) + (values << exponent))
+            sums += values
+        exponents[row] = exponent
+        mantissa_sums[row] = sum_lanes(sums)
+    return overflow_count

@@ -1,0 +1,238 @@
+"""The forward pass over a block of rows, shared by training and inference."""
+
+import numpy as np
+from numba import carray, types
+from numpy.typing import NDArray
+
+from exactring.job.arrays import MISSING_LEVEL, Batch, Bytes, Int8Array, Int32Array, Int64Array
+from exactring.job.layout import ACTIVATION_FRACTION, INPUT_FRACTION, MASTER_FRACTION
+from exactring.kernels.gemm import (
+    PANEL_WIDTH,
+    QUAD_BYTES,
+    TILE_ROWS,
+    UNSIGNED_OFFSET,
+    allocate_tile,
+    multiply_tile,
+)
+from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
+from exactring.kernels.lanes import LANE_COUNT
+from exactring.kernels.memory import CACHE_LINE_BYTES, fetch_and_add, get_address, prefetch
+from exactring.kernels.parallel import divide_up, parallel_kernel
+from exactring.kernels.random import draw_bits
+from exactring.kernels.signatures import describe_input
+from exactring.kernels.vectors import (
+    Vector,
+    broadcast_lanes,
+    get_lane_indices,
+    keep_where_below,
+    load_lanes,
+    scale_lanes,
+    shift_right_logical,
+    store_lanes,
+    sum_lanes,
+    take_maximum,
+    take_minimum,
+)
+from exactring.numerics.model import formats
+from exactring.numerics.model.formats import ACTIVATION_LIMIT, DROPOUT_FRACTION, LOGIT_FRACTION
+from exactring.numerics.model.network import NETWORK_TYPE, Layer, Network, choose_task_width
+from exactring.numerics.model.statistics import FIRST_SATURATION_INDEX, LAYER_STRIDE
+
+UNIT_INCREMENT = 0x9E3779B9  # consecutive units add this to a sample's 32 random bits
+_HASH_MULTIPLIERS = (0x21F0AAAD, 0x735A2D97)
+_PREFETCH_ROW_DISTANCE = 4
+
+
+@inline_kernel
+def draw_unit_words(sample_bits: np.uint64, first_unit: int) -> Vector:
+    """Return 32 bits for each of LANE_COUNT units: uniform, but correlated between units."""
+    return get_lane_indices() * UNIT_INCREMENT + (
+        np.int64(sample_bits) + first_unit * UNIT_INCREMENT
+    )
+
+
+@inline_kernel
+def _draw_dropout_bits(sample_bits: np.uint64, first_unit: int) -> Vector:
+    words = draw_unit_words(sample_bits, first_unit)
+    words = (words ^ shift_right_logical(words, 16)) * _HASH_MULTIPLIERS[0]
+    words = (words ^ shift_right_logical(words, 15)) * _HASH_MULTIPLIERS[1]
+    return shift_right_logical(words, 32 - DROPOUT_FRACTION)
+
+
+@helper_kernel
+def _encode_inputs(
+    network: Network,
+    levels: Int8Array,
+    categories: Int32Array,
+    input_bytes: Bytes,
+    input_sums: Int32Array,
+) -> bool:
+    """Write the int8 inputs of layer 0 and their sums; return false for a category out of range."""
+    inputs, storage = input_bytes.view(np.int8), network.storage
+    table_offsets, widths = network.table_offsets, network.table_widths
+    row_starts = network.table_row_starts
+    row_count, numeric_count = levels.shape
+    for row in range(row_count):
+        for column in range(numeric_count):
+            level = levels[row, column]
+            inputs[row, column] = 0 if level == MISSING_LEVEL else level
+        for column in range(numeric_count):
+            is_missing = levels[row, column] == MISSING_LEVEL
+            inputs[row, np.uint64(numeric_count + column)] = is_missing << INPUT_FRACTION
+        column = 2 * numeric_count
+        later_row = min(row + _PREFETCH_ROW_DISTANCE, row_count - 1)
+        for table in range(len(widths)):
+            offset, width, category = table_offsets[table], widths[table], categories[row, table]
+            if not 0 <= category < row_starts[table + 1] - row_starts[table]:
+                return False
+            prefetch(get_address(storage, offset + categories[later_row, table] * width))
+            for index in range(0, width, LANE_COUNT):  # the next store overwrites any excess
+                lanes = load_lanes(storage, offset + category * width + index)
+                store_lanes(inputs, (row, column + index), lanes)
+            column += width
+        store_lanes(inputs, (row, column), broadcast_lanes(0))
+        sums = broadcast_lanes(0)
+        for index in range(0, column, LANE_COUNT):
+            sums += load_lanes(inputs, (row, index))
+        input_sums[row] = sum_lanes(sums)
+    return True
+
+
+@parallel_kernel
+def _run_hidden_columns(
+    _context: int,
+    task_index: int,
+    task_width: int,
+    network: Network,
+    layer: Layer,
+    inputs: Bytes,
+    input_sums: Int32Array,
+    dropout_key: np.uint64,
+    first_position: int,
+    outputs: Bytes,
+    saturation_count: Int64Array,
+) -> None:
+    """Compute some columns of outputs, and count those at ACTIVATION_LIMIT."""
+    backend, keep_limit, dropout_scale = network.backend, network.keep_limit, network.dropout_scale
+    biases = network.words[layer.bias_index :]
+    is_first, is_residual = layer.first_input == 0, layer.is_residual
+    weight_fraction = layer.weight_fraction
+    fraction = weight_fraction + (INPUT_FRACTION if is_first else ACTIVATION_FRACTION)
+    shift = fraction - ACTIVATION_FRACTION
+    tile = carray(allocate_tile(), (TILE_ROWS, PANEL_WIDTH))
+    tile_address, quad_count = get_address(tile, (0, 0)), (layer.fan_in + 3) // 4
+    row_count = len(input_sums)
+    saturation_counts = broadcast_lanes(0)
+    first_column = task_index * task_width
+    stop_column = min(first_column + task_width, layer.fan_out)
+    for panel in range(first_column // PANEL_WIDTH, divide_up(stop_column, PANEL_WIDTH)):
+        address = layer.forward_address + panel * layer.forward_stride
+        next_address = address + layer.forward_stride
+        for start in range(0, row_count, TILE_ROWS):
+            rows = (0, start, row_count)
+            multiply_tile(
+                backend,
+                is_first,
+                inputs,
+                rows,
+                address,
+                next_address,
+                quad_count,
+                tile_address,
+                QUAD_BYTES,
+            )
+            for lane in range(0, PANEL_WIDTH, LANE_COUNT):
+                column = panel * PANEL_WIDTH + lane
+                bias = ((load_lanes(biases, column) >> MASTER_FRACTION - fraction - 1) + 1) >> 1
+                for row in range(start, min(start + TILE_ROWS, row_count)):
+                    totals = load_lanes(tile, (row - start, lane)) + bias
+                    if is_first:
+                        totals = totals - UNSIGNED_OFFSET * input_sums[np.uint64(row)]
+                    if is_residual:
+                        totals += load_lanes(inputs, (row, column)) << weight_fraction
+                    if keep_limit < formats.UNIT_DROPOUT_SCALE:
+                        sample_bits = draw_bits(dropout_key, first_position + row)
+                        totals = scale_lanes(totals, dropout_scale, DROPOUT_FRACTION)
+                        dropout_bits = _draw_dropout_bits(sample_bits, column)
+                        totals = keep_where_below(totals, dropout_bits, keep_limit)
+                    values = (totals + (1 << shift - 1)) >> shift
+                    values = take_minimum(take_maximum(values, 0), ACTIVATION_LIMIT)
+                    saturation_counts += (values + 1) >> 8
+                    store_lanes(outputs, (row, column), values)
+                    prefetch(get_address(outputs, (row, column + CACHE_LINE_BYTES)))
+    fetch_and_add(saturation_count, 0, np.int64(sum_lanes(saturation_counts)))
+
+
+@helper_kernel
+def _run_output_layer(
+    inputs: Bytes, weights: NDArray[np.int16], bias: int, weight_fraction: int, logits: Int32Array
+) -> None:
+    fraction = weight_fraction + ACTIVATION_FRACTION
+    scaled_bias = ((bias << fraction + 1 >> MASTER_FRACTION) + 1) >> 1
+    shift = fraction - LOGIT_FRACTION
+    for row in range(len(logits)):
+        total = np.int64(scaled_bias)
+        for column in range(len(weights)):
+            total += np.int32(inputs[row, column]) * np.int32(weights[column])
+        logits[row] = (total + (1 << shift - 1)) >> shift
+
+
+@compile_kernel(
+    types.boolean(
+        types.int64,
+        NETWORK_TYPE,
+        describe_input(types.int8, 2),
+        describe_input(types.int32, 2),
+        types.uint64,
+        types.int64,
+        types.uint8[:, :, ::1],
+        types.int32[::1],
+        types.int64[::1],
+    )
+)
+def run_forward_block(
+    context: int,
+    network: Network,
+    levels: Int8Array,
+    categories: Int32Array,
+    dropout_key: np.uint64,
+    first_position: int,
+    activations: Bytes,
+    logits: Int32Array,
+    statistics: Int64Array,
+) -> bool:
+    """Fill logits, fill activations[i] with the input of layer i, and add to statistics.
+
+    activations has whole tiles of rows, each of network.row_stride bytes. Return false for a
+    category out of range.
+    """
+    input_sums = np.empty(len(logits), np.int32)
+    if not _encode_inputs(network, levels, categories, activations[0], input_sums):
+        return False
+    for index in range(len(network.layers)):
+        layer = network.layers[index]
+        width = choose_task_width(len(logits), layer.fan_in)
+        inputs = activations[index], input_sums, draw_bits(dropout_key, index), first_position
+        outputs = (
+            activations[index + 1],
+            statistics[FIRST_SATURATION_INDEX + LAYER_STRIDE * index :],
+        )
+        _run_hidden_columns(
+            context, divide_up(layer.fan_out, width), (width, network, layer, *inputs, *outputs)
+        )
+    weights, bias = network.output_weights, network.output_bias[0]
+    _run_output_layer(activations[-1], weights, bias, network.output_fraction, logits)
+    return True
+
+
+def check_batch_shapes(network: Network, batch: Batch, row_count: int) -> None:
+    shapes = [array.shape for array in batch]
+    column_counts = network.numeric_column_count, len(network.table_widths)
+    expected_shapes = [*((row_count, count) for count in column_counts), (row_count,), (row_count,)]
+    if shapes != expected_shapes:
+        raise ValueError(f"the batch's arrays have shapes {shapes}, expected {expected_shapes}")
+
+
+def build_category_error(network: Network) -> ValueError:
+    cardinalities = np.diff(network.table_row_starts)
+    return ValueError(f"a category is outside the cardinalities {cardinalities}")

@@ -1,0 +1,48 @@
+"""Predictions. They are integers, so they do not depend on the machine or the thread count."""
+
+import numpy as np
+
+from exactring.job.arrays import Batch, Int32Array
+from exactring.job.layout import Layout
+from exactring.job.spec import Job
+from exactring.kernels.buffers import allocate_arrays, round_up
+from exactring.kernels.gemm import TILE_ROWS
+from exactring.kernels.task_queue import SERIAL_CONTEXT
+from exactring.kernels.threads import ThreadPool
+from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.model.formats import NO_DROPOUT
+from exactring.numerics.model.forward import (
+    build_category_error,
+    check_batch_shapes,
+    run_forward_block,
+)
+from exactring.numerics.model.loss import compute_probabilities
+from exactring.numerics.model.network import describe_network, split_rows
+from exactring.numerics.model.statistics import get_statistic_count
+
+__all__ = ["compute_logits", "compute_probabilities"]
+
+
+def compute_logits(
+    job: Job, layout: Layout, weights: ComputeWeights, batch: Batch, pool: ThreadPool
+) -> Int32Array:
+    """Return one unclipped logit per record at formats.LOGIT_FRACTION, without dropout."""
+    network = describe_network(job, layout, weights, NO_DROPOUT)
+    logits = np.empty(len(batch.levels), np.int32)
+    check_batch_shapes(network, batch, len(logits))
+    blocks = split_rows(network, len(logits), pool.thread_count)
+
+    def run_thread(thread_index: int) -> None:
+        shape = layout.layer_count, round_up(max(map(len, blocks)), TILE_ROWS), network.row_stride
+        activations, counts = allocate_arrays(
+            [(shape, np.uint8), ((get_statistic_count(layout),), np.int64)]
+        )
+        for rows in blocks[thread_index :: pool.thread_count]:
+            block = slice(rows.start, rows.stop)
+            inputs = batch.levels[block], batch.categories[block], np.uint64(0), rows.start
+            outputs = activations, logits[block], counts
+            if not run_forward_block(SERIAL_CONTEXT, network, *inputs, *outputs):
+                raise build_category_error(network)
+
+    pool.run_tasks(run_thread, min(pool.thread_count, len(blocks)))
+    return logits

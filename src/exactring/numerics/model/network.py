@@ -1,0 +1,112 @@
+"""Everything that the kernels need to know about a network, as one kernel argument."""
+
+from typing import Annotated, Any, NamedTuple, TypeAlias
+
+import numpy as np
+from numba import from_dtype
+
+from exactring.job.layout import Layout
+from exactring.job.spec import Job
+from exactring.kernels.backend import get_backend_index
+from exactring.kernels.buffers import compute_row_stride, round_up
+from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS
+from exactring.kernels.jit import inline_kernel
+from exactring.kernels.parallel import divide_up
+from exactring.kernels.signatures import (
+    Bytes1D,
+    Int16s1D,
+    Int32s1D,
+    Int64s1D,
+    Integer,
+    describe_tuple,
+)
+from exactring.numerics.model import formats
+from exactring.numerics.model.compute_weights import ComputeWeights
+
+_BLOCK_BYTES = 1 << 19  # a row block's inputs stay in L2 while the weights stream past
+_MAX_BLOCK_ROWS = 256
+_BLOCK_ROW_MULTIPLE = 32
+_MIN_BLOCK_ROWS = 64  # smaller blocks wait for the weights; threads share a block's columns instead
+_MIN_TASK_PANELS = 4
+_MIN_TASK_PRODUCTS = 1 << 23  # about 30 us
+
+Layer: TypeAlias = Any  # a record of _LAYER_DTYPE
+_LAYER_FIELDS = (
+    *formats.HiddenLayer._fields,
+    *("forward_address", "forward_stride", "backward_address", "backward_stride"),  # of panels
+    "bias_index",  # into Network.words
+    "first_unit",  # the layer's offset in arrays over the padded units of all hidden layers
+    "first_input",  # the same for its inputs
+)
+_LAYER_DTYPE = np.dtype([(name, np.int64) for name in _LAYER_FIELDS], align=True)
+
+
+class Network(NamedTuple):
+    backend: Integer
+    layers: Annotated[Any, from_dtype(_LAYER_DTYPE)[::1]]  # the hidden layers
+    storage: Bytes1D  # all compute weights; this keeps the layers' addresses valid
+    words: Int32s1D  # the same memory
+    output_weights: Int16s1D  # padded with zeros to whole panels
+    output_bias: Int32s1D
+    output_fraction: Integer
+    numeric_column_count: Integer
+    table_offsets: Int64s1D  # into storage
+    table_widths: Int64s1D
+    table_row_starts: Int64s1D
+    keep_limit: Integer
+    dropout_scale: Integer
+    row_stride: Integer  # bytes per row of any layer's inputs or deltas
+    max_block_rows: Integer
+
+
+NETWORK_TYPE = describe_tuple(Network)
+
+
+def describe_network(
+    job: Job, layout: Layout, weights: ComputeWeights, dropout: formats.Dropout
+) -> Network:
+    records = []
+    first_unit = first_input = 0
+    for index, layer in enumerate(formats.describe_hidden_layers(job, layout)):
+        forward, backward = weights.forward_panels[index], weights.backward_panels[index]
+        panels = forward.ctypes.data, forward.strides[0], backward.ctypes.data, backward.strides[0]
+        bias_index = weights.get_offset(weights.biases[index]) // 4
+        records.append((*layer, *panels, bias_index, first_unit, first_input))
+        first_unit += round_up(layer.fan_out, PANEL_WIDTH)
+        first_input += round_up(layer.fan_in, PANEL_WIDTH)
+    row_stride = compute_row_stride(max(layout.input_size, *job.model.hidden_sizes))
+    block_rows = round_up(_BLOCK_BYTES // row_stride + 1, _BLOCK_ROW_MULTIPLE)
+    return Network(
+        backend=get_backend_index(),
+        layers=np.array(records, _LAYER_DTYPE),
+        storage=weights.storage,
+        words=weights.storage.view(np.int32),
+        output_weights=weights.output_weights,
+        output_bias=weights.output_bias,
+        output_fraction=formats.get_output_fraction(layout),
+        numeric_column_count=job.data.numeric_column_count,
+        table_offsets=weights.embedding_offsets,
+        table_widths=layout.embedding_widths,
+        table_row_starts=layout.embedding_row_starts,
+        keep_limit=dropout.keep_limit,
+        dropout_scale=dropout.scale,
+        row_stride=row_stride,
+        max_block_rows=min(block_rows, _MAX_BLOCK_ROWS),
+    )
+
+
+def split_rows(network: Network, row_count: int, thread_count: int) -> list[range]:
+    """Cut rows into blocks of whole tiles: the same number for each thread, if rows suffice."""
+    tile_count, block_count = -(-row_count // TILE_ROWS), -(-row_count // network.max_block_rows)
+    block_count = max(
+        block_count, min(round_up(block_count, thread_count), row_count // _MIN_BLOCK_ROWS)
+    )
+    starts = [tile_count * index // block_count * TILE_ROWS for index in range(block_count)]
+    return list(map(range, starts, [*starts[1:], row_count]))
+
+
+@inline_kernel
+def choose_task_width(row_count: int, depth: int) -> int:
+    """Return the columns per task, in whole panels, of a product that sums over depth."""
+    panel_count = divide_up(_MIN_TASK_PRODUCTS, row_count * depth * PANEL_WIDTH)
+    return max(panel_count, _MIN_TASK_PANELS) * PANEL_WIDTH

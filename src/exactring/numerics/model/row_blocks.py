@@ -1,0 +1,162 @@
+"""Runs all blocks of a micro-batch in one kernel call, on all threads."""
+
+from typing import Annotated, NamedTuple
+
+import numpy as np
+from numba import types
+from numpy.typing import NDArray
+
+from exactring.job.arrays import Bytes, Int8Array, Int32Array, Int64Array
+from exactring.kernels.jit import compile_kernel
+from exactring.kernels.memory import fetch_and_add
+from exactring.kernels.parallel import parallel_kernel
+from exactring.kernels.signatures import (
+    Int32s1D,
+    Int32s3D,
+    Int64s1D,
+    Int64s2D,
+    Integer,
+    describe_input,
+    describe_tuple,
+)
+from exactring.numerics.model.backward import Block, Workspace, run_backward_block
+from exactring.numerics.model.embedding_gradients import EmbeddingDeltas
+from exactring.numerics.model.forward import run_forward_block
+from exactring.numerics.model.network import NETWORK_TYPE, Network
+from exactring.numerics.model.weight_gradients import PackedOperands, plan_passes
+
+_NEXT_BLOCK, _FAILURE_COUNT = range(2)
+
+
+class Workspaces(NamedTuple):
+    """The fields of Workspace with a leading index, and scratch memory for each running block."""
+
+    activations: Annotated[Bytes, types.uint8[:, :, :, ::1]]
+    mantissas: Annotated[NDArray[np.int8], types.int8[:, :, :, ::1]]
+    exponents: Int32s3D
+    mantissa_sums: Int32s3D
+    statistics: Int64s2D
+    vector_sums: Int64s2D
+    totals: Int32s3D
+
+
+class LayerRun(NamedTuple):
+    """One call's work. A run that starts at the output layer goes forward first."""
+
+    first_position: Integer
+    first_sample: Integer  # the first row in EmbeddingDeltas
+    rounding_key: Integer  # the step's keys, as signed numbers
+    dropout_key: Integer
+    top_layer: Integer  # the call runs top_layer down to bottom_layer, both included
+    bottom_layer: Integer
+    workspace_count: Integer  # one per block, or else one per thread
+    thread_count: Integer
+    block_starts: Int64s1D  # and the last stop
+    logits: Int32s1D
+    vector_sums: Int64s1D  # receives the sum over the workspaces, for the finished layers
+
+
+@parallel_kernel
+def _run_thread(
+    context: int,
+    thread_index: int,
+    network: Network,
+    workspaces: Workspaces,
+    operands: PackedOperands,
+    embeddings: EmbeddingDeltas,
+    run: LayerRun,
+    batch: tuple[Int8Array, Int32Array, Bytes, Int32Array],
+    counters: Int64Array,
+) -> None:
+    levels, categories, labels, sample_weights = batch
+    block_count = len(run.block_starts) - 1
+    while True:
+        block_index = fetch_and_add(counters, _NEXT_BLOCK, 1)
+        if block_index >= block_count:
+            return
+        index = block_index if run.workspace_count == block_count else thread_index
+        workspace = Workspace(
+            workspaces.activations[index],
+            workspaces.mantissas[index],
+            workspaces.exponents[index],
+            workspaces.mantissa_sums[index],
+            workspaces.statistics[index],
+            workspaces.vector_sums[index],
+        )
+        start, stop = run.block_starts[block_index], run.block_starts[block_index + 1]
+        position, logits = run.first_position + start, run.logits[start:stop]
+        if run.top_layer == len(network.layers) and not run_forward_block(
+            context,
+            network,
+            levels[start:stop],
+            categories[start:stop],
+            np.uint64(run.dropout_key),
+            position,
+            workspace.activations,
+            logits,
+            workspace.statistics,
+        ):
+            fetch_and_add(counters, _FAILURE_COUNT, 1)
+            return
+        layers = run.top_layer, run.bottom_layer
+        run_backward_block(
+            context,
+            network,
+            workspace,
+            operands,
+            embeddings,
+            Block(position, run.first_sample + start, run.rounding_key, *layers),
+            logits,
+            labels[start:stop],
+            sample_weights[start:stop],
+            categories[start:stop],
+            workspaces.totals[thread_index],
+        )
+
+
+@compile_kernel(
+    types.boolean(
+        types.int64,
+        NETWORK_TYPE,
+        *map(describe_tuple, (Workspaces, PackedOperands, EmbeddingDeltas, LayerRun)),
+        describe_input(types.int8, 2),
+        describe_input(types.int32, 2),
+        describe_input(types.uint8, 1),
+        describe_input(types.int32, 1),
+    )
+)
+def run_blocks(
+    context: int,
+    network: Network,
+    workspaces: Workspaces,
+    operands: PackedOperands,
+    embeddings: EmbeddingDeltas,
+    run: LayerRun,
+    levels: Int8Array,
+    categories: Int32Array,
+    labels: Bytes,
+    sample_weights: Int32Array,
+) -> bool:
+    """Finish the layers of run for their gradients. Return false for a category out of range."""
+    layers, sums = network.layers, run.vector_sums
+    if run.top_layer == len(layers):
+        operands.quad_counts.fill(0)
+        workspaces.statistics[: run.workspace_count].fill(0)
+        workspaces.vector_sums[: run.workspace_count].fill(0)
+    counters, batch = np.zeros(2, np.int64), (levels, categories, labels, sample_weights)
+    arguments = network, workspaces, operands, embeddings, run, batch, counters
+    _run_thread(context, min(run.thread_count, run.workspace_count), arguments)
+    if counters[_FAILURE_COUNT]:
+        return False
+    output_start = len(sums) - len(network.output_weights) - 1
+    for layer_index in range(run.bottom_layer, run.top_layer + 1):
+        start, stop = output_start, len(sums)
+        if layer_index < len(layers):
+            start = layers[layer_index].first_unit
+            stop = start + layers[layer_index].fan_out
+        sums[start:stop].fill(0)
+        for index in range(run.workspace_count):
+            for unit in range(start, stop):
+                sums[np.uint64(unit)] += workspaces.vector_sums[index, np.uint64(unit)]
+    plan_passes(operands, run.bottom_layer, min(run.top_layer + 1, len(layers)))
+    return True

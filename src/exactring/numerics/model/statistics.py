@@ -1,0 +1,52 @@
+"""A step's statistics: integers that add over samples, so every split gives the same totals."""
+
+from typing import NamedTuple
+
+from exactring.job.arrays import Int64Array
+from exactring.job.layout import DELTA_FRACTION, Layout
+from exactring.job.spec import Job
+from exactring.numerics.model.formats import LOSS_FRACTION, MANTISSA_LIMIT, MAX_EXPONENT
+
+LOSS_INDEX = 0
+CLIPPED_LOGITS_INDEX = 1
+# Hidden layer i has these two counts at an offset of i * LAYER_STRIDE.
+FIRST_SATURATION_INDEX = 3  # activations at their upper bound
+FIRST_OVERFLOW_INDEX = 4  # samples whose deltas overflow
+LAYER_STRIDE = 2
+EMBEDDING_LAYER = -1  # the layer index of the overflow count of the embedding deltas
+
+
+class StepStatistics(NamedTuple):
+    loss: float  # the mean weighted loss, correctly rounded from integers
+    bound_counts: dict[str, int]  # values that reached a declared bound; zero counts included
+    overflow: str | None  # names the tensor and the settings to change
+
+
+def get_statistic_count(layout: Layout) -> int:
+    return FIRST_SATURATION_INDEX + LAYER_STRIDE * (layout.layer_count - 1)
+
+
+def summarize_statistics(job: Job, layout: Layout, totals: Int64Array) -> StepStatistics:
+    """Interpret the sum of the statistics of all slices of one step."""
+    counts: list[int] = totals.tolist()
+    bound_counts = {
+        f"hidden.{index}.activation": counts[FIRST_SATURATION_INDEX + LAYER_STRIDE * index]
+        for index in range(layout.layer_count - 1)
+    }
+    bound_counts["output.logit"] = counts[CLIPPED_LOGITS_INDEX]
+    loss = counts[LOSS_INDEX] / (job.global_batch_size << LOSS_FRACTION)
+    return StepStatistics(loss, bound_counts, _describe_overflow(job, layout, counts))
+
+
+def _describe_overflow(job: Job, layout: Layout, counts: list[int]) -> str | None:
+    for index in reversed(range(EMBEDDING_LAYER, layout.layer_count - 1)):
+        if sample_count := counts[FIRST_OVERFLOW_INDEX + LAYER_STRIDE * index]:
+            tensor = "embedding" if index == EMBEDDING_LAYER else f"hidden.{index}"
+            limit = (MANTISSA_LIMIT << MAX_EXPONENT) >> DELTA_FRACTION
+            weight_advice = ", or scale the sample weights down" if job.data.has_weights else ""
+            return (
+                f"the deltas of {tensor} exceed {limit} in {sample_count} of "
+                f"{job.global_batch_size} samples; lower optimizer.learning_rate or raise "
+                f"optimizer.weight_decay{weight_advice}"
+            )
+    return None

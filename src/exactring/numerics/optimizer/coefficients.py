@@ -1,0 +1,104 @@
+"""The integer coefficients of one step's update, for each tensor."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from exactring.job.arrays import Int64Array
+from exactring.job.layout import MASTER_FRACTION, Layout, Tensor
+from exactring.job.spec import Job
+from exactring.numerics.optimizer.quantization import get_compute_shift, get_master_limit
+from exactring.numerics.optimizer.schedule import (
+    RATE_FRACTION,
+    compute_decay_rate,
+    compute_learning_rate,
+    compute_step_size,
+)
+
+GRADIENT_FRACTION = 28  # of the mean gradient, when the batch size is a power of two
+GRADIENT_LIMIT = 255 << 23
+RATIO_FRACTION = 12  # first moment / root of the second moment
+DECAY_OPERAND_SHIFT = 15  # leaves room for the multiplier in a 32-bit product
+DITHER_BITS = 13
+
+# A small batch has few distinct gradients and large ones, so it trades resolution for range.
+_MAX_GRADIENT_LEFT_SHIFT = 5
+_MULTIPLIER_BITS = 14
+_MAX_SHIFT = 31
+_INVERSE_ROOT_2 = 46_341  # 16 fraction bits
+_GOLDEN_RATIO = 0x9E3779B9  # 32 fraction bits
+
+
+class Coefficients(NamedTuple):
+    """One row of the table that the update kernels read. docs/optimizer.md defines the fields."""
+
+    total_right_shift: int
+    total_left_shift: int
+    total_limit: int
+    master_limit: int
+    compute_shift: int
+    decay_multiplier: int
+    decay_shift: int
+    step_multiplier: int
+    odd_step_multiplier: int
+    step_shift: int
+    dither: int
+
+
+class CoefficientTables:
+    """Builds each step's table, with one row of Coefficients for each tensor."""
+
+    def __init__(self, job: Job, layout: Layout) -> None:
+        self._job = job
+        self._has_decay = np.array([[tensor.kind != "bias"] for tensor in layout.tensors])
+        self._fixed_columns = np.array(
+            [
+                (*_compute_gradient_scale(job, t), get_master_limit(t), get_compute_shift(t))
+                for t in layout.tensors
+            ]
+        )
+
+    def build_table(self, step: int) -> Int64Array:
+        learning_rate = compute_learning_rate(self._job, step)
+        decay = _split_rate(compute_decay_rate(self._job, learning_rate), DECAY_OPERAND_SHIFT)
+        step_size = compute_step_size(learning_rate, step)
+        multiplier, shift = _split_rate(step_size, MASTER_FRACTION - RATIO_FRACTION)
+        dither = step * _GOLDEN_RATIO % 2**32 >> (32 - DITHER_BITS)
+        step_row = multiplier, multiplier * _INVERSE_ROOT_2 >> 16, shift, dither
+        step_columns = np.full((len(self._has_decay), len(step_row)), step_row)
+        return np.hstack([self._fixed_columns, self._has_decay * decay, step_columns])
+
+
+def get_total_limit(job: Job, tensor: Tensor) -> int:
+    """Return the largest magnitude of a gradient total of tensor that is not an overflow."""
+    return _compute_gradient_scale(job, tensor)[2]
+
+
+def _compute_gradient_scale(job: Job, tensor: Tensor) -> tuple[int, int, int]:
+    """Return (right shift, left shift, limit) of a total.
+
+    Adam is invariant to the scale of the gradient, so a shift replaces the division by the batch
+    size, and the remaining factor between 1/2 and 1 only changes epsilon.
+    """
+    fraction = GRADIENT_FRACTION - _get_headroom_bits(job, tensor)
+    shift = tensor.sum_fraction + (job.global_batch_size - 1).bit_length() - fraction
+    right_shift, left_shift = max(shift, 0), min(max(-shift, 0), _MAX_GRADIENT_LEFT_SHIFT)
+    return right_shift, left_shift, GRADIENT_LIMIT << right_shift >> left_shift
+
+
+def _get_headroom_bits(job: Job, tensor: Tensor) -> int:
+    """Return the extra range for sample weights (journal/optimizer-arithmetic.md).
+
+    Weights of up to 2**6 scale the output layer's gradient, which is the largest. Each bit doubles
+    epsilon, and embeddings, whose gradients are the smallest, take none.
+    """
+    if not job.data.has_weights or tensor.kind == "embedding":
+        return 0
+    return 6 if tensor.layer_index == len(job.model.hidden_sizes) else 3
+
+
+def _split_rate(rate: int, gain_bits: int) -> tuple[int, int]:
+    """Return (multiplier, shift) with multiplier / 2**shift close to rate * 2**gain_bits."""
+    fraction = RATE_FRACTION - gain_bits
+    shift = max(0, min(fraction + _MULTIPLIER_BITS - rate.bit_length(), _MAX_SHIFT))
+    return rate >> (fraction - shift), shift

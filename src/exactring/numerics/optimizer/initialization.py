@@ -1,0 +1,58 @@
+"""The master weights of step 0."""
+
+import math
+
+import numpy as np
+
+from exactring.job.arrays import Int32Array
+from exactring.job.layout import MASTER_FRACTION, Layout, Tensor
+from exactring.job.spec import DataSummary, Job
+from exactring.kernels.jit import compile_kernel
+from exactring.kernels.random import Stream, derive_key, draw_bits
+from exactring.numerics.optimizer.quantization import get_master_limit
+
+_EMBEDDING_BOUND = 1 << (MASTER_FRACTION - 4)
+_LOG_FRACTION = 8
+_LN_2 = 726_817  # with MASTER_FRACTION - _LOG_FRACTION fraction bits
+
+
+def initialize_master(job: Job, layout: Layout, chunk_index: int) -> Int32Array:
+    """Return the chunk's initial master weights, flat and row-major."""
+    chunk = layout.chunks[chunk_index]
+    tensor = layout.tensors[chunk.tensor_index]
+    master = np.zeros((chunk.row_count, chunk.column_count), np.int32)
+    if tensor.kind != "bias":
+        key = derive_key(job.seed, Stream.INITIAL_WEIGHTS, chunk.tensor_index)
+        first_index = chunk.row_start * tensor.column_count + chunk.column_start
+        _draw_uniform(master, key, first_index, tensor.column_count, _get_uniform_bound(tensor))
+    elif tensor.layer_index == layout.layer_count - 1:
+        limit = get_master_limit(tensor)
+        master[:] = max(-limit, min(_compute_prior_logit(job.data), limit))
+    return master.reshape(-1)
+
+
+def _get_uniform_bound(tensor: Tensor) -> int:
+    if tensor.kind == "embedding":
+        return _EMBEDDING_BOUND
+    return math.isqrt((3 << 2 * MASTER_FRACTION) // tensor.column_count)  # variance 1 / fan-in
+
+
+def _compute_prior_logit(data: DataSummary) -> int:
+    """Return ln((positive_count + 1) / (negative_count + 1)), to within 0.003."""
+    positive_log, negative_log = (
+        int((count + 1) ** (1 << _LOG_FRACTION)).bit_length()
+        for count in (data.positive_count, data.record_count - data.positive_count)
+    )
+    return (positive_log - negative_log) * _LN_2
+
+
+@compile_kernel("void(int32[:, ::1], uint64, int64, int64, int64)")
+def _draw_uniform(
+    master: Int32Array, key: np.uint64, first_index: int, row_stride: int, bound: int
+) -> None:
+    for row in range(master.shape[0]):
+        for column in range(master.shape[1]):
+            bits = np.int64(
+                draw_bits(key, first_index + row * row_stride + column) >> np.uint64(32)
+            )
+            master[row, column] = (bits * 2 * bound >> 32) - bound

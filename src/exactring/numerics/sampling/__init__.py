@@ -1,0 +1,1 @@
+"""The sample stream: which records each step trains on."""

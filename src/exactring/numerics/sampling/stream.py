@@ -1,0 +1,126 @@
+"""The stream: epoch after epoch, each a permutation of the blocks of consecutive records.
+
+An epoch has record_count positions. A slot is a block's rank in its epoch. The last block of the
+source may be short, which moves all later slots of that epoch forward.
+"""
+
+import numpy as np
+
+from exactring.job.arrays import Int64Array
+from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
+from exactring.kernels.random import draw_bits
+from exactring.numerics.sampling.permutation import invert_value, permute_values
+
+_SLOTS_PER_PASS = 512
+
+
+@inline_kernel
+def _locate_slot(slot: int, short_slot: int, block_size: int, shortfall: int) -> int:
+    return slot * block_size - (shortfall if slot > short_slot else 0)
+
+
+@inline_kernel
+def _find_range_after(included: Int64Array, index: int) -> int:
+    """Return the first row of included whose stop is above index."""
+    low, high = 0, len(included)
+    while low < high:
+        middle = (low + high) >> 1
+        if included[middle, 1] <= index:
+            low = middle + 1
+        else:
+            high = middle
+    return low
+
+
+@helper_kernel
+def _sort_values(values: Int64Array) -> None:
+    """Shell sort, which compiles in a tenth of the time of Numba's own sort."""
+    gap = len(values)
+    while gap > 1:
+        gap = max(1, gap * 4 // 9)
+        for index in range(gap, len(values)):
+            value, target = values[index], index
+            while target >= gap and values[target - gap] > value:
+                values[target] = values[target - gap]
+                target -= gap
+            values[target] = value
+
+
+@compile_kernel("int64(uint64, int64, int64, int64, int64)")
+def locate_record(
+    key: np.uint64, record_count: int, block_size: int, epoch: int, index: int
+) -> int:
+    """Return the stream position of the record with this global index in epoch."""
+    epoch_key, block_count = draw_bits(key, epoch), -(-record_count // block_size)
+    short_slot = invert_value(epoch_key, block_count, block_count - 1)
+    slot = invert_value(epoch_key, block_count, index // block_size)
+    offset = _locate_slot(slot, short_slot, block_size, block_count * block_size - record_count)
+    return epoch * record_count + offset + index % block_size
+
+
+@compile_kernel(
+    "UniTuple(int64, 3)(uint64, int64, int64, int64[:, ::1], int64[::1], int64, int64, int64,"
+    " int64[:, ::1])"
+)
+def scan_stream(
+    key: np.uint64,
+    record_count: int,
+    block_size: int,
+    included: Int64Array,
+    sparse_blocks: Int64Array,
+    cursor: int,
+    stop_position: int,
+    sample_limit: int,
+    runs: Int64Array,
+) -> tuple[int, int, int]:
+    """Take included records from cursor on, until there are sample_limit or at stop_position.
+
+    Returns (next cursor, sample count, run count), and stores as many of the maximal runs of
+    consecutive indices in runs as fit. A non-empty sparse_blocks lists all blocks that have an
+    included record; only their slots are then visited.
+    """
+    block_count = -(-record_count // block_size)
+    shortfall = block_count * block_size - record_count
+    slots = np.empty(max(_SLOTS_PER_PASS, len(sparse_blocks)), np.int64)
+    blocks = np.empty(len(slots), np.int64)
+    sample_count, run_count, run_stop = 0, 0, -1
+    while cursor < stop_position:
+        epoch, offset = divmod(cursor, record_count)
+        epoch_key, epoch_start = draw_bits(key, epoch), cursor - offset
+        short_slot = invert_value(epoch_key, block_count, block_count - 1)
+        if len(sparse_blocks) > 0:
+            slot_count, stop_slot = len(sparse_blocks), block_count
+            for item in range(slot_count):
+                slots[item] = invert_value(epoch_key, block_count, sparse_blocks[item])
+            _sort_values(slots[:slot_count])
+        else:
+            is_shifted = offset >= (short_slot + 1) * block_size - shortfall
+            first_slot = (offset + (shortfall if is_shifted else 0)) // block_size
+            slot_count = min(_SLOTS_PER_PASS, block_count - first_slot)
+            stop_slot = first_slot + slot_count
+            for item in range(slot_count):
+                slots[item] = first_slot + item
+        for item in range(slot_count):
+            blocks[item] = slots[item]
+        permute_values(epoch_key, block_count, blocks[:slot_count])
+        for item in range(slot_count):
+            position = epoch_start + _locate_slot(slots[item], short_slot, block_size, shortfall)
+            block_start = blocks[item] * block_size
+            first = block_start + min(block_size, max(0, cursor - position))
+            last = block_start + min(block_size, max(0, stop_position - position))
+            row = _find_range_after(included, first)
+            while first < last and row < len(included) and included[row, 0] < last:
+                start = max(first, included[row, 0])
+                length = min(min(last, included[row, 1]) - start, sample_limit - sample_count)
+                run_count += start != run_stop
+                if run_count <= len(runs):
+                    if start != run_stop:
+                        runs[run_count - 1, 0] = start
+                    runs[run_count - 1, 1] = start + length
+                run_stop = start + length
+                sample_count += length
+                if sample_count == sample_limit:
+                    return position + run_stop - block_start, sample_count, run_count
+                row += 1
+        cursor = epoch_start + _locate_slot(stop_slot, short_slot, block_size, shortfall)
+    return stop_position, sample_count, run_count

@@ -1,0 +1,168 @@
+"""One worker's slice of a step: forward, backward, and gradient sums on demand."""
+
+import threading
+
+import numpy as np
+
+from exactring.job.arrays import Int64Array, SparseRows
+from exactring.job.layout import Layout
+from exactring.job.spec import Job
+from exactring.kernels.buffers import allocate_arrays
+from exactring.kernels.threads import ThreadPool
+from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.model.embedding_gradients import NO_ROWS, EmbeddingGradients, merge_row_sums
+from exactring.numerics.model.micro_batch import MicroBatch, ReadBatch
+from exactring.numerics.model.statistics import get_statistic_count
+from exactring.numerics.model.weight_gradients import (
+    GradientInputs,
+    compute_gradients,
+    store_all_gradients,
+)
+
+_MICRO_BATCH_BYTES = 128 << 20  # of packed operands, per thread
+_MICRO_BATCH_SIZE_RANGE = (256, 65_536)
+_MICRO_BATCHES_PER_EMBEDDING_SUM = 16
+_EMBEDDING_DELTA_BYTES = 256 << 20
+# A layer with this many products per thread runs for about 15 ms, which repays a barrier.
+_LAYERED_PRODUCT_COUNT = 1 << 32
+_LAYERED_BYTES = 256 << 20  # of workspaces
+_NO_SUMS = np.empty(0, np.int64)
+
+
+class SliceTrainer:
+    """Gradient sums are exact, so they depend on neither the micro-batches nor the threads."""
+
+    def __init__(
+        self,
+        job: Job,
+        layout: Layout,
+        weights: ComputeWeights,
+        pool: ThreadPool,
+        micro_batch_size: int | None = None,
+        is_layered: bool | None = None,
+    ) -> None:
+        """The last two arguments override choices by size; neither changes a result.
+
+        If is_layered, run_forward leaves the hidden layers to run_backward, so that the upper
+        layers' gradients can travel while the lower ones are computed.
+        """
+        self._layout, self._pool, self._is_layered = layout, pool, is_layered
+        self._micro_batch = MicroBatch(job, layout, weights, pool)
+        smallest, largest = _MICRO_BATCH_SIZE_RANGE
+        row_count = _MICRO_BATCH_BYTES * pool.thread_count // self._micro_batch.packed_bytes_per_row
+        self._micro_batch_size = micro_batch_size or min(max(row_count, smallest), largest)
+        self._dense_sums = _NO_SUMS  # of all micro-batches but the last
+        self._embeddings = EmbeddingGradients(layout, pool, 0)
+        self._embedding_lock = threading.Lock()
+        self._reset(sample_count=0)
+
+    @property
+    def lowest_finished_layer(self) -> int:
+        return self._micro_batch.lowest_layer
+
+    def run_forward(self, step: int, start: int, stop: int, read_batch: ReadBatch) -> None:
+        """Start the positions start to stop of a step's batch."""
+        self._reset(stop - start)
+        count = -(-(stop - start) // self._micro_batch_size)
+        for index in range(count):
+            if index:
+                self._accumulate_micro_batch()
+            positions = range(*(start + (stop - start) * i // count for i in (index, index + 1)))
+            first_sample = self._reserve_embedding_deltas(len(positions))
+            is_layered = index == count - 1 and self._should_run_layered(len(positions))
+            deltas = self._embeddings.deltas
+            self._micro_batch.start(step, positions, read_batch, deltas, first_sample, is_layered)
+
+    def run_backward(self, layer_index: int) -> None:
+        """Finish the layers from layer_index up; this step reads their weights no more."""
+        self._micro_batch.run_backward(layer_index)
+
+    def describe_gradients(self, layer_index: int) -> GradientInputs:
+        """Return the inputs of compute_gradients, for the chunks of layer_index and above."""
+        self._check_layer_finished(layer_index)
+        earlier_sums = self._dense_sums if self._has_dense_sums else _NO_SUMS
+        return self._micro_batch.describe_gradients(earlier_sums)
+
+    def compute_dense_gradients(self, chunk_indices: Int64Array, sums: Int64Array) -> None:
+        """Overwrite sums with those chunks' gradient sums. Single-threaded and thread-safe."""
+        layout = self._layout
+        value_counts = layout.chunk_value_counts[: layout.dense_chunk_count][chunk_indices]
+        if len(sums) != value_counts.sum():
+            raise ValueError(
+                f"the chunks have {value_counts.sum()} values, but sums has {len(sums)}"
+            )
+        for index, stop, count in zip(
+            chunk_indices, value_counts.cumsum(), value_counts, strict=True
+        ):
+            gradients = self.describe_gradients(layout.chunks[index].tensor_index // 2)
+            compute_gradients(gradients, index, sums[stop - count : stop])
+
+    def get_embedding_gradients(self) -> SparseRows:
+        """Return the sums after run_backward(0). The next step overwrites the arrays.
+
+        The first call computes them, so that work can overlap with the dense gradients.
+        """
+        self._check_layer_finished(0)
+        with self._embedding_lock:
+            self._sum_embedding_deltas(is_last=True)
+        return self._embedding_sums
+
+    def get_statistics(self) -> Int64Array:
+        """Return the slice's statistics after run_backward(0); see model.statistics."""
+        self._check_layer_finished(0)
+        return self._statistics + self._micro_batch.get_statistics()
+
+    def _reset(self, sample_count: int) -> None:
+        self._sample_count = sample_count
+        if not sample_count:
+            self._micro_batch.clear_gradients()
+        self._has_dense_sums = False
+        self._statistics = np.zeros(get_statistic_count(self._layout), np.int64)
+        self._embedding_sums = NO_ROWS
+        self._unsummed_count = 0  # samples whose embedding deltas are not in _embedding_sums
+
+    def _should_run_layered(self, sample_count: int) -> bool:
+        if self._is_layered is not None:
+            return self._is_layered
+        layer_size = self._layout.dense_parameter_count // (self._layout.layer_count - 1)
+        fits = sample_count * self._micro_batch.workspace_bytes_per_row <= _LAYERED_BYTES
+        return (
+            fits and sample_count * layer_size >= _LAYERED_PRODUCT_COUNT * self._pool.thread_count
+        )
+
+    def _check_layer_finished(self, layer_index: int) -> None:
+        if layer_index < self._micro_batch.lowest_layer:
+            raise RuntimeError(f"run_backward has not reached layer {layer_index}")
+
+    def _accumulate_micro_batch(self) -> None:
+        if len(self._dense_sums) == 0:
+            [self._dense_sums] = allocate_arrays(
+                [((self._layout.dense_parameter_count,), np.int64)]
+            )
+        store_all_gradients(self._pool.get_context(), self.describe_gradients(0), self._dense_sums)
+        self._statistics += self._micro_batch.get_statistics()
+        self._has_dense_sums = True
+
+    def _reserve_embedding_deltas(self, sample_count: int) -> int:
+        """Return the first of sample_count free rows of the embedding deltas."""
+        if len(self._layout.embedding_widths) == 0:
+            return 0
+        row_count = _EMBEDDING_DELTA_BYTES // self._embeddings.bytes_per_sample
+        size = self._micro_batch_size
+        limit = min(max(row_count, size), _MICRO_BATCHES_PER_EMBEDDING_SUM * size)
+        capacity = min(self._sample_count, limit)
+        if self._embeddings.sample_capacity < capacity:
+            capacity += capacity // 8 if self._embeddings.sample_capacity else 0
+            self._embeddings = EmbeddingGradients(self._layout, self._pool, min(capacity, limit))
+        if self._unsummed_count + sample_count > limit:
+            self._sum_embedding_deltas(is_last=False)
+        self._unsummed_count += sample_count
+        return self._unsummed_count - sample_count
+
+    def _sum_embedding_deltas(self, is_last: bool) -> None:
+        if self._unsummed_count == 0:
+            return
+        sums = self._embeddings.sum_deltas(self._unsummed_count)
+        if not is_last or len(self._embedding_sums.rows):
+            sums = merge_row_sums(self._layout, [self._embedding_sums, sums])
+        self._embedding_sums, self._unsummed_count = sums, 0

@@ -1,0 +1,40 @@
+"""What a step's totals say: its loss, its bound counters, and whether it overflowed."""
+
+from typing import NamedTuple
+
+from exactring.job.arrays import Int64Array
+from exactring.job.layout import Layout, Tensor
+from exactring.job.spec import Job
+from exactring.numerics.model.statistics import summarize_statistics
+from exactring.numerics.optimizer.coefficients import get_total_limit
+
+
+class StepSummary(NamedTuple):
+    loss: float
+    bound_counts: dict[str, int]
+    overflow: str | None  # if set, the step must not be applied
+
+
+def summarize_step(
+    job: Job, layout: Layout, step: int, statistics: Int64Array, update_counts: Int64Array
+) -> StepSummary:
+    """Summarize the sum of statistics over all slices, and of update_counts over all chunks."""
+    loss, bound_counts, overflow = summarize_statistics(job, layout, statistics)
+    overflow_counts, constrained_counts = update_counts.reshape(-1, 2).T.tolist()
+    for tensor, count in zip(layout.tensors, overflow_counts, strict=True):
+        if count and overflow is None:
+            overflow = _describe_total_overflow(job, tensor, count)
+    return StepSummary(
+        loss,
+        {**bound_counts, "weight_constraint": sum(constrained_counts)},
+        None if overflow is None else f"overflow at step {step}: {overflow}",
+    )
+
+
+def _describe_total_overflow(job: Job, tensor: Tensor, overflow_count: int) -> str:
+    limit = get_total_limit(job, tensor) / (job.global_batch_size << tensor.sum_fraction)
+    remedy = " or the sample weights" if job.data.has_weights else ""
+    return (
+        f"{overflow_count} mean gradients of {tensor.name} exceed the limit {limit:.4g}; "
+        f"lower optimizer.learning_rate = {job.optimizer.learning_rate:f}{remedy}"
+    )

@@ -1,1 +1,0 @@
-"""One generation's data plane: reduce-scatter, holder updates and all-gather."""

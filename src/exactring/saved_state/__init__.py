@@ -1,0 +1,1 @@
+"""Reading the saved state of a run directory, a cluster or a bundle."""

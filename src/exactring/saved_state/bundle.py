@@ -1,0 +1,186 @@
+"""Reading an audit bundle (docs/bundle-format.md). Imports neither NumPy nor Numba."""
+
+import functools
+import hashlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.record import CheckpointId, Failure, Hash, Natural
+from exactring.cluster.status import State, Status
+from exactring.decoding import DECODE_ERRORS
+from exactring.errors import InputError, MismatchError
+from exactring.job.job_file import JobFile, resolve_job
+from exactring.job.spec import NUMERICS_VERSION, Job, hash_job
+from exactring.ledger.entry import (
+    LedgerEntry,
+    compute_chain_hash,
+    decode_entries,
+    hash_job_input,
+)
+from exactring.saved_state.checksums import (
+    CHECKSUMS_NAME,
+    check_checksum,
+    read_checksums,
+    read_limited_file,
+    require_file,
+)
+
+BUNDLE_FORMAT_VERSION = 1
+SUMMARY_NAME = "bundle.json"
+JOB_NAME = "job.json"
+LEDGER_NAME = "ledger.jsonl"
+EVENTS_NAME = "events.jsonl"
+PREPROCESSING_NAME = "preprocessing"
+CHECKPOINTS_NAME = "checkpoints"
+_MAX_DOCUMENT_BYTES = 256 << 20
+_MAX_ENTRY_BYTES = 1 << 20
+
+Document = TypeVar("Document")
+
+
+class BundleSummary(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: int = BUNDLE_FORMAT_VERSION
+    numerics_version: int = NUMERICS_VERSION
+    run_id: str
+    job_hash: Hash
+    step: Natural  # of the last ledger entry and of the model file
+    total_steps: Natural
+    weights_hash: Hash
+    chain_hash: Hash
+    loss: float
+    failure: Failure | None
+    checkpoints: tuple[CheckpointId, ...]  # in step order; the last is at step
+    dataset_path: str | None  # where the run read its data: the default of --data
+    versions: dict[str, str]  # of the software that exported
+
+
+class _Versions(msgspec.Struct):
+    format_version: int
+    numerics_version: int
+
+
+def is_bundle(path: Path) -> bool:
+    return any((path / name).exists() for name in (SUMMARY_NAME, CHECKSUMS_NAME))
+
+
+class Bundle:
+    """Every accessor checks what it reads and raises MismatchError; verify_bundle checks all."""
+
+    def __init__(self, directory: Path) -> None:
+        if not is_bundle(directory):
+            raise InputError(f"{directory} is not a bundle written by `export`")
+        self.directory = directory
+        self.checkpoints = CheckpointStore(directory / CHECKPOINTS_NAME, is_read_only=True)
+        self.checksums = read_checksums(directory)
+        versions = self._read_document(SUMMARY_NAME, _Versions)
+        if versions != _Versions(BUNDLE_FORMAT_VERSION, NUMERICS_VERSION):
+            raise InputError(
+                f"{directory} has format_version {versions.format_version} and numerics_version "
+                f"{versions.numerics_version}; this release reads {BUNDLE_FORMAT_VERSION} and "
+                f"{NUMERICS_VERSION}"
+            )
+        self.summary = self._read_document(SUMMARY_NAME, BundleSummary)
+
+    @property
+    def status(self) -> Status:
+        summary, failure = self.summary, self.summary.failure
+        state: State = "finished" if summary.step == summary.total_steps else "stopped"
+        return Status(
+            state="failed" if failure else state,
+            reason=failure.message if failure else None,
+            exit_code=failure.exit_code if failure else 0,
+            run_id=summary.run_id,
+            job_hash=summary.job_hash,
+            saved_step=summary.step,
+            total_steps=summary.total_steps,
+            weights_hash=summary.weights_hash,
+            chain_hash=summary.chain_hash,
+            loss=summary.loss,
+        )
+
+    @functools.cached_property
+    def job(self) -> Job:
+        """The job, whose settings are tied to the ledger by read_entries."""
+        job = self._read_document(JOB_NAME, Job)
+        if (hash_job(job), job.steps) != (self.summary.job_hash, self.summary.total_steps):
+            raise MismatchError(f"the job differs: {JOB_NAME} is not the job of {SUMMARY_NAME}")
+        try:
+            if _resolve_again(job) != job:
+                raise InputError("it is not in canonical form")
+        except (InputError, ValueError, msgspec.ValidationError) as error:
+            raise MismatchError(f"{self.directory / JOB_NAME} is invalid: {error}") from error
+        return job
+
+    def read_entries(self) -> Iterator[LedgerEntry]:
+        """Yield the ledger, checking the chain, its tie to the job and, at the end, its head."""
+        job, summary = self.job, self.summary
+        input_steps = {0, *(exclusion.from_step for exclusion in job.exclusions)}
+        head = None
+        for step, entry in enumerate(self._decode_ledger()):
+            chain_hash = compute_chain_hash(head.chain_hash if head else "", entry)
+            if (entry.step, entry.chain_hash) != (step, chain_hash):
+                raise MismatchError(f"the hash chain of {LEDGER_NAME} breaks at step {step}")
+            if entry.job_input_hash != (hash_job_input(job, step) if step in input_steps else ""):
+                cause = "the job's exclusions differ" if step else "the job differs"
+                raise MismatchError(f"step {step} does not match the ledger: {cause}")
+            yield (head := entry)
+        expected = summary.step, summary.chain_hash, summary.weights_hash, summary.loss
+        if head is None or (head.step, head.chain_hash, head.weights_hash, head.loss) != expected:
+            raise MismatchError(
+                f"{LEDGER_NAME} does not end with step {summary.step} and the hashes of "
+                f"{SUMMARY_NAME}"
+            )
+
+    def read_manifest(self, step: int) -> bytes:
+        """Return the manifest of the checkpoint at step."""
+        hashes = {item.step: item.manifest_hash for item in self.summary.checkpoints}
+        if step not in hashes:
+            raise InputError(
+                f"{self.directory} has no checkpoint at step {step}; it has steps {list(hashes)}"
+            )
+        manifest = self.checkpoints.read_manifest(step, hashes[step])
+        if manifest is None:
+            raise MismatchError(f"the checkpoint manifest of step {step} is missing or altered")
+        return manifest
+
+    def read_file(self, name: str) -> bytes:
+        path = self.directory / name
+        content = read_limited_file(path, _MAX_DOCUMENT_BYTES)
+        check_checksum(path, hashlib.sha256(content).hexdigest(), self.checksums.get(name))
+        return content
+
+    def _read_document(self, name: str, document_type: type[Document]) -> Document:
+        try:
+            return msgspec.json.decode(self.read_file(name), type=document_type)
+        except DECODE_ERRORS as error:
+            raise MismatchError(f"{self.directory / name} is malformed: {error}") from error
+
+    def _decode_ledger(self) -> Iterator[LedgerEntry]:
+        path = self.directory / LEDGER_NAME
+        require_file(path)
+        with path.open("rb") as file:
+            for step, line in enumerate(iter(lambda: file.readline(_MAX_ENTRY_BYTES), b"")):
+                try:
+                    (entry,) = decode_entries(line)
+                except (ValueError, *DECODE_ERRORS) as error:
+                    raise MismatchError(f"{path} is malformed at step {step}: {error}") from error
+                yield entry
+
+
+def _resolve_again(job: Job) -> Job:
+    """Apply the validation of a job file, because a bundle is untrusted input."""
+    if len(job.data.categorical_cardinalities) != len(job.data.categorical_names):
+        raise InputError("categorical_cardinalities and categorical_names differ in length")
+    table = msgspec.to_builtins(job)
+    model = table["model"]
+    model["embedding_sizes"] = dict(
+        zip(job.data.categorical_names, job.model.embedding_sizes, strict=True)
+    )
+    warm_start_hash = model.pop("warm_start_hash")
+    table["data"] = {name: table.pop(name) for name in ("synthetic", "block_size")}
+    del table["numerics_version"], table["exclusions"]
+    return resolve_job(msgspec.convert(table, JobFile), job.data, job.exclusions, warm_start_hash)

@@ -1,0 +1,60 @@
+"""Output files and directories that appear complete or not at all."""
+
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import BinaryIO
+
+from exactring.errors import InputError
+from exactring.files import create_directory, replace_durably, stage_directory, sync_directory
+from exactring.saved_state.bundle import LEDGER_NAME, SUMMARY_NAME
+
+
+def check_output_file(path: Path, suffixes: tuple[str, ...], inputs: Iterable[Path] = ()) -> None:
+    """Refuse a path whose replacement would destroy an input or alter a bundle."""
+    if path.suffix.lower() not in suffixes:
+        raise InputError(f"--output {path} must end with {' or '.join(suffixes)}")
+    if path.exists() and not path.is_file():
+        raise InputError(f"--output {path} exists and is not a regular file")
+    _check_outside_bundles(path)
+    for input_path in inputs:
+        if path.resolve().is_relative_to(input_path.resolve()):
+            raise InputError(f"--output {path} is, or is inside, the input {input_path}")
+
+
+@contextmanager
+def write_output_file(path: Path) -> Iterator[BinaryIO]:
+    with _report_write_errors(path):
+        create_directory(path.parent)
+        with replace_durably(path) as file:
+            yield file
+
+
+@contextmanager
+def write_output_directory(directory: Path) -> Iterator[Path]:
+    """Yield a temporary directory that becomes directory, which must be absent or empty."""
+    with _report_write_errors(directory):
+        target = directory.resolve()
+        if target.exists() and (not target.is_dir() or any(target.iterdir())):
+            raise InputError(f"--output {directory} exists and is not an empty directory")
+        _check_outside_bundles(target)
+        with stage_directory(target) as staging:
+            yield staging
+            staging.rename(target)  # fails if target has gained content meanwhile
+        sync_directory(target.parent)
+
+
+def _check_outside_bundles(path: Path) -> None:
+    for parent in path.resolve().parents:
+        if (parent / SUMMARY_NAME).is_file() and (parent / LEDGER_NAME).is_file():
+            raise InputError(
+                f"--output {path} is inside the bundle {parent}, which must not change"
+            )
+
+
+@contextmanager
+def _report_write_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error}") from error

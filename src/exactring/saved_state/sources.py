@@ -1,0 +1,162 @@
+"""One interface to the saved state of a RUN argument: a bundle, a run directory or URLs."""
+
+import hashlib
+import logging
+import tempfile
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
+
+from exactring.cluster.record import CheckpointId, History
+from exactring.cluster.run_reader import is_url, open_run
+from exactring.cluster.status import Status
+from exactring.data.manifest import MANIFEST_NAME, list_preprocessing_files, read_manifest
+from exactring.errors import MismatchError
+from exactring.files import create_directory, write_durably
+from exactring.job.arrays import Int32Array
+from exactring.job.layout import Layout
+from exactring.job.spec import Job
+from exactring.ledger.entry import LedgerEntry
+from exactring.saved_state.bundle import EVENTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
+from exactring.saved_state.chunk_reader import ChunkReader, ChunkUnavailableError
+from exactring.saved_state.weights import check_masters, extract_master, read_bundle_masters
+
+HEAD_ATTEMPT_COUNT = 4
+
+Result = TypeVar("Result")
+_logger = logging.getLogger(__name__)
+
+
+class Snapshot(NamedTuple):
+    job: Job
+    layout: Layout
+    entries: list[LedgerEntry]
+    masters: Iterator[Int32Array]  # of the last entry; its hash is checked after the last chunk
+
+
+class BundleSource:
+    def __init__(self, directory: Path) -> None:
+        self.bundle = Bundle(directory)
+
+    def read_status(self) -> Status:
+        return self.bundle.status
+
+    def read_events(self) -> bytes:
+        return self.bundle.read_file(EVENTS_NAME)
+
+    def read_snapshot(self, consume: Callable[[Snapshot], Result]) -> Result:
+        entries = list(self.bundle.read_entries())
+        layout = Layout(self.bundle.job)
+        masters = read_bundle_masters(self.bundle, layout, entries[-1])
+        return consume(Snapshot(self.bundle.job, layout, entries, masters))
+
+    def read_dataset_path(self, dataset_hash: str) -> str | None:
+        return self.bundle.summary.dataset_path
+
+    @contextmanager
+    def open_preprocessing(self, job: Job) -> Iterator[Path]:
+        yield self.bundle.directory / PREPROCESSING_NAME
+
+
+class ClusterSource:
+    """A run that may still be training, and then deletes all but its two newest saves."""
+
+    def __init__(self, run: str | Path, credentials: Path | None = None) -> None:
+        self._reader = open_run(run, credentials)
+
+    def read_status(self) -> Status:
+        return self._reader.read_status()
+
+    def read_events(self) -> bytes:
+        return self._reader.read_events()
+
+    def read_snapshot(self, consume: Callable[[Snapshot], Result]) -> Result:
+        """Call consume, again with a later step if the save disappears while it reads."""
+
+        def consume_history(history: History) -> Result:
+            layout, head = Layout(history.job), history.entries[-1]
+            masters = map(extract_master, self.read_states(history, history.record.checkpoints[-1]))
+            masters_checked = check_masters(layout, head, masters, "the checkpoint")
+            return consume(Snapshot(history.job, layout, history.entries, masters_checked))
+
+        return self.read_newest(consume_history)
+
+    def read_newest(self, consume: Callable[[History], Result]) -> Result:
+        """Call consume, which reads the last checkpoint, until that is not deleted meanwhile."""
+        history = self._reader.read_history()
+        for _ in range(HEAD_ATTEMPT_COUNT):
+            try:
+                return consume(history)
+            except ChunkUnavailableError:
+                failed_step, history = history.record.step, self._reader.read_history()
+                if history.record.step == failed_step:
+                    return consume(history)
+        if not history.record.archives:
+            raise ChunkUnavailableError(
+                "the run replaces its saves faster than they can be read, and has no archive "
+                "checkpoint yet; `stop` it or raise --save-interval"
+            )
+        archive = history.record.archives[-1]
+        _logger.warning(
+            "the run replaces its saves faster than they can be read; using the archive "
+            f"checkpoint of step {archive.step} instead of step {history.record.step}"
+        )
+        return consume(_truncate_history(history, archive))
+
+    def read_states(self, history: History, checkpoint: CheckpointId) -> Iterator[bytes]:
+        manifest = get_manifest(history, checkpoint)
+        return ChunkReader(self._reader, checkpoint.step, manifest).read_states()
+
+    def read_dataset_path(self, dataset_hash: str) -> str | None:
+        return self._reader.read_dataset_path(dataset_hash)
+
+    def copy_preprocessing(self, job: Job, directory: Path) -> None:
+        assert job.data.dataset_hash is not None
+        create_directory(directory)
+        self._copy_file(MANIFEST_NAME, job.data.dataset_hash, directory)
+        for name, expected_hash in list_preprocessing_files(read_manifest(directory)).items():
+            if name != MANIFEST_NAME:
+                self._copy_file(name, expected_hash, directory)
+
+    @contextmanager
+    def open_preprocessing(self, job: Job) -> Iterator[Path]:
+        with tempfile.TemporaryDirectory(prefix="exactring-") as name:
+            self.copy_preprocessing(job, Path(name))
+            yield Path(name)
+
+    def _copy_file(self, name: str, expected_hash: str, directory: Path) -> None:
+        content = self._reader.read_preprocessing_file(expected_hash)
+        if hashlib.sha256(content).hexdigest() != expected_hash:
+            raise MismatchError(f"the run's copy of dataset file {name} was altered")
+        write_durably(directory / name, content)
+
+
+Source = BundleSource | ClusterSource
+
+
+def open_saved_run(run: str | Path, credentials: Path | None = None) -> Source:
+    if not is_url(run) and is_bundle(Path(run)):
+        return BundleSource(Path(run))
+    return ClusterSource(run, credentials)
+
+
+def get_manifest(history: History, checkpoint: CheckpointId) -> bytes:
+    if checkpoint.manifest_hash not in history.manifests:
+        raise ChunkUnavailableError(f"the manifest of step {checkpoint.step} is not available")
+    return history.manifests[checkpoint.manifest_hash]
+
+
+def _truncate_history(history: History, archive: CheckpointId) -> History:
+    entries = history.entries[: archive.step + 1]
+    record = replace(
+        history.record,
+        step=archive.step,
+        data_cursor=entries[-1].data_cursor,
+        chain_hash=entries[-1].chain_hash,
+        recent_saves=(archive,),
+        failure=None,
+    )
+    return replace(history, record=record, entries=entries)

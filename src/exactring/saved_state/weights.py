@@ -1,0 +1,51 @@
+"""Master weights in a checkpoint or a model file, and their tie to a ledger entry."""
+
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from exactring.checkpoint.model_file import MODEL_FILE_NAME, ModelFile
+from exactring.errors import InputError, MismatchError
+from exactring.job.arrays import Int32Array
+from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
+from exactring.ledger.entry import LedgerEntry
+from exactring.numerics.weights_hash import combine_digests, hash_master_chunk
+from exactring.saved_state.bundle import Bundle
+from exactring.saved_state.checksums import require_file
+
+
+def extract_master(state: bytes) -> Int32Array:
+    """Return the master weights, which precede the moments in a chunk's state."""
+    return np.frombuffer(state, np.int32, len(state) // STATE_BYTES_PER_VALUE)
+
+
+def check_masters(
+    layout: Layout, entry: LedgerEntry, masters: Iterable[Int32Array], source_name: str
+) -> Iterator[Int32Array]:
+    """Yield masters; after the last, raise MismatchError unless they have entry's weights hash."""
+    digests = bytearray()
+    for chunk_index, master in enumerate(masters):
+        if master.size != layout.chunk_value_counts[chunk_index]:
+            raise MismatchError(f"chunk {chunk_index} of {source_name} has {master.size} values")
+        digests += hash_master_chunk(master)
+        yield master
+    digest = combine_digests(layout, np.frombuffer(digests, np.uint8))
+    if digest.weights_hash != entry.weights_hash:
+        triples = zip(layout.tensors, digest.tensor_hashes, entry.tensor_hashes, strict=False)
+        names = [tensor.name for tensor, full, prefix in triples if not full.startswith(prefix)]
+        raise MismatchError(
+            f"{source_name} does not match the ledger at step {entry.step}: its weights_hash is "
+            f"{digest.weights_hash}, expected {entry.weights_hash}"
+            + (f"; tensors {', '.join(names)} differ" if names else "")
+        )
+
+
+def read_bundle_masters(bundle: Bundle, layout: Layout, head: LedgerEntry) -> Iterator[Int32Array]:
+    """Yield the chunks of the bundle's model file, checked as by check_masters."""
+    require_file(bundle.directory / MODEL_FILE_NAME)
+    try:
+        model_file = ModelFile(bundle.directory, layout)
+    except InputError as error:
+        raise MismatchError(str(error)) from error
+    masters = map(model_file.read_chunk, range(layout.chunk_count))
+    return check_masters(layout, head, masters, MODEL_FILE_NAME)

@@ -1,0 +1,1 @@
+"""Applying a saved model: evaluation, prediction and the float export."""

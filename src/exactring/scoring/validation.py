@@ -1,0 +1,124 @@
+"""Validation metrics of saved steps, computed beside training. They enter no hash."""
+
+import logging
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import IO
+
+import msgspec
+import numpy as np
+
+from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY, EVENTS_FILE
+from exactring.cluster.settings import RunSettings
+from exactring.errors import ExactringError, InputError
+from exactring.ingest.encoding import encode_inputs
+from exactring.ingest.options import Dialect
+from exactring.ingest.tables.sources import Inputs
+from exactring.job.arrays import Batch
+from exactring.saved_state.sources import ClusterSource
+from exactring.scoring.metrics import Metrics
+from exactring.scoring.prediction import require_dataset_hash
+from exactring.scoring.saved_model import evaluate_batches, load_model
+
+VALIDATION_EVENT = "validation"
+MIN_INTERVAL_S = 1.0
+IDLE_RATIO = 4  # of waiting to evaluating: validation takes at most a fifth of one core
+# The interval grows with the run, so that a day of training logs hundreds of events.
+INTERVAL_PER_ELAPSED = 0.01
+
+_logger = logging.getLogger(__name__)
+
+
+@contextmanager
+def validate_during_training(
+    settings: RunSettings,
+    run_directory: Path,
+    inputs: Inputs,
+    dialect: Dialect | None = None,
+    on_metrics: Callable[[Metrics], None] | None = None,
+) -> Iterator[None]:
+    """Evaluate the run's saved steps on inputs while the block runs, and the last one after it.
+
+    inputs are encoded before the block starts, so that a bad file is reported at once.
+    """
+    with tempfile.TemporaryFile() as rows_file:
+        _store_rows(settings, inputs, dialect or Dialect(), rows_file)
+        validator = _Validator(run_directory, rows_file, on_metrics)
+        thread = threading.Thread(target=validator.validate_periodically, name="validation")
+        thread.start()
+        try:
+            yield
+        finally:
+            validator.stop_event.set()
+            thread.join()
+        try:
+            validator.validate_saved_step(None)
+        except (ExactringError, OSError) as error:
+            _logger.warning(f"the last step was not validated: {error}")
+
+
+def _store_rows(settings: RunSettings, inputs: Inputs, dialect: Dialect, file: IO[bytes]) -> None:
+    dataset_hash, row_count = require_dataset_hash(settings.job), 0
+    assert settings.paths.dataset is not None
+    for batch in encode_inputs(
+        settings.paths.dataset,
+        inputs,
+        dataset_hash=dataset_hash,
+        with_labels=True,
+        dialect=dialect,
+        warn=_logger.warning,
+    ):
+        row_count += len(batch.labels)
+        for array in batch:
+            np.save(file, array, allow_pickle=False)
+    if row_count == 0:
+        raise InputError("--validate: the input has no row")
+
+
+class _Validator:
+    def __init__(
+        self,
+        run_directory: Path,
+        rows_file: IO[bytes],
+        on_metrics: Callable[[Metrics], None] | None,
+    ) -> None:
+        self._on_metrics = on_metrics
+        self.stop_event = threading.Event()
+        self._run_directory = run_directory
+        self._rows_file, self._rows_byte_count = rows_file, rows_file.tell()
+        self._validated_step: int | None = None
+
+    def validate_periodically(self) -> None:
+        started_at_s, interval_s = time.monotonic(), MIN_INTERVAL_S
+        while not self.stop_event.wait(interval_s):
+            round_started_at_s = time.monotonic()
+            # The run is starting or recovering; a lasting failure is reported after training.
+            with suppress(ExactringError, OSError):
+                self.validate_saved_step(1)
+            now_s = time.monotonic()
+            interval_s = max(
+                MIN_INTERVAL_S,
+                IDLE_RATIO * (now_s - round_started_at_s),
+                INTERVAL_PER_ELAPSED * (now_s - started_at_s),
+            )
+
+    def validate_saved_step(self, thread_count: int | None) -> None:
+        source = ClusterSource(self._run_directory)
+        if source.read_status().saved_step in (None, self._validated_step):
+            return
+        metrics, curves = evaluate_batches(load_model(source), self._load_rows(), thread_count)
+        event = {"time": time.time(), "event": VALIDATION_EVENT, **msgspec.to_builtins(metrics)}
+        with (self._run_directory / COORDINATOR_DIRECTORY / EVENTS_FILE).open("ab", 0) as file:
+            file.write(msgspec.json.encode(event | {"curves": curves}) + b"\n")
+        self._validated_step = metrics.step
+        if self._on_metrics is not None:
+            self._on_metrics(metrics)
+
+    def _load_rows(self) -> Iterator[Batch]:
+        self._rows_file.seek(0)
+        while self._rows_file.tell() < self._rows_byte_count:
+            yield Batch._make(np.load(self._rows_file, allow_pickle=False) for _ in Batch._fields)

@@ -1,0 +1,1 @@
+"""One worker's step: schedules computation and communication, and checks the results."""

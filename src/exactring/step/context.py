@@ -1,0 +1,105 @@
+"""What the parts of one worker's ring share."""
+
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from exactring.collective.dataflow import Dataflow
+from exactring.collective.plan import RingPlan
+from exactring.collective.routes import Routes
+from exactring.job.arrays import Bytes, Int64Array
+from exactring.job.layout import Layout
+from exactring.kernels.sha256 import DIGEST_BYTES
+from exactring.kernels.threads import ThreadPool
+from exactring.numerics.held_state import HeldState
+from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.slice_trainer import SliceTrainer
+from exactring.transport.frames import FrameKey
+
+PEERS_READY = "peers ready"  # the event that permits this worker's first partial sum
+
+
+def get_layer_event(layer_index: int) -> Hashable:
+    """Return the event that the backward pass has finished layer_index."""
+    return ("layer", layer_index)
+
+
+@dataclass
+class StepRecords:
+    """What one step's tasks report, from any thread. Checksums are summed modulo 2**64."""
+
+    gradient_checksums: list[int] = field(default_factory=list)
+    reported_total_checksums: list[int] = field(default_factory=list)
+    replica_total_checksums: list[int] = field(default_factory=list)
+    reported_difference_checksums: list[int] = field(default_factory=list)
+    applied_difference_checksums: list[int] = field(default_factory=list)
+    busy_seconds: list[float] = field(default_factory=list)
+
+    def list_checksums(self) -> tuple[list[int], ...]:
+        return (
+            self.gradient_checksums,
+            self.reported_total_checksums,
+            self.replica_total_checksums,
+            self.reported_difference_checksums,
+            self.applied_difference_checksums,
+        )
+
+
+@dataclass
+class RingContext:
+    plan: RingPlan
+    rank: int
+    layout: Layout
+    routes: Routes
+    weights: ComputeWeights
+    trainer: SliceTrainer
+    held_state: HeldState
+    pool: ThreadPool
+    dataflow: Dataflow
+    send: Callable[[FrameKey, Bytes], None]
+    records: StepRecords = field(default_factory=StepRecords)
+
+    def __post_init__(self) -> None:
+        self.computes = self.plan.members[self.rank].computes
+        self.thread_count = self.plan.members[self.rank].thread_count
+        self.reported_chunks: Int64Array = np.flatnonzero(self.routes.is_reporter)
+        self._digests: list[tuple[Int64Array, Bytes]] = []
+
+    def hash_chunks(self, chunk_indices: Int64Array) -> None:
+        digests = self.held_state.hash_chunks(chunk_indices, self.pool.get_context())
+        self.record_digests(chunk_indices, digests)
+
+    def record_digests(self, chunk_indices: Int64Array, digests: Bytes) -> None:
+        # Assigning into an array would release the GIL, and waiting for it costs more.
+        self._digests.append((chunk_indices, digests))
+
+    def take_digests(self) -> tuple[Int64Array, Bytes]:
+        """Return the chunks hashed since the last call, in any order, and their digests."""
+        nothing = np.empty(0, np.int64), np.empty((0, DIGEST_BYTES), np.uint8)
+        indices, digests = zip(nothing, *self._digests, strict=True)
+        self._digests = []
+        return np.concatenate(indices), np.concatenate(digests)
+
+
+class Segment(NamedTuple):
+    """Chunks with the same holders, hence the same routes, that travel in one frame."""
+
+    item: int
+    chunk_indices: Int64Array
+
+
+def cut_segments(plan: RingPlan, sizes: Int64Array, max_size: int) -> list[Segment]:
+    """Group the chunks by their holders, up to a total of max_size."""
+    groups: list[list[int]] = []
+    open_groups: dict[bytes, tuple[list[int], int]] = {}
+    for index, size in enumerate(sizes.tolist()):
+        key = plan.holders[index].tobytes()
+        group, total = open_groups.get(key, ([], 0))
+        if not group or total + size > max_size:
+            group, total = [], 0
+            groups.append(group)
+        group.append(index)
+        open_groups[key] = (group, total + size)
+    return [Segment(item, np.array(group, np.int64)) for item, group in enumerate(groups)]

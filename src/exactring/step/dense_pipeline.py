@@ -1,0 +1,187 @@
+"""Everything that a worker does with a dense chunk, in one task, while it is in one core's cache.
+
+One kernel call runs a batch of chunks on all threads (journal/native-tasks.md).
+"""
+
+import enum
+from typing import Any, NamedTuple
+
+import numpy as np
+from numba import carray, types
+
+from exactring.codec.checksums import checksum_bytes
+from exactring.codec.packing import add_packed, checksum_sums, pack_with_buffer
+from exactring.job.arrays import Bytes, Int64Array
+from exactring.job.layout import CHUNK_VALUE_COUNT
+from exactring.kernels.clock import read_clock_ns
+from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
+from exactring.kernels.memory import fetch_and_add, to_byte_pointer
+from exactring.kernels.parallel import get_scratch, parallel_kernel
+from exactring.kernels.sha256 import DIGEST_BYTES
+from exactring.kernels.signatures import Bytes1D, Int64s1D, Int64s2D, describe_tuple
+from exactring.numerics.digest_trees import TREE_ARRAYS_TYPE, TreeArrays, update_trees
+from exactring.numerics.model.compute_weights import add_to_chunks
+from exactring.numerics.model.weight_gradients import (
+    GRADIENT_INPUTS_TYPE,
+    GradientInputs,
+    compute_gradients,
+)
+from exactring.numerics.optimizer.update import STATE_ARRAYS_TYPE, StateArrays, update_chunks
+
+_DIFFERENCES_START = 8 * CHUNK_VALUE_COUNT  # in scratch memory, after the sums
+_BUFFER_START = _DIFFERENCES_START + 4 * CHUNK_VALUE_COUNT
+
+
+class Action(enum.IntEnum):
+    """Bits that select a chunk's stages. A payload is sums, unless GATHER is set."""
+
+    COMPUTE_GRADIENTS = 1
+    PACK_SUMS = 2
+    UPDATE = 4
+    REPORT = 8  # hash the update
+    PACK_DIFFERENCES = 16
+    GATHER = 32
+    ADD_DIFFERENCES = 64
+
+
+class Total(enum.IntEnum):
+    """The indices of a batch's totals. The checksums come as in StepRecords."""
+
+    GRADIENT_CHECKSUM = 0
+    REPORTED_TOTAL_CHECKSUM = 1
+    REPLICA_TOTAL_CHECKSUM = 2
+    REPORTED_DIFFERENCE_CHECKSUM = 3
+    APPLIED_DIFFERENCE_CHECKSUM = 4
+    GRADIENT_TIME_NS = 5
+    MALFORMED_COUNT = 6
+
+
+_TOTAL_COUNT = len(Total)
+_NEEDS_DIFFERENCES = Action.REPORT | Action.PACK_DIFFERENCES | Action.ADD_DIFFERENCES
+
+
+class ChunkBatch(NamedTuple):
+    chunk_indices: Int64s1D
+    actions: Int64s1D
+    value_counts: Int64s1D
+    byte_counts: Int64s1D
+    weight_storage: Bytes1D  # these two are those of ComputeWeights
+    weight_locations: Int64s2D
+
+
+@inline_kernel
+def _add_total(totals: Int64Array, total: Total, amount: int) -> None:
+    fetch_and_add(totals, total.value, np.int64(amount))
+
+
+@helper_kernel
+def _add_payloads(values: Any, payloads: Int64Array, totals: Int64Array) -> bool:
+    for address, size in payloads:
+        if not add_packed(values, carray(to_byte_pointer(address), size)):
+            _add_total(totals, Total.MALFORMED_COUNT, 1)
+            return False
+    return True
+
+
+@inline_kernel
+def _compute_sums(
+    gradients: GradientInputs, chunk: int, sums: Int64Array, totals: Int64Array
+) -> int:
+    """Write this worker's own sums, and return their checksum."""
+    start_ns = read_clock_ns()
+    compute_gradients(gradients, chunk, sums)
+    _add_total(totals, Total.GRADIENT_TIME_NS, read_clock_ns() - start_ns)
+    checksum = checksum_sums(sums, chunk)
+    _add_total(totals, Total.GRADIENT_CHECKSUM, checksum)
+    return checksum
+
+
+@inline_kernel
+def _use_differences(batch: ChunkBatch, index: int, differences: Bytes, totals: Int64Array) -> None:
+    actions, chunks = batch.actions[index], batch.chunk_indices[index : index + 1]
+    checksum = checksum_bytes(differences, chunks[0])
+    if actions & Action.REPORT:
+        _add_total(totals, Total.REPORTED_DIFFERENCE_CHECKSUM, checksum)
+    if actions & Action.ADD_DIFFERENCES:
+        if not add_to_chunks(batch.weight_storage, batch.weight_locations, chunks, differences):
+            raise ValueError("a chunk does not match its differences")
+        _add_total(totals, Total.APPLIED_DIFFERENCE_CHECKSUM, checksum)
+
+
+@parallel_kernel
+def _process_chunk(
+    context: int,
+    index: int,
+    batch: ChunkBatch,
+    payload_table: Int64Array,
+    gradients: GradientInputs,
+    state: StateArrays,
+    trees: TreeArrays,
+    outputs: tuple[Int64Array, Bytes, list[Bytes], list[Bytes]],
+) -> None:
+    totals, digests, packed_sums, packed_differences = outputs
+    chunks, actions = batch.chunk_indices[index : index + 1], batch.actions[index]
+    payloads, scratch = payload_table[index], get_scratch(context)
+    sums = scratch[: 8 * batch.value_counts[index]].view(np.int64)
+    byte_count = batch.byte_counts[index] if actions & _NEEDS_DIFFERENCES else 0
+    differences = scratch[_DIFFERENCES_START : _DIFFERENCES_START + byte_count]
+    if actions & Action.GATHER:
+        differences.fill(0)
+        if _add_payloads(differences, payloads, totals):
+            _use_differences(batch, index, differences, totals)
+        return
+
+    checksum: Any = np.uint64(0)
+    if actions & Action.COMPUTE_GRADIENTS:
+        checksum = _compute_sums(gradients, chunks[0], sums, totals)
+    else:
+        sums.fill(0)
+    if not _add_payloads(sums, payloads, totals):
+        return
+    if actions & Action.PACK_SUMS:
+        packed_sums[index] = pack_with_buffer(sums, scratch[_BUFFER_START:])
+    if not actions & Action.UPDATE:
+        return
+
+    if len(payloads):
+        checksum = checksum_sums(sums, chunks[0])
+    if update_chunks(state, chunks, sums, differences)[0] < 0:
+        raise ValueError("a chunk to update is not held")
+    if actions & Action.REPORT:
+        _add_total(totals, Total.REPORTED_TOTAL_CHECKSUM, checksum)
+        update_trees(trees, chunks, state.words, state.newest_offsets, digests[index : index + 1])
+    else:
+        _add_total(totals, Total.REPLICA_TOTAL_CHECKSUM, checksum)
+    if actions & Action.PACK_DIFFERENCES:
+        packed_differences[index] = pack_with_buffer(differences, scratch[_BUFFER_START:])
+    if actions & _NEEDS_DIFFERENCES:
+        _use_differences(batch, index, differences, totals)
+
+
+@compile_kernel(
+    (
+        types.int64,
+        describe_tuple(ChunkBatch),
+        types.int64[:, :, ::1],
+        GRADIENT_INPUTS_TYPE,
+        STATE_ARRAYS_TYPE,
+        TREE_ARRAYS_TYPE,
+    )
+)
+def process_chunks(
+    context: int,
+    batch: ChunkBatch,
+    payload_table: Int64Array,
+    gradients: GradientInputs,
+    state: StateArrays,
+    trees: TreeArrays,
+) -> tuple[Int64Array, Bytes, list[Bytes], list[Bytes]]:
+    """Return the totals, and by chunk its digest, packed sums and packed differences.
+
+    payload_table[chunk, i] is an address and a size. An output without its action is undefined.
+    """
+    count, nothing = len(batch.chunk_indices), np.empty(0, np.uint8)
+    digests = np.empty((count, DIGEST_BYTES), np.uint8)
+    outputs = np.zeros(_TOTAL_COUNT, np.int64), digests, [nothing] * count, [nothing] * count
+    _process_chunk(context, count, (batch, payload_table, gradients, state, trees, outputs))
+    return outputs

@@ -1,0 +1,248 @@
+"""One worker's data plane for one generation; docs/ring.md describes the algorithm.
+
+Failpoints, each hit once per segment or hop:
+
+    ring.reduce      before a dense partial sum    ring.sparse    before sending embedding rows
+    ring.replicate   on a total from a holder      ring.summary   before passing a summary up
+    ring.update      after updating some chunks    ring.result    before passing the result down
+    ring.gather      before adding differences     ring.repair    before repairing compute weights
+"""
+
+import functools
+import itertools
+import threading
+import time
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from exactring.collective.dataflow import Dataflow, Graph
+from exactring.collective.links import Links
+from exactring.collective.plan import RingPlan
+from exactring.collective.routes import compute_routes, list_all_peers
+from exactring.job.arrays import Bytes, Int64Array
+from exactring.job.layout import Layout
+from exactring.kernels.random import MASK_64
+from exactring.kernels.threads import ThreadPool
+from exactring.numerics.held_state import HeldState
+from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.model.statistics import get_statistic_count
+from exactring.numerics.slice_trainer import SliceTrainer
+from exactring.numerics.weights_hash import WeightsDigest
+from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
+from exactring.step.dense_flow import DenseFlow
+from exactring.step.sparse_flow import SparseFlow
+from exactring.step.summary import Summary, SummaryTree
+from exactring.step.synchronization import Synchronizer
+from exactring.transport.endpoint import Endpoint
+from exactring.transport.errors import ChecksumError, RingAborted
+from exactring.transport.frames import FrameKey, Header, Kind
+
+_BULK_KINDS = {Kind.DENSE_PARTIAL, Kind.DENSE_TOTAL, Kind.DENSE_DIFFERENCES, Kind.REPAIR}
+_CHECKSUM_COUNT = 5
+_GOODBYE_TIMEOUT_S = 1.0
+
+
+class StepOutcome(NamedTuple):
+    """The same on every worker."""
+
+    statistics: Int64Array
+    update_counts: Int64Array
+    digest: WeightsDigest
+    notes: Int64Array  # one row per rank
+
+
+class Ring:
+    """One thread calls the collectives. abort() may come from any thread."""
+
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        plan: RingPlan,
+        rank: int,
+        layout: Layout,
+        weights: ComputeWeights,
+        trainer: SliceTrainer,
+        held_state: HeldState,
+        pool: ThreadPool,
+    ) -> None:
+        """A holder-only worker never changes weights or runs trainer."""
+        thread_count = 1 if plan.has_many_links else pool.thread_count
+        self._dataflow = dataflow = Dataflow(pool, thread_count, lambda: self._links.interrupt())
+        self._links = Links(endpoint, plan, rank, dataflow)
+        routes = compute_routes(plan, rank)
+        self._context = context = RingContext(
+            plan, rank, layout, routes, weights, trainer, held_state, pool, dataflow, self._send
+        )
+        self._tree = SummaryTree(context)
+        self._synchronizer = Synchronizer(context, self._tree)
+        self._ready_sources, self._ready_targets = _pair_holder_only_workers(plan, rank)
+        self._step_graph = self._build_step_graph()
+        dataflow.payload_limits = {
+            **self._step_graph.payload_limits,
+            **self._synchronizer.payload_limits,
+        }
+        self._call_lock = threading.Lock()
+        self._note: Callable[[], Int64Array] = lambda: np.empty(0, np.int64)
+        self._updated_step: int | None = None
+
+    @property
+    def sent_byte_count(self) -> int:
+        """All frame bytes of this generation."""
+        return self._links.count_sent_bytes(is_remote_only=False)
+
+    @property
+    def remote_sent_byte_count(self) -> int:
+        """The part of sent_byte_count that went to other machines."""
+        return self._links.count_sent_bytes(is_remote_only=True)
+
+    @property
+    def busy_seconds(self) -> float:
+        """The time in the backward and gradient kernels in the current or last step."""
+        return sum(self._context.records.busy_seconds)
+
+    @property
+    def idle_seconds(self) -> float:
+        """The time that the current or last collective has waited for other workers."""
+        return self._dataflow.idle_seconds
+
+    def connect(self) -> None:
+        routes = self._context.routes
+        phases = routes.reduce, routes.replicate, routes.gather
+        sources = list_all_peers([hops for phase in phases for hops in phase.incoming])
+        targets = list_all_peers([hops for phase in phases for hops in phase.outgoing])
+        with self._call_lock:
+            self._links.connect(
+                {*sources, *self._tree.peers, *self._ready_sources},
+                {*targets, *self._tree.peers, *self._ready_targets},
+            )
+            self._dataflow.raise_error()
+            self._dataflow.share_sockets(self._links.find_only_io_thread())
+
+    def synchronize_weights(self, step: int) -> WeightsDigest:
+        """Check all compute weights, and return the hash of the committed state. It is a barrier.
+
+        The first call repairs what differs. Later a difference is a ChecksumError.
+        """
+        with self._call_lock:
+            return self._synchronizer.synchronize(step)
+
+    def run_step(
+        self,
+        step: int,
+        note: Callable[[], Int64Array],
+        start_next: Callable[[], None] | None = None,
+    ) -> StepOutcome:
+        """Finish the step after trainer.run_forward. The update stays pending in held_state.
+
+        note is called once, on any thread, when this worker's share is done. After that, and
+        while the other workers finish, this thread calls start_next, which may use the trainer.
+        """
+        context = self._context
+        backward_pass = self._list_backward_tasks() if context.computes else []
+        with self._call_lock:
+            context.records, self._note = StepRecords(), note
+            self._dataflow.run(step, self._step_graph, backward_pass, start_next)
+        result = self._tree.take_result()
+        statistics_stop = _CHECKSUM_COUNT + get_statistic_count(context.layout)
+        self._verify_checksums(step, result.sums[:_CHECKSUM_COUNT].tolist())
+        update_counts = result.sums[statistics_stop:].reshape(-1, 2)
+        statistics = result.sums[_CHECKSUM_COUNT:statistics_stop]
+        return StepOutcome(statistics, update_counts, result.digest, result.member_values)
+
+    def is_update_complete(self, step: int) -> bool:
+        return self._updated_step == step
+
+    def abort(self) -> None:
+        self._dataflow.fail(RingAborted(f"generation {self._context.plan.generation} was aborted"))
+
+    def close(self) -> None:
+        """Wait for a running call to end, and release sockets and threads."""
+        # A peer may still wait for the last result, unless the generation ended in a failure.
+        wait_s = 0.0 if self._dataflow.has_failed else _GOODBYE_TIMEOUT_S
+        self.abort()
+        with self._call_lock:
+            self._links.close(self._dataflow.finished_collective, wait_s)
+
+    def _build_step_graph(self) -> Graph:
+        context, graph = self._context, Graph()
+        keys = [FrameKey(Kind.READY, 0, peer) for peer in self._ready_sources]
+        graph.add_task(self._announce_readiness, keys)
+        DenseFlow(context).add_tasks(graph)
+        if context.layout.chunk_count > context.layout.dense_chunk_count:
+            SparseFlow(context, graph).add_tasks()
+        self._tree.add_tasks(graph, self._summarize_step, shares_chunk_values=False)
+        return graph
+
+    def _send(self, key: FrameKey, payload: Bytes) -> None:
+        header = Header(self._dataflow.step, self._dataflow.collective, key, len(payload))
+        self._links.send(header, payload, is_urgent=key.kind not in _BULK_KINDS)
+
+    def _announce_readiness(self, _: list[Any]) -> None:
+        for peer in self._ready_targets:
+            self._send(FrameKey(Kind.READY, 0, peer), np.empty(0, np.uint8))
+        self._dataflow.signal(PEERS_READY)
+
+    def _list_backward_tasks(self) -> list[Callable[[], None]]:
+        """Finished layers are announced together, so that priorities alone order their tasks."""
+        layer_count = self._context.layout.layer_count
+        lowest_layer = self._context.trainer.lowest_finished_layer
+        edges = [layer_count, *range(lowest_layer, -1, -1)]
+        return [
+            functools.partial(self._run_backward, range(start, stop))
+            for stop, start in itertools.pairwise(edges)
+        ]
+
+    def _run_backward(self, layer_indices: range) -> None:
+        start_s = time.perf_counter()
+        self._context.trainer.run_backward(layer_indices.start)
+        self._context.records.busy_seconds.append(time.perf_counter() - start_s)
+        for index in layer_indices:
+            self._dataflow.signal(get_layer_event(index))
+
+    def _summarize_step(self) -> Summary:
+        context, records = self._context, self._context.records
+        self._updated_step = self._dataflow.step
+        checksums = records.list_checksums()
+        if context.computes:
+            statistics = context.trainer.get_statistics()
+        else:
+            statistics = np.zeros(get_statistic_count(context.layout), np.int64)
+        sums = [
+            np.array([sum(values) & MASK_64 for values in checksums], np.uint64).view(np.int64),
+            statistics,
+            context.held_state.get_pending_counts(context.reported_chunks).ravel(),
+        ]
+        return Summary(
+            np.concatenate(sums), self._note(), np.zeros(context.layout.chunk_count, np.int64)
+        )
+
+    def _verify_checksums(self, step: int, checksums: list[int]) -> None:
+        gradients, totals, replica_totals, differences, applied_differences = checksums
+        plan = self._context.plan
+        computing_count = sum(member.computes for member in plan.members)
+        for name, actual, expected in (
+            ("owners' totals", totals, gradients),
+            ("replicas' totals", replica_totals, gradients * (plan.holders.shape[1] - 1)),
+            ("applied differences", applied_differences, differences * computing_count),
+        ):
+            if (actual - expected) & MASK_64:
+                raise ChecksumError(
+                    f"in step {step}, the checksum of the {name} is {actual & MASK_64:#x}, "
+                    f"expected {expected & MASK_64:#x}"
+                )
+
+
+def _pair_holder_only_workers(plan: RingPlan, rank: int) -> tuple[list[int], list[int]]:
+    """Return the ranks from which and to which rank gets a READY frame in each step.
+
+    Every total depends on every computing worker. With these frames it depends on the others too,
+    so no holder applies a step before all workers have entered it.
+    """
+    computing = [index for index, member in enumerate(plan.members) if member.computes]
+    holder_only = [index for index, member in enumerate(plan.members) if not member.computes]
+    pairs = [
+        (source, computing[index % len(computing)]) for index, source in enumerate(holder_only)
+    ]
+    return [s for s, t in pairs if t == rank], [t for s, t in pairs if s == rank]

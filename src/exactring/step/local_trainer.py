@@ -1,0 +1,99 @@
+"""The training step in one process, without ring, checkpoints or ledger."""
+
+import threading
+from collections.abc import Callable
+
+import numpy as np
+
+from exactring.data.source import RecordSource
+from exactring.errors import OverflowRefusal
+from exactring.job.arrays import Bytes, Int32Array, Int64Array
+from exactring.job.layout import CHUNK_VALUE_COUNT, Layout
+from exactring.job.spec import Job
+from exactring.kernels.threads import ThreadPool
+from exactring.numerics.held_state import HeldState
+from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.sampling.schedule import Schedule
+from exactring.numerics.slice_trainer import SliceTrainer
+from exactring.numerics.step_summary import StepSummary, summarize_step
+from exactring.numerics.weights_hash import WeightsDigest, combine_digests
+
+
+class LocalTrainer:
+    """Holds the whole state, and computes the same weights as a cluster of any size."""
+
+    def __init__(
+        self,
+        job: Job,
+        source: RecordSource,
+        pool: ThreadPool,
+        read_initial_master: Callable[[int], Int32Array] | None = None,
+    ) -> None:
+        """Start at step 0. For a warm start, read_initial_master returns a chunk's weights."""
+        if (read_initial_master is None) != (job.model.warm_start_hash is None):
+            raise ValueError("read_initial_master is required exactly if the job has a warm start")
+        self.job, self.layout = job, Layout(job)
+        self.step = self.cursor = 0
+        self.weights = ComputeWeights(self.layout)
+        self.held_state = HeldState(job, self.layout)
+        self._source, self._pool, self._schedule = source, pool, Schedule(job)
+        self._trainer = SliceTrainer(job, self.layout, self.weights, pool)
+        self._chunk_indices = np.arange(self.layout.chunk_count)
+        self._thread_buffers = threading.local()
+        byte_counts = self.layout.chunk_compute_byte_counts[: self.layout.dense_chunk_count]
+        self._difference_starts = np.cumsum([0, *byte_counts])
+        self._differences: Bytes = np.empty(self._difference_starts[-1], np.uint8)
+
+        def initialize_chunk(index: int) -> None:
+            master = None if read_initial_master is None else read_initial_master(index)
+            self.held_state.initialize_chunk(index, master)
+            indices = self._chunk_indices[index : index + 1]
+            self.weights.set_chunks(indices, self.held_state.get_compute_bytes(indices))
+
+        self.held_state.set_chunks(self._chunk_indices)
+        pool.run_tasks(initialize_chunk, self.layout.chunk_count)
+
+    def run_step(self) -> StepSummary:
+        """Apply the next step, or raise OverflowRefusal and keep the state of the step before."""
+        step = self.step + 1
+        samples = self._schedule.select_samples(step, self.cursor)
+        self._trainer.run_forward(
+            step,
+            0,
+            samples.sample_count,
+            lambda start, stop: self._source.read_batch(samples.get_indices(start, stop)),
+        )
+        self._trainer.run_backward(0)
+        try:
+            dense_count = self.layout.dense_chunk_count
+            self._pool.run_tasks(lambda index: self._update_dense_chunk(step, index), dense_count)
+            row_totals = self._trainer.get_embedding_gradients()
+            row_differences = self.held_state.apply_sparse(step, row_totals, True)
+            update_counts = self.held_state.get_pending_counts(self._chunk_indices)
+            statistics = self._trainer.get_statistics()
+            summary = summarize_step(self.job, self.layout, step, statistics, update_counts)
+            if summary.overflow is not None:
+                raise OverflowRefusal(summary.overflow)
+        except BaseException:
+            self.held_state.rollback()
+            raise
+        assert row_differences is not None
+        self.held_state.commit()
+        self.weights.add_dense_differences(self._chunk_indices[:dense_count], self._differences)
+        self.weights.add_embedding_differences(row_differences)
+        self.step, self.cursor = step, samples.next_cursor
+        return summary
+
+    def compute_weights_digest(self) -> WeightsDigest:
+        """Return the weights hash after self.step."""
+        return combine_digests(self.layout, self.held_state.hash_chunks(self._chunk_indices))
+
+    def _update_dense_chunk(self, step: int, chunk_index: int) -> None:
+        if not hasattr(self._thread_buffers, "totals"):
+            self._thread_buffers.totals = np.empty(CHUNK_VALUE_COUNT, np.int64)
+        totals: Int64Array = self._thread_buffers.totals
+        totals = totals[: self.layout.chunk_value_counts[chunk_index]]
+        indices = self._chunk_indices[chunk_index : chunk_index + 1]
+        start, stop = self._difference_starts[chunk_index : chunk_index + 2]
+        self._trainer.compute_dense_gradients(indices, totals)
+        self.held_state.apply_dense(step, indices, totals, self._differences[start:stop])

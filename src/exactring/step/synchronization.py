@@ -1,0 +1,138 @@
+"""Checks every worker's compute weights against the holders' state, and repairs them."""
+
+import functools
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from exactring import failpoints
+from exactring.codec.checksums import checksum_chunks
+from exactring.codec.packing import MalformedFrame
+from exactring.collective.dataflow import Graph
+from exactring.collective.routes import Mask, list_peers
+from exactring.job.arrays import Bytes, Int64Array
+from exactring.numerics.weights_hash import WeightsDigest
+from exactring.step.context import RingContext, cut_segments
+from exactring.step.summary import Result, Summary, SummaryTree
+from exactring.transport.errors import ChecksumError
+from exactring.transport.frames import FrameKey, Kind
+
+_SEGMENT_BYTES = 1 << 20
+_CHUNKS_PER_TASK = 8
+_NO_VALUES = np.empty(0, np.int64)
+
+
+class Synchronizer:
+    def __init__(self, context: RingContext, tree: SummaryTree) -> None:
+        self._context, self._tree = context, tree
+        layout = context.layout
+        self._segments = cut_segments(
+            context.plan, layout.chunk_compute_byte_counts, _SEGMENT_BYTES
+        )
+        self.payload_limits: dict[tuple[int, int], int] = {
+            (Kind.REPAIR, segment.item): _SEGMENT_BYTES for segment in self._segments
+        }
+        self._own_checksums = np.zeros(layout.chunk_count, np.int64)
+        self._state_checksums = np.zeros(layout.chunk_count, np.int64)
+        self._is_synchronized = False
+
+    def synchronize(self, step: int) -> WeightsDigest:
+        result = self._compare_checksums(step)
+        computes = np.array([member.computes for member in self._context.plan.members])
+        is_stale = computes & (result.member_values[:, 0] != result.chunk_values.sum())
+        if is_stale.any():
+            if self._is_synchronized:
+                # Repairing now would hide that gradients came from wrong weights.
+                raise ChecksumError(
+                    f"after step {step}, the compute weights of ranks "
+                    f"{np.flatnonzero(is_stale).tolist()} differ from the holders' state"
+                )
+            self._repair_weights(step, is_stale, result.chunk_values)
+        self._is_synchronized = True
+        return result.digest
+
+    def _run_collective(self, step: int, graph: Graph, summarize: Callable[[], Summary]) -> Result:
+        self._tree.add_tasks(graph, summarize, shares_chunk_values=True)
+        self._context.dataflow.run(step, graph)
+        return self._tree.take_result()
+
+    def _compare_checksums(self, step: int) -> Result:
+        context, graph = self._context, Graph()
+        own_chunks = np.arange(context.layout.chunk_count if context.computes else 0)
+        for run, indices in (
+            (self._inspect_state, context.reported_chunks),
+            (self._inspect_weights, own_chunks),
+        ):
+            for start in range(0, len(indices), _CHUNKS_PER_TASK):
+                graph.add_task(
+                    functools.partial(run, indices[start : start + _CHUNKS_PER_TASK]), ()
+                )
+
+        def summarize() -> Summary:
+            return Summary(
+                _NO_VALUES, self._own_checksums.sum(keepdims=True), self._state_checksums
+            )
+
+        return self._run_collective(step, graph, summarize)
+
+    def _compute_checksums(self, chunk_indices: Int64Array, compute_bytes: Bytes) -> Int64Array:
+        return checksum_chunks(
+            compute_bytes, chunk_indices, self._context.layout.chunk_compute_byte_counts
+        )
+
+    def _inspect_state(self, chunk_indices: Int64Array, _: list[Any]) -> None:
+        compute_bytes = self._context.held_state.get_compute_bytes(chunk_indices)
+        self._state_checksums[chunk_indices] = self._compute_checksums(chunk_indices, compute_bytes)
+        self._context.hash_chunks(chunk_indices)
+
+    def _inspect_weights(self, chunk_indices: Int64Array, _: list[Any]) -> None:
+        compute_bytes = self._context.weights.get_chunks(chunk_indices)
+        self._own_checksums[chunk_indices] = self._compute_checksums(chunk_indices, compute_bytes)
+
+    def _repair_weights(self, step: int, is_stale: Mask, checksums: Int64Array) -> None:
+        """Send the chunks that anybody lacks along the gather routes, to stale workers only."""
+        is_wrong = (self._own_checksums != checksums) & is_stale[self._context.rank]
+        summary = Summary(is_wrong.astype(np.int64), _NO_VALUES, None)
+        counts = self._run_collective(step, Graph(), lambda: summary).sums
+        graph = Graph()
+        for item, chunk_indices in self._segments:
+            needed_chunks = chunk_indices[counts[chunk_indices] > 0]
+            if len(needed_chunks):
+                self._add_repair_task(
+                    graph, item, needed_chunks, is_stale, checksums[needed_chunks]
+                )
+        self._run_collective(step, graph, lambda: Summary(_NO_VALUES, _NO_VALUES, None))
+
+    def _add_repair_task(
+        self,
+        graph: Graph,
+        item: int,
+        chunk_indices: Int64Array,
+        is_stale: Mask,
+        checksums: Int64Array,
+    ) -> None:
+        context, gather = self._context, self._context.routes.gather
+        first_chunk, is_own_stale = int(chunk_indices[0]), bool(is_stale[context.rank])
+        targets = [peer for peer in list_peers(gather.outgoing, first_chunk) if is_stale[peer]]
+        sources = list_peers(gather.incoming, first_chunk) if is_own_stale else []
+
+        def repair_chunks(inputs: list[Bytes]) -> None:
+            failpoints.hit("ring.repair")
+            compute_bytes = inputs[0] if inputs else self._read_chunks(chunk_indices)
+            if len(compute_bytes) != context.layout.chunk_compute_byte_counts[chunk_indices].sum():
+                raise MalformedFrame(f"{len(compute_bytes)} bytes are not chunks {chunk_indices}")
+            if not np.array_equal(self._compute_checksums(chunk_indices, compute_bytes), checksums):
+                raise ChecksumError(f"chunks {chunk_indices} differ from their owners' state")
+            for peer in targets:
+                context.send(FrameKey(Kind.REPAIR, item, peer), compute_bytes)
+            if is_own_stale:
+                context.weights.set_chunks(chunk_indices, compute_bytes)
+
+        if is_own_stale or targets:
+            graph.add_task(repair_chunks, [FrameKey(Kind.REPAIR, item, peer) for peer in sources])
+
+    def _read_chunks(self, chunk_indices: Int64Array) -> Bytes:
+        if self._context.routes.is_holder[chunk_indices[0]]:
+            return self._context.held_state.get_compute_bytes(chunk_indices)
+        return self._context.weights.get_chunks(chunk_indices)

@@ -1,1 +1,0 @@
-"""One worker's share of a step, without I/O."""

@@ -1,0 +1,235 @@
+"""Authenticated TCP connections between workers: ring links and request connections.
+
+With credentials, every connection starts with a mutual TLS handshake. A ring link inside one
+machine continues in plaintext after it, since its bytes never leave the host.
+"""
+
+import contextlib
+import hashlib
+import logging
+import socket
+import ssl
+import struct
+import threading
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from exactring.transport.connection import Connection
+
+_MAGIC = b"EXRING\x00\x02"  # ends with the format version
+_HELLO = struct.Struct("<8sB8sQI")  # magic, purpose, run digest, generation, link id
+_REQUEST, _REMOTE_LINK, _LOCAL_LINK = range(3)
+_KEEP_TLS, _DROP_TLS = b"\x00", b"\x01"
+_HANDSHAKE_TIMEOUT_S = 30.0
+_ACCEPT_RETRY_INTERVAL_S = 0.05
+_MAX_HANDSHAKE_COUNT = 256
+_MAX_UNCLAIMED_GENERATIONS = 4
+_MAX_UNCLAIMED_LINKS = 2048
+
+_logger = logging.getLogger(__name__)
+
+
+class TlsContexts(NamedTuple):
+    server: ssl.SSLContext
+    client: ssl.SSLContext
+
+
+class GenerationKey(NamedTuple):
+    run_digest: bytes
+    generation: int
+
+
+def make_generation_key(run_key: str, generation: int) -> GenerationKey:
+    return GenerationKey(hashlib.sha256(run_key.encode()).digest()[:8], generation)
+
+
+def open_request_connection(
+    host: str, port: int, tls: TlsContexts | None, timeout_s: float
+) -> Connection:
+    """Connect to the handle_request of the Endpoint at host and port."""
+    hello = _HELLO.pack(_MAGIC, _REQUEST, b"", 0, 0)
+    return _dial(host, port, tls, timeout_s, hello, lambda _: None)
+
+
+def open_link(
+    host: str,
+    port: int,
+    tls: TlsContexts | None,
+    timeout_s: float,
+    *,
+    key: GenerationKey,
+    link_id: int,
+    is_local: bool,
+    register: Callable[[Connection], None],
+) -> Connection:
+    """Open a one-way ring link. register gets the connection before anything can block on it."""
+    hello = _HELLO.pack(_MAGIC, _LOCAL_LINK if is_local else _REMOTE_LINK, *key, link_id)
+    return _dial(host, port, tls, timeout_s, hello, register)
+
+
+def _dial(
+    host: str,
+    port: int,
+    tls: TlsContexts | None,
+    timeout_s: float,
+    hello: bytes,
+    register: Callable[[Connection], None],
+) -> Connection:
+    connection = Connection(socket.socket(_get_address_family(host)))
+    try:
+        register(connection)
+        _configure_socket(connection.socket, timeout_s)
+        connection.connect((host, port))
+        if tls is not None:
+            connection.start_tls(tls.client, host)
+        connection.send_frame(hello)
+        if connection.receive_frame(len(_DROP_TLS)) == _DROP_TLS:
+            connection.drop_tls()
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+def _get_address_family(host: str) -> socket.AddressFamily:
+    return socket.AF_INET6 if ":" in host else socket.AF_INET
+
+
+def _configure_socket(stream: socket.socket, timeout_s: float) -> None:
+    stream.settimeout(timeout_s)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+
+
+class Endpoint:
+    """A worker's listener. It outlives generations, so a link may arrive before its ring exists."""
+
+    def __init__(
+        self,
+        host: str,
+        port: int,
+        tls: TlsContexts | None,
+        handle_request: Callable[[Connection], None],
+    ) -> None:
+        self.tls = tls
+        self._handle_request = handle_request
+        self._listener = socket.create_server(
+            (host, port), family=_get_address_family(host), backlog=1024
+        )
+        self.port: int = self._listener.getsockname()[1]
+        self._lock = threading.Lock()
+        self._is_closed = False
+        self._handshakes: dict[Connection, None] = {}  # oldest first
+        self._requests: set[Connection] = set()
+        self._unclaimed_links: dict[GenerationKey, dict[int, Connection]] = {}
+        self._link_handlers: dict[GenerationKey, Callable[[int, Connection], None]] = {}
+        self._thread = threading.Thread(target=self._accept_connections, name="accept", daemon=True)
+        self._thread.start()
+
+    def claim_links(self, key: GenerationKey, adopt: Callable[[int, Connection], None]) -> None:
+        """Pass each link of the generation, past or future, to adopt(link_id, connection)."""
+        with self._lock:
+            self._link_handlers[key] = adopt
+            links = self._unclaimed_links.pop(key, {})
+        for link_id, connection in links.items():
+            adopt(link_id, connection)
+
+    def release_links(self, key: GenerationKey) -> None:
+        with self._lock:
+            self._link_handlers.pop(key, None)
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            connections = [*self._handshakes, *self._requests]
+            while self._unclaimed_links:
+                connections += self._unclaimed_links.popitem()[1].values()
+        with contextlib.suppress(OSError):
+            self._listener.shutdown(socket.SHUT_RDWR)
+        self._thread.join()
+        self._listener.close()
+        for connection in connections:
+            connection.close()
+
+    def _accept_connections(self) -> None:
+        while not self._is_closed:
+            try:
+                connection = Connection(self._listener.accept()[0])
+            except OSError:  # closed, or out of file descriptors for now
+                if not self._is_closed:
+                    time.sleep(_ACCEPT_RETRY_INTERVAL_S)
+                continue
+            with self._lock:
+                self._handshakes[connection] = None
+                # Evicting the oldest keeps idle strangers from locking real peers out.
+                if len(self._handshakes) > _MAX_HANDSHAKE_COUNT:
+                    oldest = next(iter(self._handshakes))
+                    del self._handshakes[oldest]
+                    oldest.close()
+            threading.Thread(
+                target=self._serve_connection, args=(connection,), name="serve", daemon=True
+            ).start()
+
+    def _serve_connection(self, connection: Connection) -> None:
+        try:
+            purpose, key, link_id = self._run_handshake(connection)
+        except (OSError, ValueError, struct.error) as error:
+            _logger.debug("refused a connection: %s", error)
+            connection.close()
+            return
+        finally:
+            with self._lock:
+                self._handshakes.pop(connection, None)
+        if purpose == _REQUEST:
+            self._serve_requests(connection)
+        else:
+            self._deliver_link(key, link_id, connection)
+
+    def _run_handshake(self, connection: Connection) -> tuple[int, GenerationKey, int]:
+        _configure_socket(connection.socket, _HANDSHAKE_TIMEOUT_S)
+        if self.tls is not None:
+            connection.start_tls(self.tls.server, None)
+        hello = connection.receive_frame(_HELLO.size)
+        magic, purpose, run_digest, generation, link_id = _HELLO.unpack(hello)
+        if magic != _MAGIC or purpose > _LOCAL_LINK:
+            raise ValueError(f"unknown magic {magic!r} or purpose {purpose}")
+        drops_tls = self.tls is not None and purpose == _LOCAL_LINK and connection.is_within_host()
+        connection.send_frame(_DROP_TLS if drops_tls else _KEEP_TLS)
+        if drops_tls:
+            connection.drop_tls()
+        connection.socket.settimeout(None)
+        return purpose, GenerationKey(run_digest, generation), link_id
+
+    def _serve_requests(self, connection: Connection) -> None:
+        with self._lock:
+            self._requests.add(connection)
+        try:
+            if not self._is_closed:
+                self._handle_request(connection)
+        except OSError as error:
+            _logger.debug("a request connection ended: %s", error)
+        finally:
+            connection.close()
+            with self._lock:
+                self._requests.discard(connection)
+
+    def _deliver_link(self, key: GenerationKey, link_id: int, connection: Connection) -> None:
+        with self._lock:
+            adopt = self._link_handlers.get(key)
+            if adopt is None:
+                self._keep_unclaimed_link(key, link_id, connection)
+                return
+        adopt(link_id, connection)
+
+    def _keep_unclaimed_link(
+        self, key: GenerationKey, link_id: int, connection: Connection
+    ) -> None:
+        links = self._unclaimed_links.setdefault(key, {})
+        if self._is_closed or link_id in links or len(links) >= _MAX_UNCLAIMED_LINKS:
+            connection.close()
+            return
+        links[link_id] = connection
+        if len(self._unclaimed_links) > _MAX_UNCLAIMED_GENERATIONS:
+            for stale in self._unclaimed_links.pop(next(iter(self._unclaimed_links))).values():
+                stale.close()

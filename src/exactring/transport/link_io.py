@@ -1,0 +1,309 @@
+"""The two ends of a one-way link, and the thread that serves their sockets.
+
+A compute thread writes its own frames, which spreads the cost of TLS. An I/O thread reads,
+writes what a full socket refused, sends pings and times out silent links. A worker's only task
+thread does the reading and writing itself between its tasks, because two threads would hand each
+other the GIL at every TLS record (journal/link-io.md).
+"""
+
+import contextlib
+import os
+import select
+import socket
+import ssl
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from typing import Protocol
+
+import numpy as np
+
+from exactring.codec.packing import MalformedFrame
+from exactring.job.arrays import Bytes
+from exactring.transport.connection import Connection
+from exactring.transport.errors import LinkError, RingAborted
+from exactring.transport.frames import (
+    HEADER,
+    Frame,
+    Header,
+    Kind,
+)
+
+_PINGS_PER_TIMEOUT = 4
+_MAX_BACKLOG_BYTES = 64 << 20
+_MAX_JOINED_BYTES = 32 << 10
+_TLS_RECORD_BYTES = 16 << 10
+_WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+NO_PAYLOAD = np.empty(0, np.uint8)
+
+
+class FrameSink(Protocol):
+    """The receiver of frames and failures. I/O threads call it, so it must not block."""
+
+    def check_header(self, header: Header) -> None:
+        """Raise MalformedFrame unless the payload may be allocated and read."""
+
+    def deliver(self, frame: Frame) -> None: ...
+
+    def fail(self, error: BaseException) -> None: ...
+
+    def fail_after(self, collective: int, error: BaseException) -> None: ...
+
+
+class IncomingLink:
+    def __init__(
+        self,
+        peer: int,
+        connection: Connection,
+        decode: Callable[[memoryview], Header],
+        sink: FrameSink,
+    ) -> None:
+        self.peer, self.connection = peer, connection
+        self.last_activity_s = time.monotonic()
+        self._decode, self._sink = decode, sink
+        self._header_buffer = memoryview(bytearray(HEADER.size))
+        self._unfilled = self._header_buffer
+        self._frame: Frame | None = None
+
+    def read_frames(self) -> bool:
+        """Read the rest of a frame, or what has arrived. Return false after the peer's goodbye."""
+        self.last_activity_s = time.monotonic()
+        stream = self.connection.socket
+        while True:
+            while self._unfilled:
+                try:
+                    byte_count = stream.recv_into(self._unfilled)
+                except _WOULD_BLOCK:
+                    return True
+                if not byte_count:
+                    raise ConnectionResetError("the peer closed the connection")
+                self._unfilled = self._unfilled[byte_count:]
+            if self._frame is not None:
+                self._sink.deliver(self._frame)
+                self._frame, self._unfilled = None, self._header_buffer
+                # The poller reports further bytes, unless TLS has already decrypted them.
+                if not (isinstance(stream, ssl.SSLSocket) and stream.pending()):
+                    return True
+            elif not self._start_frame(self._decode(self._header_buffer)):
+                return False
+
+    def _start_frame(self, header: Header) -> bool:
+        if header.key.kind > Kind.GOODBYE:
+            self._sink.check_header(header)
+            self._frame = Frame(header, np.empty(header.payload_bytes, np.uint8))
+            self._unfilled = self._frame.payload.data
+            return True
+        if header.payload_bytes:
+            raise MalformedFrame(f"a frame of kind {header.key.kind} has a payload")
+        self._unfilled = self._header_buffer
+        if header.key.kind == Kind.GOODBYE:
+            error = RingAborted(f"rank {self.peer} left the generation")
+            self._sink.fail_after(header.collective, error)
+        return header.key.kind == Kind.PING
+
+
+class OutgoingLink:
+    """A failed write only closes the link: the receiver, or its other neighbours, report it."""
+
+    def __init__(self, connection: Connection, io_thread: "IoThread") -> None:
+        self.connection = connection
+        self.sent_byte_count = 0
+        self._io_thread = io_thread
+        self._changed = threading.Condition(threading.Lock())
+        self._urgent: deque[list[memoryview]] = deque()
+        self._bulk: deque[list[memoryview]] = deque()
+        self._current: list[memoryview] = []
+        self._backlog_bytes = 0
+        self._is_broken = self._is_discarding = self._is_corked = False
+        # The one thread that sets this writes until the queues are empty or the socket is full.
+        self._has_writer = False
+
+    def send(self, header: bytes, payload: Bytes, is_urgent: bool) -> None:
+        if len(payload) <= _MAX_JOINED_BYTES:
+            buffers = [memoryview(header + payload.data)]
+        else:
+            buffers = [memoryview(header), payload.data]
+        with self._changed:
+            while not is_urgent and self._backlog_bytes > _MAX_BACKLOG_BYTES:
+                self._io_thread.resume_serving()
+                self._changed.wait()
+            if self._is_broken or (self._is_discarding and not is_urgent):
+                return
+            (self._urgent if is_urgent else self._bulk).append(buffers)
+            self._backlog_bytes += len(header) + len(payload)
+            self.sent_byte_count += len(header) + len(payload)
+            if self._has_writer:
+                return
+            self._has_writer = True
+        self.write_frames()
+
+    def write_frames(self) -> None:
+        try:
+            while self._current or self._take_next_frame():
+                self._write_current_frame()
+        except _WOULD_BLOCK:
+            self._io_thread.watch_until_writable(self)
+        except OSError:
+            self._is_broken = True
+            self.discard_bulk_frames()
+
+    def wait_until_sent(self, deadline_s: float) -> None:
+        with self._changed:
+            self._changed.wait_for(
+                lambda: self._is_broken or not self._has_writer, deadline_s - time.monotonic()
+            )
+
+    def discard_bulk_frames(self) -> None:
+        """Drop them from now on. Urgent frames, such as the goodbye, still go out."""
+        with self._changed:
+            self._is_discarding = True
+            self._backlog_bytes = 0
+            self._bulk.clear()
+            self._changed.notify_all()
+
+    def _take_next_frame(self) -> bool:
+        with self._changed:
+            queue = self._urgent or self._bulk
+            self._current = queue.popleft() if queue else []
+            self._backlog_bytes -= sum(map(len, self._current))
+            self._has_writer = bool(self._current)
+            self._changed.notify_all()
+            return self._has_writer
+
+    def _write_current_frame(self) -> None:
+        stream, buffers = self.connection.socket, self._current
+        # After a refusal, TLS needs the same buffer again, which this provides.
+        is_tls = isinstance(stream, ssl.SSLSocket)
+        # Each TLS record is a system call of its own, and would leave as a short packet.
+        self._set_cork(is_tls and sum(map(len, buffers)) > _TLS_RECORD_BYTES)
+        while buffers:
+            byte_count = stream.send(buffers[0]) if is_tls else stream.sendmsg(buffers)
+            while buffers and byte_count >= len(buffers[0]):
+                byte_count -= len(buffers.pop(0))
+            if byte_count:
+                buffers[0] = buffers[0][byte_count:]
+        self._set_cork(False)
+
+    def _set_cork(self, is_corked: bool) -> None:
+        if is_corked != self._is_corked:
+            self.connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, is_corked)
+            self._is_corked = is_corked
+
+
+class IoThread:
+    """One other thread may serve the sockets for a while. This one then only checks the links."""
+
+    def __init__(self, timeout_s: float, ping: bytes, sink: FrameSink) -> None:
+        self._timeout_s, self._ping, self._sink = timeout_s, ping, sink
+        self._poller = select.epoll()
+        self._wake_event = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        self._poller.register(self._wake_event, select.EPOLLIN)
+        self._incoming: dict[int, IncomingLink] = {}
+        self._outgoing: list[OutgoingLink] = []
+        self._full_links: dict[int, OutgoingLink] = {}
+        self._serve_lock, self._watch_lock = threading.Lock(), threading.Lock()
+        self._is_serving, self._is_stopped = threading.Event(), False
+        self._is_serving.set()
+        self._thread = threading.Thread(target=self._run_io_loop, name="ring-io", daemon=True)
+        self._thread.start()
+
+    def add_incoming(self, link: IncomingLink) -> None:
+        link.connection.socket.setblocking(False)
+        self._incoming[link.connection.socket.fileno()] = link
+        self._poller.register(link.connection.socket, select.EPOLLIN)
+
+    def add_outgoing(self, connection: Connection) -> OutgoingLink:
+        connection.socket.setblocking(False)
+        self._outgoing.append(link := OutgoingLink(connection, self))
+        return link
+
+    def watch_until_writable(self, link: OutgoingLink) -> None:
+        # A hang-up is reported even without a request, so a link is registered only while full.
+        with self._watch_lock:
+            self._full_links[link.connection.socket.fileno()] = link
+            self._poller.register(link.connection.socket, select.EPOLLOUT)
+
+    def serve_sockets(self, should_wait: bool) -> float:
+        """Serve the ready sockets, in place of the I/O thread until resume_serving.
+
+        should_wait waits for one, or for wake_server. It is only safe after a call without it.
+        Return the seconds of waiting.
+        """
+        if self._is_serving.is_set():
+            self._is_serving.clear()
+        start_s = time.perf_counter()
+        events = self._poller.poll(None if should_wait else 0)
+        wait_s = time.perf_counter() - start_s
+        self._serve_events(events)
+        return wait_s
+
+    def resume_serving(self) -> None:
+        self._is_serving.set()
+
+    def wake_server(self) -> None:
+        os.eventfd_write(self._wake_event, 1)
+
+    def stop(self) -> None:
+        self._is_stopped = True
+        self.resume_serving()
+        self.wake_server()
+        self._thread.join()
+        self._poller.close()
+        os.close(self._wake_event)
+
+    def _run_io_loop(self) -> None:
+        interval_s = self._timeout_s / _PINGS_PER_TIMEOUT
+        next_check_s = time.monotonic() + interval_s
+        try:
+            while not self._is_stopped:
+                if not self._is_serving.is_set():
+                    self._is_serving.wait(next_check_s - time.monotonic())
+                # Silence is judged as of the time before the poll, so that a pause of this
+                # process is never blamed on a peer.
+                now_s = time.monotonic()
+                events = self._poller.poll(max(0.0, next_check_s - now_s))
+                self._serve_events(events)
+                if events and not self._is_serving.is_set():
+                    self.wake_server()  # it may be waiting for one of these events
+                if now_s >= next_check_s:
+                    next_check_s = now_s + interval_s
+                    self._check_links(now_s)
+        except BaseException as error:
+            self._sink.fail(error)
+
+    def _serve_events(self, events: list[tuple[int, int]]) -> None:
+        """Both threads may get the same event, so each must be harmless when it is repeated."""
+        with self._serve_lock:
+            for descriptor, _ in events:
+                if descriptor in self._incoming:
+                    self._read_link(descriptor)
+                elif descriptor in self._full_links:
+                    self._write_link(descriptor)
+                elif descriptor == self._wake_event:
+                    with contextlib.suppress(BlockingIOError):
+                        os.eventfd_read(descriptor)
+
+    def _write_link(self, descriptor: int) -> None:
+        with self._watch_lock:
+            self._poller.unregister(descriptor)
+            link = self._full_links.pop(descriptor)
+        link.write_frames()
+
+    def _read_link(self, descriptor: int) -> None:
+        link = self._incoming[descriptor]
+        try:
+            if link.read_frames():
+                return
+        except (OSError, MalformedFrame) as error:
+            self._sink.fail(LinkError(link.peer, str(error)))
+        self._poller.unregister(descriptor)
+        del self._incoming[descriptor]
+
+    def _check_links(self, now_s: float) -> None:
+        for outgoing in list(self._outgoing):
+            outgoing.send(self._ping, NO_PAYLOAD, is_urgent=True)
+        for link in list(self._incoming.values()):
+            if now_s - link.last_activity_s > self._timeout_s:
+                reason = f"silent for link_timeout_s={self._timeout_s}"
+                self._sink.fail(LinkError(link.peer, reason, is_silent=True))

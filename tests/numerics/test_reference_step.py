@@ -1,0 +1,102 @@
+"""The product against the reference that is written from the specification."""
+
+from decimal import Decimal
+
+import pytest
+
+from exactring.errors import OverflowRefusal
+from exactring.job.arrays import MAX_SAMPLE_WEIGHT
+from exactring.job.spec import OptimizerSpec
+from exactring.kernels.backend import BACKEND_VARIABLE, list_backend_names
+from exactring.numerics.sampling.schedule import Schedule
+from tests.support.held_states import assert_equal_to_reference
+from tests.support.jobs import build_job
+from tests.support.step_reference import ReferenceTrainer
+from tests.support.training_runs import build_trainer
+
+HIGH_RATE = OptimizerSpec(learning_rate=Decimal("0.3"), decay="constant", warmup_steps=0)
+WARM_UP = OptimizerSpec(learning_rate=Decimal("0.02"), warmup_steps=3, weight_decay=Decimal(1))
+
+# name: (job options, largest sample weight)
+CASES = {
+    "defaults": ({}, None),
+    "residual": ({"hidden_sizes": (24, 24, 24, 7), "residual": True, "optimizer": WARM_UP}, None),
+    "dropout": ({"dropout": Decimal("0.3"), "optimizer": WARM_UP}, None),
+    "sample_weights": ({}, MAX_SAMPLE_WEIGHT // 4),
+    "all_options": ({"hidden_sizes": (17, 17), "residual": True, "dropout": Decimal("0.1")}, 999),
+    "no_embeddings": ({"categorical_cardinalities": ()}, None),
+    "no_numeric_columns": ({"numeric_column_count": 0, "embedding_size": 19}, None),
+    "single_units": ({"hidden_sizes": (1, 1), "embedding_size": 1, "global_batch_size": 1}, None),
+    "several_tiles": ({"hidden_sizes": (259, 3), "global_batch_size": 9, "steps": 3}, None),
+    "bounds_reached": (
+        {
+            "optimizer": HIGH_RATE,
+            "residual": True,
+            "hidden_sizes": (40, 40),
+            "numeric_column_count": 30,
+        },
+        None,
+    ),
+}
+
+
+def build_small_job(**options):
+    defaults = {
+        "steps": 8,
+        "global_batch_size": 37,
+        "numeric_column_count": 3,
+        "categorical_cardinalities": (5, 300),
+        "hidden_sizes": (21, 18),
+        "embedding_size": 5,
+    }
+    return build_job(**defaults | options)
+
+
+def read_step_batch(trainer, source):
+    samples = Schedule(trainer.job).select_samples(trainer.step + 1, trainer.cursor)
+    return source.read_batch(samples.get_indices(0, samples.sample_count))
+
+
+def compare_steps(trainer, source):
+    """Run both to the end of the job; return the bound counts of each step."""
+    reference, bound_counts = ReferenceTrainer(trainer.job), []
+    while trainer.step < trainer.job.steps:
+        expected = reference.run_step(read_step_batch(trainer, source))
+        summary = trainer.run_step()
+        assert (summary.loss, summary.bound_counts) == expected, f"step {trainer.step}"
+        bound_counts.append(summary.bound_counts)
+    assert_equal_to_reference(trainer.held_state, trainer.layout, reference.state)
+    return bound_counts
+
+
+@pytest.mark.parametrize("backend", list_backend_names())
+@pytest.mark.parametrize("case", CASES)
+def test_steps_equal_the_reference(case, backend, monkeypatch):
+    monkeypatch.setenv(BACKEND_VARIABLE, backend)
+    options, max_weight = CASES[case]
+    job = build_small_job(**options)
+    bound_counts = compare_steps(*build_trainer(job, max_weight))
+    if case == "bounds_reached":
+        assert all(any(counts[name] for counts in bound_counts) for name in bound_counts[0])
+
+
+@pytest.mark.slow
+def test_run_past_the_bias_correction_equals_the_reference():
+    job = build_small_job(steps=2200, global_batch_size=16, **CASES["all_options"][0])
+    compare_steps(*build_trainer(job, 999))
+
+
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_overflow_stops_where_the_reference_does_and_keeps_the_step_before(thread_count):
+    job = build_small_job(optimizer=HIGH_RATE, steps=50, global_batch_size=64)
+    trainer, source = build_trainer(job, MAX_SAMPLE_WEIGHT, thread_count)
+    reference, digest = ReferenceTrainer(trainer.job), None
+    with pytest.raises(OverflowError):
+        while trainer.step < job.steps:
+            digest = trainer.compute_weights_digest()
+            reference.run_step(read_step_batch(trainer, source))
+            trainer.run_step()
+    for _ in range(2):
+        with pytest.raises(OverflowRefusal, match=f"step {reference.step}: .*learning_rate"):
+            trainer.run_step()
+        assert trainer.compute_weights_digest() == digest

@@ -1,0 +1,88 @@
+import functools
+
+import numpy as np
+import pytest
+
+from exactring.cluster.network.certificates import create_credentials
+from exactring.cluster.network.credentials import load_tls_contexts
+from exactring.data.source import open_source
+from exactring.kernels.threads import ThreadPool
+from exactring.step import dense_flow, frame_coalescer
+from exactring.step.local_trainer import LocalTrainer
+from tests.support.jobs import build_job
+from tests.support.rings import start_cluster
+
+STEP_COUNT = 3
+JOBS = {
+    "mixed": build_job(hidden_sizes=(300, 530), categorical_cardinalities=(50, 140_000, 7)),
+    "dense": build_job(categorical_cardinalities=(), global_batch_size=3),
+}
+
+
+@functools.cache
+def train_locally(job_name):
+    job = JOBS[job_name]
+    trainer = LocalTrainer(job, open_source(job, None), ThreadPool(1))
+    digests = [trainer.compute_weights_digest()]
+    for _ in range(STEP_COUNT):
+        trainer.run_step()
+        digests.append(trainer.compute_weights_digest())
+    return digests, trainer.weights.get_chunks(np.arange(trainer.layout.chunk_count))
+
+
+def check_training(job_name, machines, **options):
+    expected_digests, expected_weights = train_locally(job_name)
+    with start_cluster(JOBS[job_name], machines, **options) as cluster:
+        for step in range(1, STEP_COUNT + 1):
+            outcomes = cluster.run_all(lambda worker, step=step: worker.run_step(step))
+            for outcome in outcomes:
+                assert outcome.digest == expected_digests[step]
+                assert outcome.notes.tolist() == [[rank, step] for rank in range(len(outcomes))]
+                assert np.array_equal(outcome.statistics, outcomes[0].statistics)
+        digests = cluster.run_all(lambda worker: worker.ring.synchronize_weights(STEP_COUNT))
+        assert set(digests) == {expected_digests[-1]}
+        for worker, member in zip(cluster.workers, cluster.plan.members, strict=True):
+            assert worker.ring.is_update_complete(STEP_COUNT)
+            weights = worker.weights.get_chunks(np.arange(worker.layout.chunk_count))
+            assert np.array_equal(weights, expected_weights) == member.computes
+
+
+@pytest.mark.parametrize(
+    ("machines", "options"),
+    [
+        (["c"], {"replica_count": 1}),
+        (["c", "h"], {}),
+        (["c", "h"], {"thread_count": 3}),
+        (["c", "c", "h"], {"thread_count": 8}),
+        (["cc", "cc"], {"thread_count": 2}),
+        (["h", "h", "cc", "hc"], {}),
+        (["ccc", "cc", "cc"], {"replica_count": 3}),
+        (["ccccccc", "c", "cc"], {}),
+        (["c"] * 13, {"replica_count": 3}),
+        (["cccccc", "cc", "c", "c"], {"shape": "rings", "replica_count": 3}),
+        (["ccc", "cc", "cc"], {"shape": "flat"}),
+        (["ccc", "cc", "h"], {"shape": "flat", "replica_count": "all"}),
+        (["ccc", "cc"], {"replica_count": "all"}),
+    ],
+    ids=str,
+)
+def test_every_ring_shape_equals_one_process(machines, options):
+    check_training("mixed", machines, **options)
+
+
+def test_fewer_samples_and_chunks_than_workers():
+    check_training("dense", ["cccc", "cccc", "ccc"], replica_count=3)
+
+
+@pytest.mark.parametrize(("machines", "thread_count"), [(["cc", "c", "c"], 1), (["c", "c"], 4)])
+def test_training_over_tls(tmp_path, machines, thread_count):
+    create_credentials(tmp_path / "credentials")
+    tls = load_tls_contexts(tmp_path / "credentials")
+    check_training("mixed", machines, thread_count=thread_count, tls=tls)
+
+
+def test_many_waves_and_frames(monkeypatch):
+    monkeypatch.setattr(dense_flow, "_MIN_WAVE_VALUE_COUNT", 1)
+    monkeypatch.setattr(dense_flow, "_BATCH_VALUES_PER_THREAD", 10_000)
+    monkeypatch.setattr(frame_coalescer, "MAX_BUNDLE_VALUE_COUNT", 20_000)
+    check_training("mixed", ["ccc", "c", "cc"], thread_count=2, replica_count=3)

@@ -1,0 +1,80 @@
+"""Random models on random clusters, with random slices, equal one process."""
+
+import contextlib
+import random
+
+import numpy as np
+import pytest
+
+from exactring.data.source import open_source
+from exactring.kernels.threads import ThreadPool
+from exactring.numerics.slice_trainer import SliceTrainer
+from exactring.step.local_trainer import LocalTrainer
+from tests.support.jobs import build_job
+from tests.support.rings import RingCluster, build_members
+
+
+def draw_job(generator):
+    widths = [1, 7, 64, 255, 257, 530, 1025]
+    return build_job(
+        hidden_sizes=generator.choices(widths, k=generator.randint(1, 4)),
+        categorical_cardinalities=generator.choice([(), (3,), (50, 140_000, 7), (4000,) * 9]),
+        embedding_size=generator.choice([1, 3, 16, 19]),
+        global_batch_size=generator.choice([1, 5, 100, 700, 2500]),
+        residual=generator.random() < 0.5,
+    )
+
+
+def draw_cluster(generator, job):
+    machines = [
+        "".join(generator.choices("cch", k=generator.randint(1, 3)))
+        for _ in range(generator.randint(2, 4))
+    ]
+    machines[0] += "c"
+    members = [
+        member._replace(thread_count=generator.choice([1, 2, 5, 9]))
+        for member in build_members(machines)
+    ]
+    replica_count = generator.choice([2, min(3, len(machines)), "all"])
+    shape = generator.choice(["auto", "auto", "flat"])
+    cluster = RingCluster(job, members, replica_count=replica_count, shape=shape)
+    for worker in cluster.workers:
+        options = generator.choice([None, 97, 300]), generator.choice([None, True, False])
+        worker.trainer = SliceTrainer(job, worker.layout, worker.weights, worker.pool, *options)
+    return cluster
+
+
+def run_slice(worker, step, slices):
+    samples = worker.schedule.select_samples(step, worker.schedule.find_cursor(step - 1))
+
+    def read_batch(start, stop):
+        return worker.source.read_batch(samples.get_indices(start, stop), worker.pool.get_context())
+
+    worker.trainer.run_forward(step, *slices.get(worker.rank, (0, 0)), read_batch)
+    digest = worker.ring.run_step(step, lambda: np.array([0])).digest
+    worker.held_state.commit()
+    return digest
+
+
+@pytest.mark.parametrize(
+    "seed", [*range(3), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(3, 30))]
+)
+def test_a_random_cluster_equals_one_process(seed):
+    generator = random.Random(seed)
+    job = draw_job(generator)
+    reference, size = (
+        LocalTrainer(job, open_source(job, None), ThreadPool(1)),
+        job.global_batch_size,
+    )
+    with contextlib.closing(draw_cluster(generator, job)) as cluster:
+        cluster.run_all(lambda worker: worker.initialize_state(cluster.plan))
+        cluster.start_generation(0)
+        ranks = [rank for rank, member in enumerate(cluster.plan.members) if member.computes]
+        for step in range(1, 5):
+            cuts = [generator.choice([0, size, generator.randint(0, size)]) for _ in ranks[1:]]
+            edges = [0, *sorted(cuts), size]
+            slices = {rank: edges[index : index + 2] for index, rank in enumerate(ranks)}
+            digests = cluster.run_all(lambda w, s=step, c=slices: run_slice(w, s, c))
+            reference.run_step()
+            assert set(digests) == {reference.compute_weights_digest()}
+        assert set(cluster.run_all(lambda w: w.ring.synchronize_weights(4))) == set(digests)

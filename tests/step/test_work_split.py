@@ -1,0 +1,44 @@
+import numpy as np
+import pytest
+
+from exactring.step.work_split import WorkSplit
+
+
+def list_sizes(split, worker_count):
+    slices = [split.get_slice(rank) for rank in range(worker_count)]
+    assert [start for start, _ in slices] == [0] + [stop for _, stop in slices[:-1]]
+    return np.array([stop - start for start, stop in slices])
+
+
+@pytest.mark.parametrize("sample_count", [3, 100, 2_097_152])
+def test_slices_cover_the_batch_whatever_the_times(sample_count):
+    random = np.random.default_rng(sample_count)
+    thread_counts = np.array([1, 0, 4, 1, 16, 2, 0])
+    split = WorkSplit(thread_counts, sample_count)
+    for _ in range(50):
+        sizes = list_sizes(split, len(thread_counts))
+        assert sizes.sum() == sample_count
+        assert (sizes[thread_counts == 0] == 0).all()
+        split.record_times(*random.integers(0, 10**9, (2, len(thread_counts))))
+
+
+def test_half_speed_worker_gets_half_the_samples():
+    costs = np.array([200] + [100] * 15)
+    split = WorkSplit(np.ones(16, np.int64), 65_536)
+    for _ in range(10):
+        times = list_sizes(split, 16) * costs
+        split.record_times(times, times)
+    times = list_sizes(split, 16) * costs
+    assert times.max() < 1.03 * times.min()
+    assert split.list_slow_ranks() == [0]
+
+
+def test_fixed_work_moves_samples_but_does_not_make_a_worker_slow():
+    fixed_times = np.array([300_000] + [100_000] * 15)
+    split = WorkSplit(np.ones(16, np.int64), 65_536)
+    for _ in range(60):
+        compute_times = list_sizes(split, 16) * 100
+        split.record_times(compute_times, compute_times + fixed_times)
+    times = list_sizes(split, 16) * 100 + fixed_times
+    assert times.max() < 1.03 * times.min()
+    assert split.list_slow_ranks() == []
