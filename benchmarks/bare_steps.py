@@ -45,13 +45,13 @@ def time_steps(job_path: Path, seconds: float) -> Throughput:
 
     def run_step(step: int) -> None:
         samples = schedule.select_samples(step, schedule.find_cursor(step - 1))
-        trainer.run_forward(
+        trainer.start_slice(
             step,
             0,
             samples.sample_count,
             lambda start, stop: source.read_batch(samples.get_indices(start, stop), context),
         )
-        trainer.run_backward(0)
+        trainer.run_layers(0)
         row_update = pool.start_task(lambda: update_rows(step))
         arrays = trainer.describe_gradients(0), state.describe_arrays(step), state.trees.arrays
         process_chunks(context, batch, no_payloads, *arrays)

@@ -103,9 +103,9 @@ def run_process(options, barrier, results):
         times = [time.perf_counter()]
         weights.add_dense_differences(chunks, differences)
         times.append(time.perf_counter())
-        trainer.run_forward(step + 1, 0, options.samples, read_batch)
+        trainer.start_slice(step + 1, 0, options.samples, read_batch)
         times.append(time.perf_counter())
-        trainer.run_backward(0)
+        trainer.run_layers(0)
         trainer.get_embedding_gradients()
         times.append(time.perf_counter())
         pool.run_tasks(compute_gradients, options.threads)

@@ -71,9 +71,9 @@ def double_segment():
     from exactring.numerics.model.weight_gradients import compute_gradients
     from exactring.numerics.slice_trainer import SliceTrainer
 
-    real_forward, real_describe = SliceTrainer.run_forward, SliceTrainer.describe_gradients
+    real_forward, real_describe = SliceTrainer.start_slice, SliceTrainer.describe_gradients
 
-    def run_forward(self, step, start, *arguments):
+    def start_slice(self, step, start, *arguments):
         self.is_faulty = step == FAULTY_STEP and start > 0
         real_forward(self, step, start, *arguments)
 
@@ -85,7 +85,7 @@ def double_segment():
             return gradients._replace(earlier_sums=sums)
         return gradients
 
-    SliceTrainer.run_forward = run_forward
+    SliceTrainer.start_slice = start_slice
     SliceTrainer.describe_gradients = describe_gradients
 
 

@@ -102,8 +102,8 @@ def test_sparse_rows_are_refused_or_inside_their_tables(fuzzer):
 
 
 def describe_outcome(outcome):
-    statistics, update_counts, digest, notes = outcome
-    return statistics.tolist(), update_counts.tolist(), digest, notes.tolist()
+    statistics, update_counts, digest, worker_reports = outcome
+    return statistics.tolist(), update_counts.tolist(), digest, worker_reports.tolist()
 
 
 def test_a_damaged_frame_fails_the_step_or_changes_nothing(fuzzer, monkeypatch):

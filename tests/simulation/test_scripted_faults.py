@@ -7,8 +7,8 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.control import pacing, roster
-from exactring.cluster.control.blame import MAX_ERRORS_WITHOUT_PROGRESS
+from exactring.cluster.control import recovery_timers, roster
+from exactring.cluster.control.failure_policy import MAX_ERRORS_WITHOUT_PROGRESS
 from exactring.cluster.record import MachineId
 from exactring.cluster.worker.connection import CONNECT_TIMEOUT
 from exactring.job.spec import Exclusion, hash_job
@@ -212,7 +212,7 @@ def wait_for_next_plan(world, worker, timeout_s):
     return worker.plan
 
 
-@pytest.mark.parametrize("partition_s", [1.5, 2 * pacing.MAX_SETTLE_WAIT])
+@pytest.mark.parametrize("partition_s", [1.5, 2 * recovery_timers.MAX_SETTLE_WAIT])
 def test_unsaved_steps_survive_staggered_reconnections(partition_s):
     world = partition_exclusive_leader(partition_s)
     holders, others = split_workers(world)

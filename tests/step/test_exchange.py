@@ -37,7 +37,9 @@ def check_training(job_name, machines, **options):
             outcomes = cluster.run_all(lambda worker, step=step: worker.run_step(step))
             for outcome in outcomes:
                 assert outcome.digest == expected_digests[step]
-                assert outcome.notes.tolist() == [[rank, step] for rank in range(len(outcomes))]
+                assert outcome.worker_reports.tolist() == [
+                    [rank, step] for rank in range(len(outcomes))
+                ]
                 assert np.array_equal(outcome.statistics, outcomes[0].statistics)
         digests = cluster.run_all(lambda worker: worker.ring.synchronize_weights(STEP_COUNT))
         assert set(digests) == {expected_digests[-1]}
@@ -84,5 +86,5 @@ def test_training_over_tls(tmp_path, machines, thread_count):
 def test_many_waves_and_frames(monkeypatch):
     monkeypatch.setattr(dense_flow, "_MIN_WAVE_VALUE_COUNT", 1)
     monkeypatch.setattr(dense_flow, "_BATCH_VALUES_PER_THREAD", 10_000)
-    monkeypatch.setattr(frame_coalescer, "MAX_BUNDLE_VALUE_COUNT", 20_000)
+    monkeypatch.setattr(frame_coalescer, "MAX_FRAME_VALUE_COUNT", 20_000)
     check_training("mixed", ["ccc", "c", "cc"], thread_count=2, replica_count=3)

@@ -50,7 +50,7 @@ def run_slice(worker, step, slices):
     def read_batch(start, stop):
         return worker.source.read_batch(samples.get_indices(start, stop), worker.pool.get_context())
 
-    worker.trainer.run_forward(step, *slices.get(worker.rank, (0, 0)), read_batch)
+    worker.trainer.start_slice(step, *slices.get(worker.rank, (0, 0)), read_batch)
     digest = worker.ring.run_step(step, lambda: np.array([0])).digest
     worker.held_state.commit()
     return digest

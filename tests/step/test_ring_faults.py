@@ -12,7 +12,7 @@ import pytest
 from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.codec.packing import pack_values, unpack_values
-from exactring.step.frame_coalescer import Bundler
+from exactring.step.frame_coalescer import FrameCoalescer
 from exactring.transport import link_io
 from exactring.transport.endpoint import make_generation_key
 from exactring.transport.errors import ChecksumError, LinkError, RingAborted, RingError
@@ -105,16 +105,16 @@ def test_an_abort_at_every_frame_is_recovered(cluster, expected_digest):
 def test_a_doubled_segment_fails_the_checksum_everywhere(
     cluster, expected_digest, monkeypatch, kind, dtype, name
 ):
-    put = Bundler.put
+    put = FrameCoalescer.put
 
-    def put_doubled(bundler, item, packed):
-        if bundler._kind == kind and item == 0 and bundler.has_targets(item):
-            values = np.empty(bundler._value_counts[item], dtype)
+    def put_doubled(coalescer, item, packed):
+        if coalescer._kind == kind and item == 0 and coalescer.has_targets(item):
+            values = np.empty(coalescer._value_counts[item], dtype)
             unpack_values(packed, values)
             packed = pack_values(values * 2 + 1)
-        put(bundler, item, packed)
+        put(coalescer, item, packed)
 
-    monkeypatch.setattr(Bundler, "put", put_doubled)
+    monkeypatch.setattr(FrameCoalescer, "put", put_doubled)
     for future in cluster.submit_all(lambda worker: worker.run_step(1)):
         with pytest.raises(ChecksumError, match=name):
             future.result(timeout=120)

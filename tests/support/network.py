@@ -57,7 +57,7 @@ def build_reader(batch):
 
 def collect_gradients(layout, trainer):
     """Return the gradient sums of the trainer's slice, one array per tensor."""
-    trainer.run_backward(0)
+    trainer.run_layers(0)
     tensors = [np.zeros((t.row_count, t.column_count), np.int64) for t in layout.tensors]
     sums = np.full(layout.dense_parameter_count, -1, np.int64)
     trainer.compute_dense_gradients(np.arange(layout.dense_chunk_count), sums)
@@ -83,7 +83,7 @@ def sum_slices(job, layout, weights, batch, cuts=(), step=1, thread_count=1, **o
     trainer = SliceTrainer(job, layout, weights, pool, **options)
     results = []
     for start, stop in zip([0, *cuts], [*cuts, len(batch.labels)], strict=True):
-        trainer.run_forward(step, start, stop, build_reader(batch))
+        trainer.start_slice(step, start, stop, build_reader(batch))
         results.append([*collect_gradients(layout, trainer), trainer.get_statistics()])
     pool.close()
     *gradients, statistics = (sum(parts) for parts in zip(*results, strict=True))

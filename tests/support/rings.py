@@ -76,7 +76,7 @@ class RingWorker:
             samples = self.schedule.select_samples(step, self.schedule.find_cursor(step - 1))
             index = computing.index(self.rank)
             start, stop = (samples.sample_count * i // len(computing) for i in (index, index + 1))
-            self.trainer.run_forward(
+            self.trainer.start_slice(
                 step, start, stop, lambda *span: self.source.read_batch(samples.get_indices(*span))
             )
         outcome = self.ring.run_step(step, lambda: np.array([self.rank, step]))

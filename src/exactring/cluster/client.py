@@ -102,8 +102,8 @@ class CoordinatorClient:
             try:
                 return self._request(url, method, path, body)
             except UnavailableError as error:
-                is_hopeless = isinstance(error, UnreachableError) and len(self.urls) == 1
-                if is_hopeless or time.monotonic() >= deadline_s:
+                is_non_retryable = isinstance(error, UnreachableError) and len(self.urls) == 1
+                if is_non_retryable or time.monotonic() >= deadline_s:
                     raise
             time.sleep(RETRY_INTERVAL_S)
 

@@ -29,13 +29,13 @@ wait_for_semaphore = types.ExternalFunction("sem_wait", types.intc(types.intp))
 
 
 @define_intrinsic(types.int64)
-def load_word(site: CallSite, address: Value) -> Value:
+def atomic_load(site: CallSite, address: Value) -> Value:
     pointer = to_pointer(site.builder, address, INT64)
     return site.builder.load_atomic(pointer, "seq_cst", WORD_BYTES)
 
 
 @define_intrinsic(types.void)
-def store_word(site: CallSite, address: Value, value: Value) -> None:
+def atomic_store(site: CallSite, address: Value, value: Value) -> None:
     pointer = to_pointer(site.builder, address, INT64)
     site.builder.store_atomic(
         emit_resize(site.builder, value, INT64), pointer, "release", WORD_BYTES

@@ -13,7 +13,7 @@ from exactring.job.arrays import Bytes
 from exactring.kernels.intrinsics import INT64, Value, to_pointer
 from exactring.kernels.jit import helper_kernel, inline_kernel
 from exactring.kernels.memory import to_byte_pointer
-from exactring.kernels.task_queue import CONTEXT_SCRATCH, TASK_FUNCTION_TYPE, run_job
+from exactring.kernels.task_queue import CONTEXT_SCRATCH, TASK_FUNCTION_TYPE, run_parallel_loop
 
 CONTEXT_BYTES = 2 << 20  # one huge page, so that scratch memory uses all sets of the L2 cache
 SCRATCH_BYTES = CONTEXT_BYTES - CONTEXT_SCRATCH
@@ -43,7 +43,7 @@ def parallel_kernel(run_task: Callable[..., None]) -> Callable[[int, int, tuple[
                 builder, _borrow(target, builder, bundle, values[2])
             )
             addresses = [builder.ptrtoint(pointer, INT64) for pointer in (adapter, arguments)]
-            job_type = typeof(run_job)
+            job_type = typeof(run_parallel_loop)
             job_type.get_call_type(typing_context, _RUN_JOB_SIGNATURE.args, {})
             target.get_function(job_type, _RUN_JOB_SIGNATURE)(builder, [*values[:2], *addresses])
             return target.get_dummy_value()

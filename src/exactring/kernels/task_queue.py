@@ -14,13 +14,13 @@ from exactring.kernels.atomics import (
     SEMAPHORE_BYTES,
     WORD_BYTES,
     add_to_word,
+    atomic_load,
+    atomic_store,
     initialize_semaphore,
     keep_word_bits,
-    load_word,
     pause_processor,
     post_semaphore,
     set_word_bits,
-    store_word,
     wait_for_semaphore,
 )
 from exactring.kernels.intrinsics import INT64, CallSite, Value, define_intrinsic, to_pointer
@@ -72,7 +72,7 @@ def _wait_for_post(semaphore: int) -> None:
 
 @helper_kernel
 def _wake_helpers(queue: int, count: int) -> None:
-    while count > 0 and load_word(queue + _SLEEPER_COUNT) > 0:
+    while count > 0 and atomic_load(queue + _SLEEPER_COUNT) > 0:
         if add_to_word(queue + _SLEEPER_COUNT, -1) > 0:
             post_semaphore(queue + _WAKE_SEMAPHORE)
             count -= 1
@@ -91,11 +91,11 @@ def _run_next_task(context: int, queue: int, slot_index: int) -> bool:
         keep_word_bits(queue + _OPEN, ~(1 << slot_index))
     else:  # each woken thread wakes others, which spreads the system calls
         _wake_helpers(queue, min(unclaimed_count - 1, 3))
-    index, depth = load_word(slot + _TASK_COUNT) - unclaimed_count, load_word(context + _DEPTH)
-    store_word(context + _DEPTH, depth + 1)
-    if _call_task(load_word(slot + _FUNCTION), load_word(slot + _ARGUMENTS), context, index):
-        store_word(slot + _HAS_FAILED, 1)
-    store_word(context + _DEPTH, depth)
+    index, depth = atomic_load(slot + _TASK_COUNT) - unclaimed_count, atomic_load(context + _DEPTH)
+    atomic_store(context + _DEPTH, depth + 1)
+    if _call_task(atomic_load(slot + _FUNCTION), atomic_load(slot + _ARGUMENTS), context, index):
+        atomic_store(slot + _HAS_FAILED, 1)
+    atomic_store(context + _DEPTH, depth)
     if add_to_word(slot + _UNFINISHED, -1) == 1:
         post_semaphore(slot + _END_SEMAPHORE)
     return True
@@ -104,12 +104,12 @@ def _run_next_task(context: int, queue: int, slot_index: int) -> bool:
 @helper_kernel
 def _help_any_job(context: int, queue: int, is_nested_only: bool) -> bool:
     """Run one task of any job; return false if there was none."""
-    mask, best_index, best_rank = load_word(queue + _OPEN), -1, 0
+    mask, best_index, best_rank = atomic_load(queue + _OPEN), -1, 0
     while mask:
         index = count_trailing_zeros(mask)
         mask &= mask - 1
         slot = _locate_slot(queue, index)
-        unclaimed_count, depth = load_word(slot + _UNCLAIMED), load_word(slot + _POSTER_DEPTH)
+        unclaimed_count, depth = atomic_load(slot + _UNCLAIMED), atomic_load(slot + _POSTER_DEPTH)
         rank = (depth << 32) + unclaimed_count
         is_eligible = unclaimed_count > 0 and (depth > 0 or not is_nested_only)
         if is_eligible and (best_index < 0 or rank < best_rank):
@@ -121,7 +121,7 @@ def _help_any_job(context: int, queue: int, is_nested_only: bool) -> bool:
 def _acquire_slot(queue: int) -> int:
     """Return the index of a slot that is now the caller's, or -1."""
     while True:
-        index = int(count_trailing_zeros(~load_word(queue + _USED)))
+        index = int(count_trailing_zeros(~atomic_load(queue + _USED)))
         if index >= _SLOT_COUNT:
             return -1
         if not set_word_bits(queue + _USED, 1 << index) >> index & 1:
@@ -131,8 +131,8 @@ def _acquire_slot(queue: int) -> int:
 @inline_kernel
 def _wait_for_job(context: int, queue: int, slot: int) -> None:
     """Inside a task the scratch memory is in use, so only an outermost poster helps meanwhile."""
-    may_help, spin_count = load_word(context + _DEPTH) == 0, 0
-    while load_word(slot + _UNFINISHED) > 1:
+    may_help, spin_count = atomic_load(context + _DEPTH) == 0, 0
+    while atomic_load(slot + _UNFINISHED) > 1:
         spin_count = 0 if may_help and _help_any_job(context, queue, True) else spin_count + 1
         pause_processor()
         if spin_count > _SPIN_COUNT:
@@ -142,31 +142,31 @@ def _wait_for_job(context: int, queue: int, slot: int) -> None:
 
 
 @compile_kernel("void(int64, int64, int64, int64)")
-def run_job(context: int, task_count: int, function: int, arguments: int) -> None:
+def run_parallel_loop(context: int, task_count: int, function: int, arguments: int) -> None:
     """Call function(arguments, a context, index) for each index below task_count."""
-    queue = load_word(context + CONTEXT_QUEUE) if context and task_count > 1 else 0
+    queue = atomic_load(context + CONTEXT_QUEUE) if context and task_count > 1 else 0
     slot_index, has_failed = _acquire_slot(queue) if queue else -1, 0
     if slot_index < 0:
         depth = add_to_word(context + _DEPTH, 1) if context else 0
         for index in range(task_count):
             has_failed |= _call_task(function, arguments, context, index)
         if context:
-            store_word(context + _DEPTH, depth)
+            atomic_store(context + _DEPTH, depth)
     else:
         slot = _locate_slot(queue, slot_index)
-        store_word(slot + _UNFINISHED, task_count + 1)
-        store_word(slot + _TASK_COUNT, task_count)
-        store_word(slot + _FUNCTION, function)
-        store_word(slot + _ARGUMENTS, arguments)
-        store_word(slot + _POSTER_DEPTH, load_word(context + _DEPTH))
-        store_word(slot + _HAS_FAILED, 0)
-        store_word(slot + _UNCLAIMED, task_count)
+        atomic_store(slot + _UNFINISHED, task_count + 1)
+        atomic_store(slot + _TASK_COUNT, task_count)
+        atomic_store(slot + _FUNCTION, function)
+        atomic_store(slot + _ARGUMENTS, arguments)
+        atomic_store(slot + _POSTER_DEPTH, atomic_load(context + _DEPTH))
+        atomic_store(slot + _HAS_FAILED, 0)
+        atomic_store(slot + _UNCLAIMED, task_count)
         set_word_bits(queue + _OPEN, 1 << slot_index)
         while _run_next_task(context, queue, slot_index):
             pass
         keep_word_bits(queue + _OPEN, ~(1 << slot_index))
         _wait_for_job(context, queue, slot)
-        has_failed = load_word(slot + _HAS_FAILED)
+        has_failed = atomic_load(slot + _HAS_FAILED)
         keep_word_bits(queue + _USED, ~(1 << slot_index))
     if has_failed:
         raise RuntimeError("a parallel task ran out of memory or refused its arguments")
@@ -183,13 +183,13 @@ def initialize_queue(queue: int) -> None:
 @compile_kernel("void(int64)")
 def serve_jobs(context: int) -> None:
     """Be a helper until close_queue."""
-    queue, spin_count = load_word(context + CONTEXT_QUEUE), 0
-    while not load_word(queue + _IS_CLOSED):
+    queue, spin_count = atomic_load(context + CONTEXT_QUEUE), 0
+    while not atomic_load(queue + _IS_CLOSED):
         spin_count = 0 if _help_any_job(context, queue, False) else spin_count + 1
         pause_processor()
         if spin_count > _SPIN_COUNT:
             add_to_word(queue + _SLEEPER_COUNT, 1)
-            if load_word(queue + _OPEN):  # its poster may have seen no sleeper
+            if atomic_load(queue + _OPEN):  # its poster may have seen no sleeper
                 _wake_helpers(queue, 1)
             _wait_for_post(queue + _WAKE_SEMAPHORE)
             spin_count = 0
@@ -197,6 +197,6 @@ def serve_jobs(context: int) -> None:
 
 @compile_kernel("void(int64, int64)")
 def close_queue(queue: int, helper_count: int) -> None:
-    store_word(queue + _IS_CLOSED, 1)
+    atomic_store(queue + _IS_CLOSED, 1)
     for _ in range(helper_count):
         post_semaphore(queue + _WAKE_SEMAPHORE)

@@ -43,7 +43,7 @@ class SliceTrainer:
     ) -> None:
         """The last two arguments override choices by size; neither changes a result.
 
-        If is_layered, run_forward leaves the hidden layers to run_backward, so that the upper
+        If is_layered, start_slice leaves the hidden layers to run_layers, so that the upper
         layers' gradients can travel while the lower ones are computed.
         """
         self._layout, self._pool, self._is_layered = layout, pool, is_layered
@@ -60,7 +60,7 @@ class SliceTrainer:
     def lowest_finished_layer(self) -> int:
         return self._micro_batch.lowest_layer
 
-    def run_forward(self, step: int, start: int, stop: int, read_batch: ReadBatch) -> None:
+    def start_slice(self, step: int, start: int, stop: int, read_batch: ReadBatch) -> None:
         """Start the positions start to stop of a step's batch."""
         self._reset(stop - start)
         count = -(-(stop - start) // self._micro_batch_size)
@@ -73,9 +73,9 @@ class SliceTrainer:
             deltas = self._embeddings.deltas
             self._micro_batch.start(step, positions, read_batch, deltas, first_sample, is_layered)
 
-    def run_backward(self, layer_index: int) -> None:
+    def run_layers(self, layer_index: int) -> None:
         """Finish the layers from layer_index up; this step reads their weights no more."""
-        self._micro_batch.run_backward(layer_index)
+        self._micro_batch.run_layers(layer_index)
 
     def describe_gradients(self, layer_index: int) -> GradientInputs:
         """Return the inputs of compute_gradients, for the chunks of layer_index and above."""
@@ -98,7 +98,7 @@ class SliceTrainer:
             compute_gradients(gradients, index, sums[stop - count : stop])
 
     def get_embedding_gradients(self) -> SparseRows:
-        """Return the sums after run_backward(0). The next step overwrites the arrays.
+        """Return the sums after run_layers(0). The next step overwrites the arrays.
 
         The first call computes them, so that work can overlap with the dense gradients.
         """
@@ -108,7 +108,7 @@ class SliceTrainer:
         return self._embedding_sums
 
     def get_statistics(self) -> Int64Array:
-        """Return the slice's statistics after run_backward(0); see model.statistics."""
+        """Return the slice's statistics after run_layers(0); see model.statistics."""
         self._check_layer_finished(0)
         return self._statistics + self._micro_batch.get_statistics()
 
@@ -132,7 +132,7 @@ class SliceTrainer:
 
     def _check_layer_finished(self, layer_index: int) -> None:
         if layer_index < self._micro_batch.lowest_layer:
-            raise RuntimeError(f"run_backward has not reached layer {layer_index}")
+            raise RuntimeError(f"run_layers has not reached layer {layer_index}")
 
     def _accumulate_micro_batch(self) -> None:
         if len(self._dense_sums) == 0:

@@ -14,7 +14,7 @@ from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
 from exactring.step.context import PEERS_READY, RingContext, Segment, get_layer_event
 from exactring.step.dense_pipeline import Action, ChunkBatch, Total, process_chunks
-from exactring.step.frame_coalescer import Bundler
+from exactring.step.frame_coalescer import FrameCoalescer
 from exactring.transport.frames import Kind
 
 # More waves overlap the wire with more computation, and fewer need fewer frames
@@ -29,7 +29,7 @@ _PRIORITY = 2  # after the sparse tasks, whose path starts last
 
 class _TaskKey(NamedTuple):
     failpoint: str
-    source: Bundler  # of the payloads
+    source: FrameCoalescer  # of the payloads
     inputs: tuple[Hashable, ...]
     priority: tuple[int, ...]
 
@@ -51,7 +51,7 @@ class DenseFlow:
         wave_count = min(WAVE_COUNT, -(-total // max(_MIN_WAVE_VALUE_COUNT, batch_size // 2)))
         self._waves = ((total - value_counts.cumsum()) * wave_count // total).tolist()
         self._partials, self._totals, self._differences = (
-            Bundler(context, kind, phase, segments, self._waves, batch_size)
+            FrameCoalescer(context, kind, phase, segments, self._waves, batch_size)
             for kind, phase in (
                 (Kind.DENSE_PARTIAL, routes.reduce),
                 (Kind.DENSE_TOTAL, routes.replicate),

@@ -50,7 +50,7 @@ class StepOutcome(NamedTuple):
     statistics: Int64Array
     update_counts: Int64Array
     digest: WeightsDigest
-    notes: Int64Array  # one row per rank
+    worker_reports: Int64Array  # one row per rank
 
 
 class Ring:
@@ -134,7 +134,7 @@ class Ring:
         note: Callable[[], Int64Array],
         start_next: Callable[[], None] | None = None,
     ) -> StepOutcome:
-        """Finish the step after trainer.run_forward. The update stays pending in held_state.
+        """Finish the step after trainer.start_slice. The update stays pending in held_state.
 
         note is called once, on any thread, when this worker's share is done. After that, and
         while the other workers finish, this thread calls start_next, which may use the trainer.
@@ -196,7 +196,7 @@ class Ring:
 
     def _run_backward(self, layer_indices: range) -> None:
         start_s = time.perf_counter()
-        self._context.trainer.run_backward(layer_indices.start)
+        self._context.trainer.run_layers(layer_indices.start)
         self._context.records.busy_seconds.append(time.perf_counter() - start_s)
         for index in layer_indices:
             self._dataflow.signal(get_layer_event(index))

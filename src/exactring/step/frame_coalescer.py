@@ -20,17 +20,17 @@ from exactring.job.layout import CHUNK_VALUE_COUNT
 from exactring.step.context import RingContext, Segment
 from exactring.transport.frames import FrameKey, Kind
 
-MAX_BUNDLE_VALUE_COUNT = 16 * CHUNK_VALUE_COUNT
+MAX_FRAME_VALUE_COUNT = 16 * CHUNK_VALUE_COUNT
 _SIZE_TYPE = np.dtype("<u4")
 
 
-class _Bundle(NamedTuple):
+class _CoalescedFrame(NamedTuple):
     key: FrameKey  # its item is that of the first segment
     items: list[int]
     stage: int
 
 
-class Bundler:
+class FrameCoalescer:
     """One phase's frames. Segments of different waves never share a frame."""
 
     def __init__(
@@ -42,16 +42,16 @@ class Bundler:
         waves: list[int],
         min_size: int = 0,
     ) -> None:
-        """A frame has up to MAX_BUNDLE_VALUE_COUNT values, or up to min_size if that is more."""
-        self._max_value_count = max(MAX_BUNDLE_VALUE_COUNT, min_size)
+        """A frame has up to MAX_FRAME_VALUE_COUNT values, or up to min_size if that is more."""
+        self._max_value_count = max(MAX_FRAME_VALUE_COUNT, min_size)
         self._context, self._kind, self._segments, self._waves = context, kind, segments, waves
         self._value_counts = [
             int(context.layout.chunk_value_counts[s.chunk_indices].sum()) for s in segments
         ]
-        self._incoming = self._list_bundles(phase.incoming)
+        self._incoming = self._list_frames(phase.incoming)
         self._sources, self._targets = (
-            _index_bundles(self._incoming),
-            _index_bundles(self._list_bundles(phase.outgoing)),
+            _index_frames(self._incoming),
+            _index_frames(self._list_frames(phase.outgoing)),
         )
         self._received: dict[tuple[FrameKey, int], Bytes] = {}
         self._unsent: dict[FrameKey, dict[int, Bytes]] = defaultdict(dict)
@@ -59,28 +59,28 @@ class Bundler:
 
     def add_tasks(self, graph: Graph, forwards: bool) -> None:
         """Split the incoming frames. If forwards, their segments go on unchanged."""
-        for bundle in self._incoming:
+        for frame in self._incoming:
             limit = sum(
                 _SIZE_TYPE.itemsize + compute_packed_limit(self._value_counts[item], 8)
-                for item in bundle.items
+                for item in frame.items
             )
             graph.add_task(
-                functools.partial(self._split_frame, bundle, forwards), [bundle.key], (), limit
+                functools.partial(self._split_frame, frame, forwards), [frame.key], (), limit
             )
 
     def list_events(self, item: int) -> tuple[Hashable, ...]:
         """Return the events after which take(item) has all its payloads."""
-        return tuple(Decoded(bundle.key) for bundle in self._sources.get(item, ()))
+        return tuple(Decoded(frame.key) for frame in self._sources.get(item, ()))
 
     def list_stages(self, item: int) -> tuple[int, ...]:
         """Return the stage of each frame in which segment item leaves."""
-        return tuple(bundle.stage for bundle in self._targets.get(item, ()))
+        return tuple(frame.stage for frame in self._targets.get(item, ()))
 
     def has_targets(self, item: int) -> bool:
         return item in self._targets
 
     def take(self, item: int) -> list[Bytes]:
-        return [self._received.pop((bundle.key, item)) for bundle in self._sources.get(item, ())]
+        return [self._received.pop((frame.key, item)) for frame in self._sources.get(item, ())]
 
     def put(self, item: int, packed: Bytes) -> None:
         """Add a segment to its frames, and send those that it completes."""
@@ -95,11 +95,11 @@ class Bundler:
             payload = bytearray().join([sizes.data, *(parts[i].data for i in items)])
             self._context.send(key, np.frombuffer(payload, np.uint8))
 
-    def _list_bundles(self, hops_list: list[Hops]) -> list[_Bundle]:
+    def _list_frames(self, hops_list: list[Hops]) -> list[_CoalescedFrame]:
         first_chunks = [segment.chunk_indices[0] for segment in self._segments]
-        bundles: list[_Bundle] = []
+        frames: list[_CoalescedFrame] = []
         for hops in hops_list:
-            open_bundles: dict[tuple[int, int, int], tuple[_Bundle, int]] = {}
+            open_frames: dict[tuple[int, int, int], tuple[_CoalescedFrame, int]] = {}
             routes = zip(
                 hops.peers[first_chunks].tolist(),
                 hops.stages[first_chunks].tolist(),
@@ -109,30 +109,33 @@ class Bundler:
             for item, route in enumerate(routes):
                 if route[0] == NO_PEER:
                     continue
-                bundle, total = open_bundles.get(route, (None, 0))
-                if bundle is None or total + self._value_counts[item] > self._max_value_count:
-                    bundle, total = _Bundle(FrameKey(self._kind, item, route[0]), [], route[1]), 0
-                    bundles.append(bundle)
-                bundle.items.append(item)
-                open_bundles[route] = (bundle, total + self._value_counts[item])
-        return bundles
+                frame, total = open_frames.get(route, (None, 0))
+                if frame is None or total + self._value_counts[item] > self._max_value_count:
+                    frame, total = (
+                        _CoalescedFrame(FrameKey(self._kind, item, route[0]), [], route[1]),
+                        0,
+                    )
+                    frames.append(frame)
+                frame.items.append(item)
+                open_frames[route] = (frame, total + self._value_counts[item])
+        return frames
 
-    def _split_frame(self, bundle: _Bundle, forwards: bool, inputs: list[Bytes]) -> None:
-        payload, start = inputs[0], _SIZE_TYPE.itemsize * len(bundle.items)
+    def _split_frame(self, frame: _CoalescedFrame, forwards: bool, inputs: list[Bytes]) -> None:
+        payload, start = inputs[0], _SIZE_TYPE.itemsize * len(frame.items)
         sizes = payload[:start].view(_SIZE_TYPE).tolist() if len(payload) >= start else []
         if start + sum(sizes) != len(payload):
-            raise MalformedFrame(f"{len(payload)} bytes are not {len(bundle.items)} segments")
-        for item, size in zip(bundle.items, sizes, strict=True):
-            self._received[bundle.key, item] = packed = payload[start : start + size]
+            raise MalformedFrame(f"{len(payload)} bytes are not {len(frame.items)} segments")
+        for item, size in zip(frame.items, sizes, strict=True):
+            self._received[frame.key, item] = packed = payload[start : start + size]
             start += size
             if forwards:
                 self.put(item, packed)
-        self._context.dataflow.signal(Decoded(bundle.key))
+        self._context.dataflow.signal(Decoded(frame.key))
 
 
-def _index_bundles(bundles: list[_Bundle]) -> dict[int, list[_Bundle]]:
-    index: dict[int, list[_Bundle]] = {}
-    for bundle in bundles:
-        for item in bundle.items:
-            index.setdefault(item, []).append(bundle)
+def _index_frames(frames: list[_CoalescedFrame]) -> dict[int, list[_CoalescedFrame]]:
+    index: dict[int, list[_CoalescedFrame]] = {}
+    for frame in frames:
+        for item in frame.items:
+            index.setdefault(item, []).append(frame)
     return index

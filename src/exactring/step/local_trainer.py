@@ -57,13 +57,13 @@ class LocalTrainer:
         """Apply the next step, or raise OverflowRefusal and keep the state of the step before."""
         step = self.step + 1
         samples = self._schedule.select_samples(step, self.cursor)
-        self._trainer.run_forward(
+        self._trainer.start_slice(
             step,
             0,
             samples.sample_count,
             lambda start, stop: self._source.read_batch(samples.get_indices(start, stop)),
         )
-        self._trainer.run_backward(0)
+        self._trainer.run_layers(0)
         try:
             dense_count = self.layout.dense_chunk_count
             self._pool.run_tasks(lambda index: self._update_dense_chunk(step, index), dense_count)

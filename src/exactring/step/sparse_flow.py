@@ -1,6 +1,6 @@
 """The tasks that reduce, apply and gather the touched embedding rows in a step.
 
-All rows that cross one link at one stage travel as one bundle, so the number of frames grows
+All rows that cross one link at one stage travel as one frame, so the number of frames grows
 with the number of hops, not with the number of chunks or owners.
 """
 
@@ -54,20 +54,20 @@ class SparseFlow:
         for port in differences if self._context.computes else ():
             self._graph.add_task(self._apply_differences, [port.event], _LAST_PRIORITY)
 
-    def _list_bundles(self, kind: Kind, hops_list: list[Hops]) -> list[tuple[FrameKey, Mask]]:
-        bundles = []
+    def _list_frames(self, kind: Kind, hops_list: list[Hops]) -> list[tuple[FrameKey, Mask]]:
+        frames = []
         for hops in hops_list:
             peers, stages = (array[self._first_chunk :] for array in hops)
             is_used = peers != NO_PEER
             for stage, peer in set(
                 zip(stages[is_used].tolist(), peers[is_used].tolist(), strict=True)
             ):
-                bundles.append((FrameKey(kind, stage, peer), (stages == stage) & (peers == peer)))
-        return sorted(bundles, key=lambda bundle: bundle[0])
+                frames.append((FrameKey(kind, stage, peer), (stages == stage) & (peers == peer)))
+        return sorted(frames, key=lambda frame: frame[0])
 
     def _add_receivers(self, kind: Kind, hops_list: list[Hops]) -> list[_Port]:
         ports = []
-        for key, mask in self._list_bundles(kind, hops_list):
+        for key, mask in self._list_frames(kind, hops_list):
             ports.append(_Port(Decoded(key), mask))
             run = functools.partial(self._decode, ports[-1], kind == Kind.SPARSE_DIFFERENCES)
             self._graph.add_task(
@@ -95,7 +95,7 @@ class SparseFlow:
     def _add_senders(self, kind: Kind, hops_list: list[Hops], ports: list[_Port]) -> None:
         """Frames with the same chunks share one task, which encodes them once."""
         groups: dict[bytes, tuple[Mask, list[FrameKey]]] = {}
-        for key, mask in self._list_bundles(kind, hops_list):
+        for key, mask in self._list_frames(kind, hops_list):
             groups.setdefault(mask.tobytes(), (mask, []))[1].append(key)
         for mask, keys in groups.values():
             events, filters = _connect_ports(ports, mask)

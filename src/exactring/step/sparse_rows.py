@@ -75,7 +75,7 @@ class RowCodec:
         packing.unpack_values(payload[_PREFIX.size : values_start], rows)
         value_count = _accumulate_gaps(rows, mask, self._chunk_starts, self._chunk_widths)
         if value_count < 0:
-            raise MalformedFrame("rows are out of order or outside the bundle's chunks")
+            raise MalformedFrame("rows are out of order or outside the frame's chunks")
         values: NDArray[Any] = np.empty(value_count, np.uint8 if are_differences else np.int64)
         packing.unpack_values(payload[values_start:], values)
         return SparseRows(rows, values)

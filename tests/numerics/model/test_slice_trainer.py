@@ -101,7 +101,7 @@ def start_layered_trainer():
     weights = load_weights(layout, tensors)
     expected, _ = sum_slices(job, layout, weights, batch)
     trainer = SliceTrainer(job, layout, weights, ThreadPool(2), is_layered=True)
-    trainer.run_forward(1, 0, 600, build_reader(batch))
+    trainer.start_slice(1, 0, 600, build_reader(batch))
     return layout, weights, trainer, batch, expected
 
 
@@ -118,8 +118,8 @@ def test_finished_layers_serve_gradients_and_take_differences_during_the_backwar
     with ThreadPoolExecutor(3) as executor:
         futures = []
         for layer_index in reversed(range(layout.layer_count)):
-            trainer.run_backward(layer_index)
-            trainer.run_backward(layer_index)
+            trainer.run_layers(layer_index)
+            trainer.run_layers(layer_index)
             starts = layout.tensor_chunk_starts[[2 * layer_index, 2 * layer_index + 2]]
             futures += [executor.submit(check_and_overwrite_chunk, i) for i in range(*starts)]
     assert [future.result() for future in futures] == [None] * layout.dense_chunk_count
@@ -128,7 +128,7 @@ def test_finished_layers_serve_gradients_and_take_differences_during_the_backwar
 
 def test_abandoned_step_leaves_nothing_behind():
     layout, _, trainer, batch, expected = start_layered_trainer()
-    trainer.run_backward(2)
+    trainer.run_layers(2)
 
     def fail_to_read(start, stop):
         if stop == 600:
@@ -136,8 +136,8 @@ def test_abandoned_step_leaves_nothing_behind():
         return build_reader(batch)(start, stop)
 
     with pytest.raises(OSError, match="dataset"):
-        trainer.run_forward(9, 0, 600, fail_to_read)
-    trainer.run_forward(1, 0, 600, build_reader(batch))
+        trainer.start_slice(9, 0, 600, fail_to_read)
+    trainer.start_slice(1, 0, 600, build_reader(batch))
     assert_equal_tensors(layout, collect_gradients(layout, trainer), expected)
 
 
@@ -149,12 +149,12 @@ def test_misuse_is_refused_before_a_kernel_runs():
         trainer.compute_dense_gradients(np.array([0]), sums)
     with pytest.raises(RuntimeError, match="not reached layer 0"):
         trainer.get_embedding_gradients()
-    trainer.run_backward(0)
+    trainer.run_layers(0)
     with pytest.raises(ValueError, match="sums has"):
         trainer.compute_dense_gradients(np.array([0]), sums[1:])
     with pytest.raises(ValueError, match="shapes"):
-        trainer.run_forward(1, 0, 601, build_reader(batch))
+        trainer.start_slice(1, 0, 601, build_reader(batch))
     batch.categories[5, 0] = 50
     with pytest.raises(ValueError, match="category"):
-        trainer.run_forward(1, 0, 600, build_reader(batch))
+        trainer.start_slice(1, 0, 600, build_reader(batch))
     np.testing.assert_array_equal(weights.get_chunks(np.arange(layout.chunk_count)), before)

@@ -172,7 +172,7 @@ class Discovery:
         ]
         self.lacks_ledger = not sources
         self.reason = "loading the ledger" if sources else "no connected machine has the ledger"
-        if sources and not any(machine.asked for machine in sources):
+        if sources and not any(machine.pending_request_worker for machine in sources):
             source = max(sources, key=lambda m: len(m.state.chunks) if m.state else 0)
             self._roster.request(source, protocol.ReadHistory())
         return None

@@ -36,7 +36,7 @@ class Leader:
         self._ticked_at_s = self._connected_at_s = now_s
         self._logged_state: tuple[State, str | None] = ("starting", None)
         self._rate = reporting.SampleRate(run.job.global_batch_size)
-        self._told_done: WeakSet[Worker] = WeakSet()
+        self._notified_workers: WeakSet[Worker] = WeakSet()
         if term.mirror and (changes := list_changed_settings(term.mirror.job, run.job)):
             message = f"the job differs from that of the run: {'; '.join(changes)}"
             context.fail(InputError.exit_code, message)
@@ -106,15 +106,18 @@ class Leader:
                 worker.stalled_s = stalled_s
             case protocol.LedgerPage(entries) if len(worker.pages) <= self._context.run.job.steps:
                 worker.pages += entries
-            case protocol.MachineState() if machine.asked is worker:
-                machine.asked, machine.state = None, self._drop_invalid_listings(message)
+            case protocol.MachineState() if machine.pending_request_worker is worker:
+                machine.pending_request_worker, machine.state = (
+                    None,
+                    self._drop_invalid_listings(message),
+                )
                 self._check_machine(machine, message)
-            case protocol.HistoryReply() if machine.asked is worker:
-                machine.asked = None
+            case protocol.HistoryReply() if machine.pending_request_worker is worker:
+                machine.pending_request_worker = None
                 self._discovery.receive_history(worker, message)
             case protocol.DiskFailed(reason, is_reply):
-                if is_reply and machine.asked is worker:
-                    machine.asked, machine.is_stale = None, True
+                if is_reply and machine.pending_request_worker is worker:
+                    machine.pending_request_worker, machine.is_stale = None, True
                 self._roster.quarantine(machine, f"its disk failed: {reason}")
             case protocol.EpochConfirmation():
                 self._reads.receive(worker, message)
@@ -245,8 +248,8 @@ class Leader:
 
     def _send_done(self) -> None:
         for worker in self._roster.workers.values():
-            if worker not in self._told_done:
-                self._told_done.add(worker)
+            if worker not in self._notified_workers:
+                self._notified_workers.add(worker)
                 self._context.send(worker.connection_id, protocol.Done(self._state.exit_code))
 
 

@@ -58,7 +58,9 @@ class Publisher:
         """Nothing is left to write that can be written now."""
         usable = self._roster.list_usable()
         is_blocked = bool(self.missing_machines) or len(usable) < 2
-        is_waiting = self.recording is not None or any(machine.asked for machine in usable)
+        is_waiting = self.recording is not None or any(
+            machine.pending_request_worker for machine in usable
+        )
         return not is_waiting and (self.is_caught_up or is_blocked)
 
     def list_memberships(self) -> tuple[Membership, ...]:

@@ -1,12 +1,12 @@
 """The succession of generations. Start, rejoin, resize and recovery are this one code path."""
 
 from exactring.cluster import protocol
-from exactring.cluster.control.blame import Blame, find_shortage
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.failure_policy import FailurePolicy, find_shortage
 from exactring.cluster.control.generation import Generation, StateDivergedError
 from exactring.cluster.control.known_ledger import KnownLedger
-from exactring.cluster.control.pacing import Pacing
 from exactring.cluster.control.publisher import Publisher
+from exactring.cluster.control.recovery_timers import RecoveryTimers
 from exactring.cluster.control.restore import RestorePoint, choose_restore_point
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.control.survey import Survey
@@ -22,11 +22,11 @@ MAX_ABANDONED_SAVES = 2
 class Recovery:
     def __init__(self, context: Context, roster: Roster, publisher: Publisher) -> None:
         self._context, self._roster, self._publisher = context, roster, publisher
-        self._blame = Blame(context, roster)
+        self._failure_policy = FailurePolicy(context, roster)
         self._ledger = KnownLedger(context, publisher.latest)
         job_hash = hash_job(publisher.latest.job if publisher.latest else context.run.job)
         self._survey = Survey(context, roster, self._ledger, job_hash)
-        self._pacing = Pacing(context, roster)
+        self._timers = RecoveryTimers(context, roster)
         self.generation: Generation | None = None
         self.has_started = False
         self.is_complete = False  # the last step, or the step of a requested stop, is published
@@ -83,7 +83,7 @@ class Recovery:
         if generation is None:
             return
         self._context.log("generation_ended", reason=reason)
-        self._pacing.record_generation_end(generation)
+        self._timers.record_generation_end(generation)
         if generation.save_count:
             self._abandoned_save_count = 0
         elif generation.is_training:
@@ -127,9 +127,9 @@ class Recovery:
         peer_rank = message.peer_rank
         if message.cause == "silent_link":
             if peer_rank is not None and peer_rank < len(generation.workers):
-                self._blame.record_silent_link(worker, generation.workers[peer_rank])
+                self._failure_policy.record_silent_link(worker, generation.workers[peer_rank])
         elif message.cause == "error":
-            self._blame.record_error(worker, message.failure, message.generation)
+            self._failure_policy.record_error(worker, message.failure, message.generation)
         elif message.cause == "state" and not (generation.uses_memory or generation.is_training):
             self._context.fail(message.failure.exit_code, message.failure.message)
         elif message.cause == "state" and self._survey.trusts_memory:
@@ -140,13 +140,13 @@ class Recovery:
     def _discard_memory(self, worker: Worker, failure: Failure, generation: Generation) -> None:
         self._survey.trusts_memory = False
         self._ledger.reset(self._publisher.latest)
-        self._blame.record_error(worker, failure, generation.number)
+        self._failure_policy.record_error(worker, failure, generation.number)
         self.end_generation("the state in memory is inconsistent")
 
     def _supervise_generation(self, generation: Generation, workers: list[Worker]) -> None:
         generation.advance()
         if self._publisher.published:
-            self._blame.record_saved_step(self._publisher.published.record.step)
+            self._failure_policy.record_saved_step(self._publisher.published.record.step)
         eligible = set(workers)
         if generation.is_complete:
             self.is_complete = True
@@ -160,7 +160,7 @@ class Recovery:
     def _may_admit_joiners(self, generation: Generation) -> bool:
         """Admit in batches, and only after a save, so that a flapping worker is harmless."""
         has_saved = generation.save_count > 0 or bool(self._publisher.missing_machines)
-        return has_saved and self._pacing.is_join_due(generation)
+        return has_saved and self._timers.is_join_due(generation)
 
     def _start_generation(self, usable: list[Machine], workers: list[Worker]) -> None:
         survey = self._survey
@@ -168,11 +168,11 @@ class Recovery:
             return
         self.pause_reason = find_shortage(self._context, usable)
         if self.pause_reason:
-            self._pacing.reset_missing_chunk_timeout()
+            self._timers.reset_missing_chunk_timeout()
             # With enough workers, a generation completes the job: it verifies every copy.
             is_stopped = self.is_stop_requested and self._publisher.is_idle
             self.is_complete = is_stopped or self._has_reached_last_step(usable)
-        elif survey.has_answers(workers) and not self._blame.avoid_silent_links():
+        elif survey.has_answers(workers) and not self._failure_policy.avoid_silent_links():
             last_step = self._get_last_step()
             memories = [survey.get_usable_memory(worker, last_step) for worker in workers]
             point = self._choose_point(usable, memories)
@@ -182,7 +182,7 @@ class Recovery:
                     self._launch_generation(point, workers)
 
     def _is_settled(self, worker_count: int) -> bool:
-        return self._pacing.is_settled(worker_count, self.has_started)
+        return self._timers.is_settled(worker_count, self.has_started)
 
     def _get_last_step(self) -> int:
         run, latest = self._context.run, self._publisher.latest
@@ -221,7 +221,7 @@ class Recovery:
         if self.is_stop_requested:
             self.is_complete = True
             return False
-        is_overdue = self._pacing.poll_missing_chunk_timeout()
+        is_overdue = self._timers.poll_missing_chunk_timeout()
         self.recovery_reason = "chunks of the saved step are unavailable; recomputing them"
         is_recomputing = any(point.in_memory)
         is_everyone_here = not self.list_absent_machines()
@@ -230,7 +230,7 @@ class Recovery:
     def _expects_later_step(self, point: RestorePoint, memories: list[MemoryState | None]) -> bool:
         """Part of a step past point is in memory, and the holders of the rest may reconnect."""
         has_later_step = any(memory and memory.step > point.step for memory in memories)
-        return has_later_step and not self._pacing.may_discard_unsaved_steps(len(memories))
+        return has_later_step and not self._timers.may_discard_unsaved_steps(len(memories))
 
     def _launch_generation(self, point: RestorePoint, workers: list[Worker]) -> None:
         generation = Generation(self._context, self._publisher, self._ledger, self._number, workers)
@@ -238,7 +238,7 @@ class Recovery:
         generation.start(point, last_step, self._abandoned_save_count >= MAX_ABANDONED_SAVES)
         self.generation, self.has_started = generation, True
         self._survey.trusts_memory = True
-        self._pacing.reset_missing_chunk_timeout()
+        self._timers.reset_missing_chunk_timeout()
         self._context.log(
             "generation_started",
             worker_count=sum(member.computes for member in generation.members),

@@ -40,11 +40,11 @@ class Machine:
     workers: dict[int, Worker] = field(default_factory=dict)  # by worker index
     state: MachineState | None = None
     is_stale: bool = True  # state may have changed since it was reported
-    asked: Worker | None = None  # the worker that owes an answer
+    pending_request_worker: Worker | None = None  # the worker that owes an answer
 
     @property
     def is_current(self) -> bool:
-        return self.state is not None and not self.is_stale and self.asked is None
+        return self.state is not None and not self.is_stale and self.pending_request_worker is None
 
     def choose_worker(self) -> Worker:
         return max(self.workers.values(), key=lambda worker: worker.heard_at_s)
@@ -92,8 +92,8 @@ class Roster:
     def remove(self, worker: Worker) -> None:
         machine = self.get_machine(worker)
         del self.workers[worker.connection_id], machine.workers[worker.hello.worker_index]
-        if machine.asked is worker:
-            machine.asked, machine.is_stale = None, True
+        if machine.pending_request_worker is worker:
+            machine.pending_request_worker, machine.is_stale = None, True
         if not machine.workers:
             del self.machines[machine.id.name]
 
@@ -116,14 +116,16 @@ class Roster:
     def request(
         self, machine: Machine, request: MachineRequest, entries: Sequence[LedgerEntry] = ()
     ) -> None:
-        machine.asked, machine.is_stale = machine.choose_worker(), False
+        machine.pending_request_worker, machine.is_stale = machine.choose_worker(), False
         for message in (*protocol.split_pages(entries), request):
-            self._context.send(machine.asked.connection_id, message)
+            self._context.send(machine.pending_request_worker.connection_id, message)
 
     def list_askable(self) -> list[Machine]:
         """Return the machines that can take a request now."""
         return [
-            m for m in self.machines.values() if m.asked is None and not self.find_quarantine(m)
+            m
+            for m in self.machines.values()
+            if m.pending_request_worker is None and not self.find_quarantine(m)
         ]
 
     def has_promised(self, machine: Machine) -> bool:

@@ -12,9 +12,9 @@ from exactring.cluster.record import Failure
 from exactring.cluster.worker.cancellation import Cancellation, CancelledError
 from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.loading import ChunkLoader, ChunksUnavailableError
-from exactring.cluster.worker.memory import Memory
 from exactring.cluster.worker.reporter import Reporter
 from exactring.cluster.worker.resources import Resources, Send
+from exactring.cluster.worker.retained_state import RetainedTrainingState
 from exactring.cluster.worker.saving import Saver, Vote
 from exactring.cluster.worker.step_loop import StepLoop
 from exactring.collective.plan import RingMember, RingPlan
@@ -55,7 +55,10 @@ class WorkerGeneration:
         self.saver.adopt_published_step(published_step)
 
     def run(
-        self, endpoint: Endpoint, memory: Memory, get_engine: Callable[[Plan, Layout], Engine]
+        self,
+        endpoint: Endpoint,
+        memory: RetainedTrainingState,
+        get_engine: Callable[[Plan, Layout], Engine],
     ) -> None:
         try:
             self.cancellation.raise_if_cancelled()
@@ -68,7 +71,10 @@ class WorkerGeneration:
             self.has_ended = True
 
     def _run_training(
-        self, endpoint: Endpoint, memory: Memory, get_engine: Callable[[Plan, Layout], Engine]
+        self,
+        endpoint: Endpoint,
+        memory: RetainedTrainingState,
+        get_engine: Callable[[Plan, Layout], Engine],
     ) -> None:
         resources, start, plan = self._resources, self._start, self.plan
         ring_plan = self._build_ring_plan()

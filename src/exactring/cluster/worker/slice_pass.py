@@ -32,9 +32,9 @@ class SlicePass:
         if self._positions:
             self._prefetched = self._read_records(self._positions[:_MAX_PREFETCHED_COUNT])
 
-    def run_forward(self) -> None:
+    def start_slice(self) -> None:
         started_at_s, positions = time.monotonic(), self._positions
-        self._engine.trainer.run_forward(
+        self._engine.trainer.start_slice(
             self._step, positions.start, positions.stop, self._read_batch
         )
         self.forward_time_s = time.monotonic() - started_at_s

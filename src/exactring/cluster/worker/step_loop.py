@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from exactring import failpoints
 from exactring.cluster.protocol import Plan, Ready, Saved, Start, Timings
 from exactring.cluster.worker.engine import Engine
-from exactring.cluster.worker.memory import Memory
 from exactring.cluster.worker.resources import Resources, Send
+from exactring.cluster.worker.retained_state import RetainedTrainingState
 from exactring.cluster.worker.saving import Saver, Vote, combine_votes, is_save_due
 from exactring.cluster.worker.slice_pass import SlicePass
 from exactring.errors import MismatchError
@@ -24,7 +24,7 @@ from exactring.step.exchange import Ring, StepOutcome
 from exactring.step.work_split import WorkSplit
 from exactring.transport.errors import ChecksumError
 
-# The columns of a step's notes.
+# The columns of a step's worker_reports.
 _SAMPLE_COUNT, _INDEX_DIGEST, _COMPUTE_TIME_US, _BUSY_TIME_US, _VOTE = range(5)
 # A forward pass that runs ahead hides the summaries' round trip, but delays the commit. For long
 # passes the gain is nothing (journal/direct-exchange.md).
@@ -40,7 +40,7 @@ class StepLoop:
         *,
         layout: Layout,
         held_state: HeldState,
-        memory: Memory,
+        memory: RetainedTrainingState,
         engine: Engine,
         ring: Ring,
         saver: Saver,
@@ -132,14 +132,14 @@ class StepLoop:
         job, previous = self._plan.job, self._memory.entries[-1]
         if (slice_pass := self._next_slice) is None:
             slice_pass = self._select_slice(step, previous.data_cursor)
-            slice_pass.run_forward()
+            slice_pass.start_slice()
         samples, self._next_slice = slice_pass.samples, None
         outcome = self._exchange_step(step, slice_pass)
         failpoints.hit("step.before_commit")
-        notes = outcome.notes
+        worker_reports = outcome.worker_reports
         processed = (
-            int(notes[:, _SAMPLE_COUNT].sum()),
-            int(notes[:, _INDEX_DIGEST].view(np.uint64).sum()),
+            int(worker_reports[:, _SAMPLE_COUNT].sum()),
+            int(worker_reports[:, _INDEX_DIGEST].view(np.uint64).sum()),
         )
         if processed != (samples.sample_count, samples.index_digest):
             raise ChecksumError("the processed samples are not the scheduled ones")
@@ -158,10 +158,12 @@ class StepLoop:
             tensor_hashes=outcome.digest.tensor_hashes,
         )
         self._memory.commit_step(link_entry(job, previous, entry), self._start.generation)
-        self._split.record_times(notes[:, _COMPUTE_TIME_US], notes[:, _BUSY_TIME_US])
-        is_short = notes[:, _COMPUTE_TIME_US].max() < _MAX_RUN_AHEAD_COMPUTE_TIME_US
+        self._split.record_times(
+            worker_reports[:, _COMPUTE_TIME_US], worker_reports[:, _BUSY_TIME_US]
+        )
+        is_short = worker_reports[:, _COMPUTE_TIME_US].max() < _MAX_RUN_AHEAD_COMPUTE_TIME_US
         self._runs_ahead = self._is_only_trainer or is_short
-        return None, combine_votes(notes[:, _VOTE])
+        return None, combine_votes(worker_reports[:, _VOTE])
 
     def _select_slice(self, step: int, cursor: int) -> SlicePass:
         positions = range(*self._split.get_slice(self._start.rank))
@@ -186,7 +188,7 @@ class StepLoop:
 
         def start_next() -> None:
             self._next_slice = prefetch.result()
-            self._next_slice.run_forward()
+            self._next_slice.start_slice()
 
         if not (self._computes and self._runs_ahead) or step == self._plan.last_step:
             return self._ring.run_step(step, write_note)

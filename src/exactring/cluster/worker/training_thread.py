@@ -5,8 +5,8 @@ from exactring.cluster import protocol
 from exactring.cluster.network.chunk_transfer import MemoryRequest, receive_request, send_chunks
 from exactring.cluster.worker.engine import Engine, create_engine
 from exactring.cluster.worker.generation import WorkerGeneration
-from exactring.cluster.worker.memory import Memory
 from exactring.cluster.worker.resources import Resources, Send
+from exactring.cluster.worker.retained_state import RetainedTrainingState
 from exactring.cluster.worker.threads import SerialThread
 from exactring.job.layout import Layout
 from exactring.transport.connection import Connection
@@ -19,7 +19,7 @@ class TrainingThread:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._thread = SerialThread("training")
-        self._memory = Memory()
+        self._memory = RetainedTrainingState()
         self._engine: Engine | None = None
         self.generation: WorkerGeneration | None = None
         settings = resources.settings

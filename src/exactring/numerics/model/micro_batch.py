@@ -50,7 +50,7 @@ class MicroBatch:
     ) -> None:
         """Run a non-empty range of positions forward, and then backward.
 
-        If is_layered, the hidden layers wait for run_backward, and every block keeps a workspace.
+        If is_layered, the hidden layers wait for run_layers, and every block keeps a workspace.
         Otherwise each thread reuses one workspace, which stays in its cache.
         """
         blocks = split_rows(self._network, len(positions), self._pool.thread_count)
@@ -75,9 +75,9 @@ class MicroBatch:
             logits=np.empty(len(positions), np.int32),
             vector_sums=self._vector_sums,
         )
-        self.run_backward(self.lowest_layer - 1 if is_layered else 0)
+        self.run_layers(self.lowest_layer - 1 if is_layered else 0)
 
-    def run_backward(self, layer_index: int) -> None:
+    def run_layers(self, layer_index: int) -> None:
         """Finish the layers from layer_index up."""
         if layer_index >= self.lowest_layer:
             return

@@ -22,7 +22,7 @@ def find_shortage(context: Context, machines: list[Machine]) -> str | None:
     return None
 
 
-class Blame:
+class FailurePolicy:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         self._silent_links: list[tuple[Worker, Worker]] = []

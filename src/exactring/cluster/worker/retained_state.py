@@ -13,7 +13,7 @@ from exactring.ledger.entry import LedgerEntry
 from exactring.numerics.held_state import HeldState
 
 
-class Memory:
+class RetainedTrainingState:
     """The training thread owns it. Other threads only call export_chunks and list_entries."""
 
     def __init__(self) -> None:

@@ -12,7 +12,7 @@ MISSING_CHUNK_WAIT = 2  # before recomputing
 FIRST_RETRY_DELAY = 0.01
 
 
-class Pacing:
+class RecoveryTimers:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         self._idle_since_s = context.now_s  # the term's start, or the last generation's end
