@@ -144,9 +144,9 @@ def test_zero_rows_are_dropped():
     assert np.array_equal(kept.values, values[16:32])
 
 
-def test_rows_outside_the_bundle_are_refused():
+def test_rows_outside_the_frame_are_refused():
     codec = RowCodec(LAYOUT)
-    with pytest.raises(MalformedFrame, match="outside the bundle"):
+    with pytest.raises(MalformedFrame, match="outside the frame"):
         codec.decode(codec.encode(draw_rows(np.random.default_rng(4), 9)), ~ALL_CHUNKS, False)
 
 
