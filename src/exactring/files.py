@@ -1,16 +1,40 @@
-"""Writes that are atomic and survive a power loss."""
+"""Writes that are atomic, survive a power loss, and are private to their owner.
+
+Datasets, runs, bundles and predictions hold record-level data. Every file and directory of theirs
+is created here, with no access for group and others unless EXACTRING_UMASK grants it.
+"""
 
 import os
+import re
 import secrets
 import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, Literal
 
 from exactring import failpoints
+from exactring.errors import InputError
 
 TEMPORARY_SUFFIX = ".tmp"
+UMASK_VARIABLE = "EXACTRING_UMASK"
+DEFAULT_UMASK = "077"
+
+
+def read_umask() -> int:
+    """Return the permission bits that new outputs lack, besides those of the process's umask."""
+    text = os.environ.get(UMASK_VARIABLE) or DEFAULT_UMASK
+    if not re.fullmatch("0?0[0-7]{2}", text):
+        raise InputError(
+            f"{UMASK_VARIABLE}={text} must be an octal umask from 000 to 077, such as 027"
+        )
+    return int(text, 8)
+
+
+def open_output(path: Path, mode: Literal["wb", "xb", "ab"]) -> BinaryIO:
+    """Open path for writing. A new file has its final permissions from its creation on."""
+    permissions = 0o666 & ~read_umask()
+    return open(path, mode, opener=lambda name, flags: os.open(name, flags, permissions))
 
 
 def sync_directory(directory: Path) -> None:
@@ -32,7 +56,7 @@ def create_directory(directory: Path) -> None:
     directory = directory.absolute()
     if not directory.parent.is_dir():
         create_directory(directory.parent)
-    directory.mkdir(exist_ok=True)
+    directory.mkdir(mode=0o777 & ~read_umask(), exist_ok=True)
     # Also when it exists: the process that created it may have died before its fsync.
     sync_directory(directory.parent)
 
@@ -42,7 +66,7 @@ def replace_durably(path: Path) -> Iterator[BinaryIO]:
     """Yield a file that replaces path atomically and durably, or not at all on an error."""
     temporary_path = _build_temporary_path(path)
     try:
-        with temporary_path.open("xb") as file:
+        with open_output(temporary_path, "xb") as file:
             yield file
             sync_file(file)
         temporary_path.replace(path)

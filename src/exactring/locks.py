@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from exactring.errors import InputError
-from exactring.files import create_directory
+from exactring.files import create_directory, open_output
 
 LOCK_FILE = "lock"
 # A killed predecessor keeps its lock until the kernel has torn it down.
@@ -61,7 +61,7 @@ def is_file_locked(path: Path) -> bool:
 @contextmanager
 def wait_for_lock(path: Path) -> Iterator[None]:
     """Hold an exclusive lock on path, waiting for other threads and processes."""
-    with path.open("ab") as file:
+    with open_output(path, "ab") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         yield
 
@@ -80,7 +80,7 @@ def _wait_for_directory(directory: Path, timeout_s: float) -> BinaryIO:
 
 def _lock_directory(directory: Path) -> BinaryIO:
     """Lock directory until the returned file and all its forked copies are closed."""
-    file = (directory / LOCK_FILE).open("ab")
+    file = open_output(directory / LOCK_FILE, "ab")
     try:
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:

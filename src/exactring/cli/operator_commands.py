@@ -9,7 +9,7 @@ from typer import Argument, Option
 
 from exactring.cli.options import CredentialsOption, JsonOption, RunArgument
 from exactring.cli.output import print_final_status, print_result
-from exactring.errors import InputError
+from exactring.errors import ExactringError, InputError
 
 
 def run_status(
@@ -93,7 +93,8 @@ def run_compile() -> None:
     """Compile all kernels now, instead of at their first use."""
     from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
 
-    fill_kernel_cache([WORKER_MODULE, "exactring.api"])
+    if not fill_kernel_cache([WORKER_MODULE, "exactring.api"]):
+        raise ExactringError("a compiler process failed or was killed; the cache is incomplete")
 
 
 COMMANDS = {

@@ -2,23 +2,26 @@
 
 Numba invalidates a cached function only when its own file changes. The cache directory here is
 named after the source of the function's module and of every module that it imports, transitively.
-Numba neither syncs nor verifies its cache files, so each kernel's files get a checksum here.
+It also names the processor and the compiler, but no path or modification time: another
+installation or another machine with the same processor uses a copy of the cache as it is.
 """
 
 import functools
 import hashlib
 import os
 import re
+import sys
 import tempfile
-import zlib
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import llvmlite
 import numba
+from numba.core import registry, typeinfer
 
+from exactring.kernels.kernel_file import KernelFile
 from exactring.locks import wait_for_lock
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -33,35 +36,31 @@ class PendingKernel:
     """An entry point that is compiled when Python calls it or another kernel refers to it."""
 
     def __init__(self, function: Callable[..., Any], signature: object) -> None:
-        self._function, self._signature = function, signature
-        self._directory = _find_cache_directory(Path(function.__code__.co_filename))
-        self.lock_path = self._directory / f"{function.__module__}.{function.__name__}.lock"
+        self._function = function
+        self._signatures = signature if isinstance(signature, list) else [signature]
+        directory = _find_cache_directory(Path(function.__code__.co_filename))
+        closure_values = [cell.cell_contents for cell in function.__closure__ or ()]
+        assert not closure_values, f"the cache key of {function} omits {closure_values}"
+        name = f"{function.__name__}-{function.__code__.co_firstlineno}"
+        self._paths = [directory / f"{name}-{i}.kernel" for i in range(len(self._signatures))]
+        self.lock_path = directory / f"{name}.lock"
+
+    def is_cached(self) -> bool:
+        return all(path.exists() for path in self._paths)
 
     @functools.cached_property
     def dispatcher(self) -> Any:
-        previous_directory = numba.config.CACHE_DIR
-        numba.config.CACHE_DIR = str(self._directory)
-        try:
-            with wait_for_lock(self.lock_path):
-                return self._load_or_compile()
-        except OSError:  # the cache is full or read-only
-            return numba.njit(self._signature, **_OPTIONS)(self._function)
-        finally:
-            numba.config.CACHE_DIR = previous_directory
-
-    def _load_or_compile(self) -> Any:
-        dispatcher = numba.njit(cache=True, **_OPTIONS)(self._function)
-        directory = Path(dispatcher.stats.cache_path)
-        module_name = Path(self._function.__code__.co_filename).stem
-        pattern = f"{module_name}.{re.sub('[<>]', '', self._function.__qualname__)}-*.nb[ic]"
-        checksum_path = directory / f"{self.lock_path.stem}.crc"
-        expected = checksum_path.read_bytes() if checksum_path.exists() else None
-        if _checksum_files(directory, pattern) != expected:
-            for path in list(directory.glob(pattern)):
-                path.unlink()
-        dispatcher = numba.njit(self._signature, cache=True, **_OPTIONS)(self._function)
-        if dispatcher.stats.cache_misses:
-            checksum_path.write_bytes(_checksum_files(directory, pattern))
+        dispatcher = numba.njit(**_OPTIONS)(self._function)
+        with ExitStack() as stack:
+            if not self.is_cached():
+                with suppress(OSError):  # the cache is full or read-only
+                    stack.enter_context(wait_for_lock(self.lock_path))
+            # As in numba.njit with a signature: a recursive kernel resolves its own name.
+            with typeinfer.register_dispatcher(dispatcher):
+                for signature, path in zip(self._signatures, self._paths, strict=True):
+                    dispatcher._cache = KernelFile(path)
+                    dispatcher.compile(signature)
+        dispatcher.disable_compile()
         return dispatcher
 
     @property
@@ -102,11 +101,6 @@ def inline_kernel(function: Function) -> Function:
     return cast(Function, numba.njit(forceinline=True, **_OPTIONS)(function))
 
 
-def _checksum_files(directory: Path, pattern: str) -> bytes:
-    paths = sorted(directory.glob(pattern))
-    return "".join(f"{zlib.crc32(path.read_bytes()):08x} {path.name}\n" for path in paths).encode()
-
-
 @functools.cache
 def _read_module(path: Path) -> tuple[bytes, frozenset[Path]]:
     """Return the SHA-256 of the file at path, and the paths of the project's modules it imports."""
@@ -128,12 +122,20 @@ def _find_cache_directory(module_path: Path) -> Path:
         path = unvisited_paths.pop()
         paths.add(path)
         unvisited_paths |= _read_module(path)[1] - paths
-    digest = hashlib.sha256(f"{numba.__version__} {llvmlite.__version__}".encode())
-    digest.update(b"".join(_read_module(path)[0] for path in sorted(paths)))
+    digest = hashlib.sha256(describe_compiler().encode())
+    digest.update(b"".join(sorted(_read_module(path)[0] for path in paths)))
     directory = find_cache_root() / f"{module_path.stem}-{digest.hexdigest()[:16]}"
     with suppress(OSError):  # then the kernels compile without a cache
         directory.mkdir(exist_ok=True)
     return directory
+
+
+@functools.cache
+def describe_compiler() -> str:
+    """Return all that determines a kernel's machine code, besides its source."""
+    processor = registry.cpu_target.target_context.codegen().magic_tuple()
+    versions = (sys.implementation.cache_tag, numba.__version__, llvmlite.__version__)
+    return f"{versions} {processor} {numba.config.BOUNDSCHECK} {int(numba.config.OPT)}"
 
 
 @functools.cache

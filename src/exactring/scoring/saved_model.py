@@ -1,6 +1,5 @@
 """A saved model in memory, and its probabilities and metrics on encoded rows."""
 
-import os
 from collections.abc import Iterable, Iterator
 from contextlib import closing
 from typing import NamedTuple
@@ -15,6 +14,7 @@ from exactring.ledger.entry import LedgerEntry
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.inference import compute_logits, compute_probabilities
 from exactring.numerics.optimizer.quantization import to_compute_bytes
+from exactring.resources import count_available_cores
 from exactring.saved_state.sources import Snapshot, Source
 from exactring.scoring.metrics import Evaluation, Float64Array, ScoreHistogram
 
@@ -42,7 +42,7 @@ def score_batches(
     model: SavedModel, batches: Iterable[Batch], thread_count: int | None = None
 ) -> Iterator[tuple[Batch, Float64Array]]:
     """Yield each batch with its probabilities. thread_count defaults to the usable cores."""
-    with closing(ThreadPool(thread_count or len(os.sched_getaffinity(0)))) as pool:
+    with closing(ThreadPool(thread_count or count_available_cores())) as pool:
         for batch in batches:
             logits = compute_logits(model.job, model.layout, model.weights, batch, pool)
             yield batch, compute_probabilities(logits)

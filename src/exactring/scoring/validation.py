@@ -15,6 +15,7 @@ import numpy as np
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY, EVENTS_FILE
 from exactring.cluster.settings import RunSettings
 from exactring.errors import ExactringError, InputError
+from exactring.files import open_output
 from exactring.ingest.encoding import encode_inputs
 from exactring.ingest.options import Dialect
 from exactring.ingest.tables.sources import Inputs
@@ -112,7 +113,7 @@ class _Validator:
             return
         metrics, curves = evaluate_batches(load_model(source), self._load_rows(), thread_count)
         event = {"time": time.time(), "event": VALIDATION_EVENT, **msgspec.to_builtins(metrics)}
-        with (self._run_directory / COORDINATOR_DIRECTORY / EVENTS_FILE).open("ab", 0) as file:
+        with open_output(self._run_directory / COORDINATOR_DIRECTORY / EVENTS_FILE, "ab") as file:
             file.write(msgspec.json.encode(event | {"curves": curves}) + b"\n")
         self._validated_step = metrics.step
         if self._on_metrics is not None:

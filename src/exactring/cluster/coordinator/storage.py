@@ -27,7 +27,7 @@ from exactring.cluster.store.election import (
     ControlStore,
 )
 from exactring.decoding import DECODE_ERRORS
-from exactring.files import sync_directory, sync_file
+from exactring.files import open_output, sync_directory, sync_file
 from exactring.locks import DirectoryLock
 
 RETRY_INTERVAL_S = 0.1
@@ -141,7 +141,7 @@ class EventLog:
 
     def _write_line(self, line: bytes, is_durable: bool) -> None:
         try:
-            with (self._directory / EVENTS_FILE).open("ab") as file:
+            with open_output(self._directory / EVENTS_FILE, "ab") as file:
                 if not self._is_tail_complete:  # a crash or a full disk may have cut a line short
                     os.ftruncate(file.fileno(), len(read_event_log(self._directory)))
                 file.write(line)

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from exactring.decoding import DECODE_ERRORS
+from exactring.files import open_output
 
 CLUSTER_FILE = "cluster.json"
 EVENTS_FILE = "events.jsonl"
@@ -34,7 +35,8 @@ class ClusterInfo(Struct, frozen=True):
 def write_cluster_info(directory: Path, info: ClusterInfo) -> None:
     """Replace cluster.json atomically. It describes live processes, so it needs no fsync."""
     temporary_path = directory / f".{CLUSTER_FILE}.new"
-    temporary_path.write_bytes(msgspec.json.encode(info))
+    with open_output(temporary_path, "wb") as file:
+        file.write(msgspec.json.encode(info))
     temporary_path.replace(directory / CLUSTER_FILE)
 
 

@@ -1,69 +1,105 @@
 """Filling a cold kernel cache on several cores (journal/start-up.md).
 
-An import compiles its kernels one after another. Here each child process imports the modules
-without compiling, then compiles the kernels that no other child has locked. The cache is only an
-optimization: whatever a child leaves out, the real import compiles.
+An import compiles its kernels one after another. Here one process imports the modules without
+compiling, and forks children that compile the missing kernels that no other child has locked. The
+cache is only an optimization: whatever a child leaves out, the real import compiles.
 """
 
 import hashlib
 import importlib
 import os
 import signal
-import subprocess
 import sys
 from collections.abc import Sequence
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import exactring
 from exactring.cluster.processes import exit_with_parent, start_module
 from exactring.locks import is_file_locked
+from exactring.resources import count_available_cores, read_available_memory_bytes
+
+if TYPE_CHECKING:
+    from exactring.kernels.jit import PendingKernel
 
 WORKER_MODULE = "exactring.cluster.worker.process"
 MAX_PROCESS_COUNT = 12  # beyond it, the longest kernel decides
+PROCESS_MEMORY_BYTES = 600 << 20  # of one compiler at its peak, with headroom
 
 
-def fill_kernel_cache(module_names: Sequence[str]) -> None:
-    """Compile the kernels that module_names import, unless this source has been compiled."""
+def fill_kernel_cache(module_names: Sequence[str]) -> bool:
+    """Compile the missing kernels that module_names import, and return whether that succeeded."""
     from exactring.kernels.jit import find_cache_root
 
-    marker_path = find_cache_root() / f"filled-{_hash_sources(module_names)}"
-    process_count = min(MAX_PROCESS_COUNT, len(os.sched_getaffinity(0)))
-    if marker_path.exists():
-        return
+    source_hash = _hash_sources()
+    markers = {name: find_cache_root() / f"filled-{source_hash}-{name}" for name in module_names}
+    missing_names = [name for name, path in markers.items() if not path.exists()]
+    if not missing_names:
+        return True
     environment = {"EXACTRING_CACHE_DIR": str(find_cache_root())}
-    with ExitStack() as stack:
-        children: list[subprocess.Popen[bytes]] = []
-        for _ in range(process_count):
-            children.append(stack.enter_context(start_module(__name__, module_names, environment)))
-            stack.callback(children[-1].kill)
-        if all(child.wait() == 0 for child in children):
-            with suppress(OSError):  # the cache is full or read-only
-                marker_path.touch()
+    with start_module(__name__, missing_names, environment) as child:
+        try:
+            exit_code = child.wait()
+        finally:
+            child.kill()
+    if exit_code == 0:
+        with suppress(OSError):  # the cache is full or read-only
+            for name in missing_names:
+                markers[name].touch()
+    return exit_code == 0
 
 
-def _hash_sources(module_names: Sequence[str]) -> str:
-    import numba
+def choose_process_count() -> int:
+    """Return how many compilers fit in the cores and the memory of this process's cgroup."""
+    memory_bound = read_available_memory_bytes() // PROCESS_MEMORY_BYTES
+    return max(1, min(MAX_PROCESS_COUNT, count_available_cores(), memory_bound))
 
-    digest = hashlib.sha256(f"{sys.version} {numba.__version__} {module_names}".encode())
+
+def _hash_sources() -> str:
+    from exactring.kernels.jit import describe_compiler
+
+    digest = hashlib.sha256(describe_compiler().encode())
     for path in sorted(Path(exactring.__file__).parent.rglob("*.py")):
         digest.update(path.read_bytes())
     return digest.hexdigest()[:16]
 
 
-def _compile_unclaimed_kernels(module_names: Sequence[str]) -> None:
+def _compile_missing_kernels(module_names: Sequence[str]) -> bool:
+    """Return whether every compiler process succeeded."""
     from exactring.kernels.jit import defer_compilation
 
     kernels = defer_compilation()
     for name in module_names:
         importlib.import_module(name)
+    missing_kernels = [kernel for kernel in kernels if not kernel.is_cached()]
+    process_count = min(choose_process_count(), len(missing_kernels))
+    pids = [_fork_compiler(missing_kernels) for _ in range(process_count - 1)]
+    _compile_unclaimed_kernels(missing_kernels)
+    statuses = [os.waitpid(pid, 0)[1] for pid in pids]
+    return not any(statuses)
+
+
+def _fork_compiler(kernels: "Sequence[PendingKernel]") -> int:
+    parent_pid = os.getpid()
+    if pid := os.fork():
+        return pid
+    exit_code = 1  # the real import reports the error
+    try:
+        exit_with_parent(parent_pid)
+        _compile_unclaimed_kernels(kernels)
+        exit_code = 0
+    finally:
+        os._exit(exit_code)
+
+
+def _compile_unclaimed_kernels(kernels: "Sequence[PendingKernel]") -> None:
     for kernel in kernels:
-        if not is_file_locked(kernel.lock_path):
+        if not kernel.is_cached() and not is_file_locked(kernel.lock_path):
             _ = kernel.dispatcher
 
 
 if __name__ == "__main__":
     exit_with_parent(int(sys.argv[1]))
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    _compile_unclaimed_kernels(sys.argv[2:])
-    os._exit(0)  # without the teardown of LLVM
+    os._exit(0 if _compile_missing_kernels(sys.argv[2:]) else 1)  # without the teardown of LLVM

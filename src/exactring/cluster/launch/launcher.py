@@ -30,7 +30,7 @@ from exactring.cluster.processes import start_module
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
-from exactring.files import create_directory
+from exactring.files import create_directory, open_output
 from exactring.locks import DirectoryLock
 
 POLL_INTERVAL_S = 0.25
@@ -80,7 +80,7 @@ def _start_launcher(
     (directory / CLUSTER_FILE).unlink(missing_ok=True)  # its process ids are stale
     with (
         tempfile.TemporaryFile() as settings_file,
-        (directory / LOG_FILE).open("ab") as log_file,
+        open_output(directory / LOG_FILE, "ab") as log_file,
     ):
         settings_file.write(encode_settings(settings))
         settings_file.seek(0)

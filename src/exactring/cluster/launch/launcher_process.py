@@ -43,6 +43,7 @@ from exactring.cluster.settings import CoordinatorSettings, WorkerSettings
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
 from exactring.locks import DirectoryLock
+from exactring.resources import count_available_cores
 
 HOST = "127.0.0.1"
 PREDECESSOR_TIMEOUT_S = 30.0  # for a killed cluster of 1,000 processes to release its locks
@@ -124,7 +125,7 @@ class Launcher:
         self._close_locks()
         configure_logging("coordinator")
         machine_names = tuple(machine.machine for machine in self._machines)
-        timeout_s = choose_failure_timeout_s(self._settings, len(os.sched_getaffinity(0)))
+        timeout_s = choose_failure_timeout_s(self._settings, count_available_cores())
         options = replace(self._settings.run.options, failure_timeout_s=timeout_s)
         settings = CoordinatorSettings(
             run=replace(self._settings.run, options=options, expected_machines=machine_names),

@@ -8,7 +8,7 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from exactring.cluster.store.backend import StoreError
-from exactring.files import create_directory
+from exactring.files import create_directory, open_output
 
 LOCK_TIMEOUT_S = 1.0
 # The statements here are constant, so SQLITE_ERROR means a damaged schema or header.
@@ -42,6 +42,10 @@ class SqliteBackend:
         try:
             if not self._path.parent.is_dir():
                 create_directory(self._path.parent)
+            # SQLite gives its journal the permissions of the database. An existing database is
+            # not opened here: closing it would drop the POSIX locks of this process.
+            with suppress(FileExistsError):
+                open_output(self._path, "xb").close()
             connection = sqlite3.connect(self._path, timeout=LOCK_TIMEOUT_S, isolation_level=None)
             with closing(connection):
                 # FULL omits the directory fsync that makes a rollback-journal commit durable.

@@ -34,7 +34,10 @@ def zero_object_code(content):
 
 @pytest.mark.parametrize(
     ("pattern", "damage"),
-    [pytest.param("*.nbi", lambda _: b"", marks=pytest.mark.slow), ("*.nbc", zero_object_code)],
+    [
+        pytest.param("*.kernel", lambda _: b"", marks=pytest.mark.slow),
+        ("*.kernel", zero_object_code),
+    ],
 )
 def test_a_damaged_entry_is_compiled_again(tmp_path, pattern, damage):
     assert run_kernel(tmp_path) == (15, 0)
