@@ -11,6 +11,7 @@ import pytest
 
 from exactring.audit.replay import replay_bundle
 from exactring.audit.verify import verify_bundle
+from exactring.errors import MismatchError
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.prepare import prepare_dataset
 from exactring.scoring.prediction import predict_probabilities
@@ -30,11 +31,18 @@ def test_the_bundle_verifies(name, chain_hash):
 
 
 def test_the_raw_file_reproduces_the_dataset_and_every_step(tmp_path):
-    prepare_dataset(LOANS, tmp_path / "dataset", PrepareOptions(label="default", weight="exposure"))
+    options = PrepareOptions(label="default", weight="exposure", format_version=1)
+    prepare_dataset(LOANS, tmp_path / "dataset", options)
     result = replay_bundle(
         GOLDEN / "loans" / "bundle", tmp_path / "run", dataset=tmp_path / "dataset", worker_count=2
     )
     assert (result.verdict, result.chain_hash) == ("complete", CHAIN_HASHES["loans"])
+
+
+def test_a_dataset_of_another_format_names_the_option(tmp_path):
+    prepare_dataset(LOANS, tmp_path / "dataset", PrepareOptions(label="default", weight="exposure"))
+    with pytest.raises(MismatchError, match="--format-version 1"):
+        replay_bundle(GOLDEN / "loans" / "bundle", tmp_path / "run", dataset=tmp_path / "dataset")
 
 
 @pytest.mark.parametrize(("from_step", "verdict"), [(0, "complete"), (25, "partial")])

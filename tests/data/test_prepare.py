@@ -16,7 +16,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
-from exactring.data.manifest import list_preprocessing_files
+from exactring.data.manifest import list_preprocessing_files, read_manifest
 from exactring.errors import InputError
 from exactring.ingest.encoding import encode_inputs
 from exactring.ingest.fitting.prepare_input import PrepareInput
@@ -94,7 +94,7 @@ def test_column_types_are_inferred(preparer):
 
 
 def test_dataset_hash_is_golden(preparer):
-    result = preparer.prepare_inputs(build_typed_table(300), keys=["opened"])
+    result = preparer.prepare_inputs(build_typed_table(300), keys=["opened"], format_version=1)
     assert result.dataset_hash == "1a1e5e306803a1cccab9cdd3d607e310be18e4ff71bffcd99ee0fc66912456e5"
     for name, expected_hash in list_preprocessing_files(result.manifest).items():
         assert hashlib.sha256((preparer.output / name).read_bytes()).hexdigest() == expected_hash
@@ -253,6 +253,26 @@ def test_stored_preprocessing_is_reused_unchanged(preparer):
     assert_batches_equal(preparer.read_records(), expected)
     with pytest.raises(InputError, match=r"\['amount'\] have other roles"):
         preparer.prepare_inputs(later, preprocessing=directory, categorical=["amount"])
+
+
+@pytest.mark.parametrize("format_version", [1, 2])
+def test_stored_preprocessing_keeps_its_format(preparer, format_version):
+    table = pa.table(build_loan_columns())
+    first = preparer.prepare_inputs(table, format_version=format_version)
+    directory = preparer.output
+    assert preparer.prepare_inputs(table, preprocessing=directory).manifest == first.manifest
+    with pytest.raises(InputError, match=f"which has format {format_version}"):
+        preparer.prepare_inputs(table, preprocessing=directory, format_version=3 - format_version)
+
+
+def test_unknown_format_version_is_refused(preparer):
+    preparer.prepare_inputs(pa.table(build_loan_columns()))
+    path = preparer.output / "manifest.json"
+    path.write_text(path.read_text().replace('"format_version":2', '"format_version":3'))
+    with pytest.raises(InputError, match="has format_version 3"):
+        read_manifest(preparer.output)
+    with pytest.raises(InputError, match="--format-version 3"):
+        PrepareOptions(label="default", format_version=3)
 
 
 def test_existing_output_is_never_lost(preparer, tmp_path):

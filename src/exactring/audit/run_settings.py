@@ -13,7 +13,7 @@ from exactring.errors import InputError, MismatchError
 from exactring.files import create_directory, write_durably
 from exactring.ingest.job_loading import load_job
 from exactring.job.spec import Job, JobPaths
-from exactring.saved_state.bundle import CHECKPOINTS_NAME, Bundle, is_bundle
+from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
 
 REPLAY_MARKER_NAME = "replay.json"
 
@@ -58,7 +58,7 @@ def load_run_settings(
     if replay_from_step is not None:
         from_step = replay_from_step
         options = _limit_to_ledger(options, bundle, from_step)
-    _check_dataset(job, paths.dataset, from_step)
+    _check_dataset(bundle, paths.dataset, from_step)
     settings = RunSettings(
         job=job,
         paths=paths,
@@ -88,19 +88,22 @@ def _find_origin(bundle: Bundle, step: int) -> Origin | None:
     return Origin(step, bundle.read_manifest(step), bundle.directory / CHECKPOINTS_NAME)
 
 
-def _check_dataset(job: Job, dataset: Path | None, from_step: int) -> None:
-    expected_hash = job.data.dataset_hash
+def _check_dataset(bundle: Bundle, dataset: Path | None, from_step: int) -> None:
+    expected_hash = bundle.job.data.dataset_hash
     if expected_hash is None:
         return
+    format_version = read_manifest(bundle.directory / PREPROCESSING_NAME).format_version
+    command = f"`prepare --format-version {format_version}`"
     if dataset is None or not dataset.is_dir():
         raise InputError(
             f"the job needs dataset {expected_hash}, which is not at {dataset}: "
-            "run `prepare` on the raw files and pass --data DATASET"
+            f"run {command} on the raw files and pass --data DATASET"
         )
     if (actual_hash := hash_manifest(read_manifest(dataset))) != expected_hash:
         raise MismatchError(
             f"step {from_step} does not match the ledger: the data differs; {dataset} has "
-            f"dataset hash {actual_hash}, expected {expected_hash}"
+            f"dataset hash {actual_hash}, expected {expected_hash}, which {command} "
+            "computes from the original rows and options"
         )
 
 

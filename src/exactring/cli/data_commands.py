@@ -95,6 +95,10 @@ def run_prepare(
         Path | None,
         _declare_option("--preprocessing", "DIR", "Reuse a dataset's or bundle's features."),
     ] = None,
+    format_version: Annotated[
+        int | None,
+        _declare_option("--format-version", "N", "Default: 2. Use 1 to rebuild an old dataset."),
+    ] = None,
     separator: SeparatorOption = None,
     decimal_mark: DecimalMarkOption = None,
     header_rows: HeaderRowsOption = 1,
@@ -122,6 +126,7 @@ def run_prepare(
         excluded_rows=[_parse_row_range(text) for text in exclude_rows or ()],
         excluded_filters=list(_parse_filters(exclude_value, exclude_file, exclude_range)),
         preprocessing=preprocessing,
+        format_version=format_version,
     )
     dialect = Dialect(
         separator=separator, decimal_mark=decimal_mark, header_rows=header_rows, encoding=encoding

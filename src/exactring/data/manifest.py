@@ -13,7 +13,8 @@ from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.job.spec import Count, DataSummary, Index, Spec
 
-DATASET_FORMAT_VERSION = 1
+DATASET_FORMAT_VERSIONS = (1, 2)
+DEFAULT_FORMAT_VERSION = 2
 MANIFEST_NAME = "manifest.json"
 RECORDS_NAME = "records.bin"
 INDEX_NAME = "index.bin"
@@ -79,7 +80,7 @@ class Preprocessing(Spec, frozen=True, kw_only=True):
 
 
 class Manifest(Spec, frozen=True, kw_only=True):
-    format_version: int = DATASET_FORMAT_VERSION
+    format_version: int
     record_count: Count
     positive_count: Index
     excluded_ranges: tuple[tuple[Index, Index], ...]
@@ -139,8 +140,11 @@ def read_manifest(directory: Path, dataset_hash: str | None = None) -> Manifest:
         )
     try:
         version = msgspec.json.decode(content, type=_Versioned).format_version
-        if version != DATASET_FORMAT_VERSION:
-            raise InputError(f"{path} has format_version {version}, not {DATASET_FORMAT_VERSION}")
+        if version not in DATASET_FORMAT_VERSIONS:
+            raise InputError(
+                f"{path} has format_version {version}, but this release reads only "
+                f"{list(DATASET_FORMAT_VERSIONS)}; upgrade exactring"
+            )
         manifest = msgspec.json.decode(content, type=Manifest)
     except DECODE_ERRORS as error:
         raise InputError(f"dataset manifest {path} is invalid: {error}") from error

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from exactring.data.manifest import PercentMode
+from exactring.data.manifest import DATASET_FORMAT_VERSIONS, PercentMode
 from exactring.errors import InputError
 
 DEFAULT_MIN_CATEGORY_COUNT = 2
@@ -80,6 +80,7 @@ class PrepareOptions:
     excluded_rows: Sequence[tuple[int, int]] = ()
     excluded_filters: Sequence[ColumnFilter] = ()
     preprocessing: Path | None = None  # a dataset or bundle whose features are reused unchanged
+    format_version: int | None = None  # None: that of preprocessing, else the newest
 
     def __post_init__(self) -> None:
         for name, value in vars(self).items():
@@ -87,6 +88,11 @@ class PrepareOptions:
                 raise InputError(f"{name} = {value!r} must not be a single string")
         if self.percent not in (None, "points", "fraction"):
             raise InputError(f"--percent {self.percent!r} must be 'points' or 'fraction'")
+        if self.format_version not in (None, *DATASET_FORMAT_VERSIONS):
+            raise InputError(
+                f"--format-version {self.format_version} is not one of "
+                f"{list(DATASET_FORMAT_VERSIONS)}"
+            )
         if self.min_category_count < 1:
             raise InputError(f"--min-category-count {self.min_category_count} must be at least 1")
         if not 1 <= self.max_categories <= MAX_CATEGORIES:

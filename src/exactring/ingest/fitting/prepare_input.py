@@ -5,7 +5,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from exactring.data.manifest import ValueRules
+from exactring.data.manifest import DEFAULT_FORMAT_VERSION, ValueRules
 from exactring.errors import InputError
 from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
@@ -36,6 +36,7 @@ class PrepareInput:
     ) -> None:
         """feature_names is None if every column without another role is a feature."""
         self.options, self.rules, self.pool, self.warn = options, rules, pool, warn
+        self.format_version = options.format_version or DEFAULT_FORMAT_VERSION
         self.selector = RowSelector(options, rules)
         self.ignored_names = frozenset(map(normalize_name, options.ignore))
         self.label = normalize_name(options.label)

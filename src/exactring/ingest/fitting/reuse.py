@@ -25,11 +25,18 @@ class StoredFeatures:
     def __init__(self, directory: Path) -> None:
         is_bundle = (directory / _BUNDLE_SUBDIRECTORY).is_dir()
         self._directory = directory / _BUNDLE_SUBDIRECTORY if is_bundle else directory
-        self.preprocessing: Preprocessing = read_manifest(self._directory).preprocessing
+        self._manifest = read_manifest(self._directory)
+        self.preprocessing: Preprocessing = self._manifest.preprocessing
 
     def adopt_options(self, options: PrepareOptions, rules: ValueRules) -> PrepareOptions:
-        """Refuse options that contradict the stored features, and default the positive labels."""
-        stored = self.preprocessing
+        """Refuse options that contradict the stored features, and default the others to theirs."""
+        stored, format_version = self.preprocessing, self._manifest.format_version
+        if options.format_version not in (None, format_version):
+            raise InputError(
+                f"--format-version {options.format_version} contradicts --preprocessing "
+                f"{self._directory}, which has format {format_version}"
+            )
+        options = replace(options, format_version=format_version)
         if rules not in (ValueRules(), stored.rules):
             raise InputError(f"{self._directory} was prepared with {stored.rules}, not {rules}")
         numeric = {column.name for column in stored.numeric_columns}

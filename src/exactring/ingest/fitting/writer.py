@@ -61,6 +61,7 @@ class DatasetWriter:
         write_durably(self._directory / INDEX_NAME, bytes(roots))
         ranges = merge_ranges(np.vstack(self._excluded_ranges))
         return Manifest(
+            format_version=self._passes.data.format_version,
             record_count=self._layout.record_count,
             positive_count=self._positive_count,
             excluded_ranges=tuple((start, stop) for start, stop in ranges.tolist()),
