@@ -12,6 +12,7 @@ from exactring.job.spec import OptimizerSpec, SyntheticSpec
 
 def build_job(
     *,
+    numerics_version=1,
     seed=7,
     steps=20,
     global_batch_size=64,
@@ -30,6 +31,7 @@ def build_job(
         categorical_cardinalities=tuple(categorical_cardinalities),
     )
     job_file = JobFile(
+        numerics_version=numerics_version,
         seed=seed,
         steps=steps,
         global_batch_size=global_batch_size,

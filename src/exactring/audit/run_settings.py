@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from exactring.audit.verify import verify_bundle
-from exactring.audit.warm_start import check_warm_start
+from exactring.audit.warm_start import check_warm_start, read_warm_start
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
 from exactring.data.manifest import hash_manifest, read_manifest
 from exactring.errors import InputError, MismatchError
@@ -25,7 +25,7 @@ def load_job_or_bundle(path: Path, dataset: Path | None = None) -> tuple[Job, Jo
         job, recorded_path = bundle.job, bundle.summary.dataset_path
         paths = JobPaths(Path(recorded_path) if recorded_path else None)
     else:
-        job, paths = load_job(path, lambda directory: Bundle(directory).summary.weights_hash)
+        job, paths = load_job(path, read_warm_start)
     if dataset is not None:
         paths = msgspec.structs.replace(paths, dataset=dataset.resolve())
     return job, paths

@@ -5,8 +5,14 @@ from pathlib import Path
 from exactring.audit.verify import verify_bundle
 from exactring.data.manifest import read_manifest
 from exactring.errors import InputError
-from exactring.job.spec import Job, JobPaths
+from exactring.job.spec import Job, JobPaths, WarmStart
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
+
+
+def read_warm_start(directory: Path) -> WarmStart:
+    """Return what a job takes from the bundle in directory."""
+    summary = Bundle(directory).summary
+    return WarmStart(summary.weights_hash, summary.numerics_version)
 
 
 def check_warm_start(job: Job, paths: JobPaths) -> None:

@@ -150,9 +150,10 @@ def run_samples(
     if (step is None) == (record is None):
         raise InputError("pass exactly one of --step and --record")
     from exactring.ingest.job_loading import load_job
+    from exactring.job.spec import WarmStart
     from exactring.numerics.sampling.schedule import Schedule
 
-    job, _ = load_job(job_path, lambda _: "")  # samples do not depend on a warm start
+    job, _ = load_job(job_path, lambda _: WarmStart("", 1))  # no effect on the samples
     schedule = Schedule(job)
     if record is not None:
         sys.stdout.writelines(f"{found}\n" for found in schedule.find_record_steps(record))

@@ -62,6 +62,7 @@ def run_plan(
     tightest_accumulator = min(headroom_bits, key=headroom_bits.__getitem__)
     result = {
         "job_hash": hash_job(job),
+        "numerics_version": job.numerics_version,
         "parameter_count": layout.parameter_count,
         "dense_parameter_count": layout.dense_parameter_count,
         "chunk_count": layout.chunk_count,

@@ -81,6 +81,7 @@ class DirectoryReader:
             exit_code=record.failure.exit_code if record.failure else 0,
             run_id=record.run_id,
             job_hash=record.job_hashes[-1],
+            numerics_version=history.job.numerics_version,
             saved_step=record.step,
             total_steps=history.job.steps,
             weights_hash=entry.weights_hash,

@@ -14,6 +14,7 @@ class Status(Struct, frozen=True, kw_only=True):
     exit_code: int = 0  # of the failure, when state is "failed"
     run_id: str | None = None
     job_hash: str | None = None
+    numerics_version: int | None = None
     saved_step: int | None = None
     total_steps: int | None = None
     weights_hash: str | None = None

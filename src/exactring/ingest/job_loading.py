@@ -7,7 +7,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from exactring.data.manifest import read_data_summary
+from exactring.data.manifest import read_data_summary, read_manifest
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.job.job_file import (
@@ -17,25 +17,29 @@ from exactring.job.job_file import (
     resolve_job,
     summarize_synthetic,
 )
-from exactring.job.spec import Exclusion, Job, JobPaths
+from exactring.job.spec import Exclusion, Job, JobPaths, WarmStart
 from exactring.numerics.sampling.ranges import count_indices, merge_ranges
 
 
 def load_job(
-    job_path: Path, read_warm_start_hash: Callable[[Path], str] | None = None
+    job_path: Path, read_warm_start: Callable[[Path], WarmStart] | None = None
 ) -> tuple[Job, JobPaths]:
-    """Read the job file. read_warm_start_hash returns the weights hash of a bundle."""
+    """Read the job file. read_warm_start describes the bundle in a directory."""
     job_file, paths = parse_job_file(job_path)
     if paths.dataset is not None:
         data = read_data_summary(paths.dataset)
+        default_version = read_manifest(paths.dataset).format_version
     else:
         assert job_file.data.synthetic is not None
-        data = summarize_synthetic(job_file.data.synthetic)
+        data, default_version = summarize_synthetic(job_file.data.synthetic), 1
     warm_start_hash = None
     if paths.warm_start is not None:
-        if read_warm_start_hash is None:
-            raise ValueError(f"{job_path} sets model.warm_start: pass read_warm_start_hash")
-        warm_start_hash = read_warm_start_hash(paths.warm_start)
+        if read_warm_start is None:
+            raise ValueError(f"{job_path} sets model.warm_start: pass read_warm_start")
+        warm_start = read_warm_start(paths.warm_start)
+        warm_start_hash, default_version = warm_start.weights_hash, warm_start.numerics_version
+    if job_file.numerics_version is None:
+        job_file = replace(job_file, numerics_version=default_version)
     exclusions = [
         Exclusion(start=start, stop=stop, from_step=section.from_step, reason=section.reason)
         for section in job_file.data.exclusions

@@ -4,10 +4,10 @@ import tomllib
 from collections.abc import Iterable
 from decimal import Decimal
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal, cast
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta
 
 from exactring.errors import InputError
 from exactring.job.spec import (
@@ -21,6 +21,7 @@ from exactring.job.spec import (
     OptimizerSpec,
     Spec,
     SyntheticSpec,
+    check_numerics_version,
 )
 
 MAX_JOB_FILE_BYTES = 64 << 20
@@ -66,6 +67,7 @@ class ModelSection(Spec, frozen=True, kw_only=True):
 
 
 class JobFile(Spec, frozen=True, kw_only=True):
+    numerics_version: int | None = None  # load_job takes the default from the data or warm start
     seed: Annotated[int, Meta(ge=0)] = 0
     steps: Annotated[int, Meta(ge=1, le=MAX_STEPS)]
     global_batch_size: Count
@@ -113,6 +115,8 @@ def resolve_job(
     warm_start_hash: str | None = None,
 ) -> Job:
     """Return the canonical job, so that equal settings have equal hashes however written."""
+    version = 1 if job_file.numerics_version is None else job_file.numerics_version
+    check_numerics_version(version, "the job")
     if job_file.seed >= 2**63:
         raise InputError(f"seed = {job_file.seed} must be below 2**63")
     if data.numeric_column_count + len(data.categorical_names) == 0:
@@ -122,6 +126,7 @@ def resolve_job(
         synthetic = msgspec.structs.replace(synthetic, default_rate=_check_default_rate(synthetic))
     default_block_size = max(1, job_file.global_batch_size // READS_PER_STEP)
     return Job(
+        numerics_version=cast(Literal[1, 2], version),
         seed=job_file.seed,
         steps=job_file.steps,
         global_batch_size=job_file.global_batch_size,
@@ -129,7 +134,7 @@ def resolve_job(
         data=data,
         synthetic=synthetic,
         model=_resolve_model(job_file.model, data, warm_start_hash),
-        optimizer=_resolve_optimizer(job_file.optimizer),
+        optimizer=_resolve_optimizer(job_file.optimizer, version),
         exclusions=_resolve_exclusions(exclusions, data.record_count),
     )
 
@@ -164,9 +169,12 @@ def _resolve_model(model: ModelSection, data: DataSummary, warm_hash: str | None
     )
 
 
-def _resolve_optimizer(optimizer: OptimizerSpec) -> OptimizerSpec:
+def _resolve_optimizer(optimizer: OptimizerSpec, version: int) -> OptimizerSpec:
+    if version == 1 and optimizer.backward_sampling:
+        raise InputError("optimizer.backward_sampling = true needs numerics_version = 2, not 1")
     return msgspec.structs.replace(
         optimizer,
+        backward_sampling=UNSET if version == 1 else optimizer.backward_sampling is not False,
         learning_rate=_check_decimal(
             "optimizer.learning_rate", optimizer.learning_rate, "0.0000001", "1"
         ),

@@ -6,9 +6,11 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
-NUMERICS_VERSION = 1
+from exactring.errors import InputError
+
+NUMERICS_VERSIONS = (1, 2)
 MAX_INDEX = 2**62
 
 Index = Annotated[int, Meta(ge=0, le=MAX_INDEX)]
@@ -40,6 +42,8 @@ class DataSummary(Spec, frozen=True, kw_only=True):
     categorical_cardinalities: tuple[int, ...]  # embedding rows, reserved ones included
     has_weights: bool = False
     excluded_ranges: tuple[tuple[int, int], ...] = ()  # excluded by `prepare`; never scheduled
+    # Of the included (negative, positive) records, in a format 2 dataset with a weight column.
+    weight_sums: tuple[int, int] | UnsetType = UNSET
 
 
 class Exclusion(Spec, frozen=True, kw_only=True):
@@ -64,10 +68,12 @@ class OptimizerSpec(Spec, frozen=True, kw_only=True):
     weight_decay: Decimal = Decimal("0.0625")
     warmup_steps: Index = 20
     decay: Literal["linear", "constant"] = "linear"
+    # A key of numerics version 2 is UNSET in a version 1 job, so that its JSON and hash omit it.
+    backward_sampling: bool | UnsetType = UNSET
 
 
 class Job(Spec, frozen=True, kw_only=True):
-    numerics_version: int = NUMERICS_VERSION
+    numerics_version: Literal[1, 2] = 1
     seed: int
     steps: int
     global_batch_size: int
@@ -84,6 +90,32 @@ class JobPaths(Struct, frozen=True):
 
     dataset: Path | None = None
     warm_start: Path | None = None
+
+
+class WarmStart(Struct, frozen=True):
+    """What a job takes from the bundle that model.warm_start names."""
+
+    weights_hash: str
+    numerics_version: int
+
+
+class _Versioned(Struct):
+    numerics_version: int
+
+
+def check_numerics_version(version: int, source: object) -> None:
+    """Raise InputError unless this release implements version. source names where it was read."""
+    if version not in NUMERICS_VERSIONS:
+        raise InputError(
+            f"{source} has numerics_version {version}; this release implements "
+            f"{' and '.join(map(str, NUMERICS_VERSIONS))}"
+        )
+
+
+def decode_job(content: bytes, source: object) -> Job:
+    """Decode the JSON of a stored job. source names it in the error for an unknown version."""
+    check_numerics_version(msgspec.json.decode(content, type=_Versioned).numerics_version, source)
+    return msgspec.json.decode(content, type=Job)
 
 
 def hash_json(value: object) -> str:

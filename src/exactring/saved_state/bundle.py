@@ -14,7 +14,7 @@ from exactring.cluster.status import State, Status
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError
 from exactring.job.job_file import JobFile, resolve_job
-from exactring.job.spec import NUMERICS_VERSION, Job, hash_job
+from exactring.job.spec import Job, check_numerics_version, hash_job
 from exactring.ledger.entry import (
     LedgerEntry,
     compute_chain_hash,
@@ -44,7 +44,7 @@ Document = TypeVar("Document")
 
 class BundleSummary(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format_version: int = BUNDLE_FORMAT_VERSION
-    numerics_version: int = NUMERICS_VERSION
+    numerics_version: int
     run_id: str
     job_hash: Hash
     step: Natural  # of the last ledger entry and of the model file
@@ -77,12 +77,12 @@ class Bundle:
         self.checkpoints = CheckpointStore(directory / CHECKPOINTS_NAME, is_read_only=True)
         self.checksums = read_checksums(directory)
         versions = self._read_document(SUMMARY_NAME, _Versions)
-        if versions != _Versions(BUNDLE_FORMAT_VERSION, NUMERICS_VERSION):
+        if versions.format_version != BUNDLE_FORMAT_VERSION:
             raise InputError(
-                f"{directory} has format_version {versions.format_version} and numerics_version "
-                f"{versions.numerics_version}; this release reads {BUNDLE_FORMAT_VERSION} and "
-                f"{NUMERICS_VERSION}"
+                f"{directory} has format_version {versions.format_version}; this release reads "
+                f"{BUNDLE_FORMAT_VERSION}"
             )
+        check_numerics_version(versions.numerics_version, directory)
         self.summary = self._read_document(SUMMARY_NAME, BundleSummary)
 
     @property
@@ -95,6 +95,7 @@ class Bundle:
             exit_code=failure.exit_code if failure else 0,
             run_id=summary.run_id,
             job_hash=summary.job_hash,
+            numerics_version=summary.numerics_version,
             saved_step=summary.step,
             total_steps=summary.total_steps,
             weights_hash=summary.weights_hash,
@@ -106,7 +107,8 @@ class Bundle:
     def job(self) -> Job:
         """The job, whose settings are tied to the ledger by read_entries."""
         job = self._read_document(JOB_NAME, Job)
-        if (hash_job(job), job.steps) != (self.summary.job_hash, self.summary.total_steps):
+        expected = self.summary.job_hash, self.summary.total_steps, self.summary.numerics_version
+        if (hash_job(job), job.steps, job.numerics_version) != expected:
             raise MismatchError(f"the job differs: {JOB_NAME} is not the job of {SUMMARY_NAME}")
         try:
             if _resolve_again(job) != job:
@@ -182,5 +184,5 @@ def _resolve_again(job: Job) -> Job:
     )
     warm_start_hash = model.pop("warm_start_hash")
     table["data"] = {name: table.pop(name) for name in ("synthetic", "block_size")}
-    del table["numerics_version"], table["exclusions"]
+    del table["exclusions"]
     return resolve_job(msgspec.convert(table, JobFile), job.data, job.exclusions, warm_start_hash)

@@ -44,6 +44,7 @@ def build_status(term: TermState, is_confirmed: bool, samples_per_second: float)
         exit_code=term.exit_code,
         run_id=term.discovery.run_id,
         job_hash=published.record.job_hashes[-1] if published else None,
+        numerics_version=term.context.run.job.numerics_version,
         saved_step=entry.step if entry else None,
         total_steps=term.context.run.job.steps,
         weights_hash=entry.weights_hash if entry else None,

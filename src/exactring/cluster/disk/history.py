@@ -20,7 +20,7 @@ from exactring.cluster.record import CommitRecord, History, find_first_missing_s
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.files import create_directory, sync_directory, sync_file, write_durably
-from exactring.job.spec import Job, hash_job
+from exactring.job.spec import Job, decode_job, hash_job
 from exactring.ledger.entry import LedgerEntry, decode_entries, encode_entries
 from exactring.locks import wait_for_lock
 
@@ -113,7 +113,7 @@ class HistoryStore:
             record = state.published if is_published else state.record
             if record is None or state.job is None or state.ledger is None:
                 return None
-            job = msgspec.json.decode(self._read_blob(state.job), type=Job)
+            job = decode_job(self._read_blob(state.job), self._directory)
             if state.record and state.record.job_hashes[-1] != record.job_hashes[-1]:
                 job = self._read_job_revision(record.job_hashes[-1])
             ledger = self._read_blob(state.ledger)
@@ -232,7 +232,7 @@ class HistoryStore:
         """Return a replaced revision. Its file is deleted only when a later record is published."""
         for path in self._directory.glob("job-*.json"):
             with suppress(FileNotFoundError, *DECODE_ERRORS):
-                job = msgspec.json.decode(path.read_bytes(), type=Job)
+                job = decode_job(path.read_bytes(), path)
                 if hash_job(job) == job_hash:
                     return job
         raise DamagedHistoryError(f"{self._directory} has no job file with {job_hash=}")

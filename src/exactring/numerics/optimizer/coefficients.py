@@ -1,5 +1,6 @@
 """The integer coefficients of one step's update, for each tensor."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +13,7 @@ from exactring.numerics.optimizer.schedule import (
     RATE_FRACTION,
     compute_decay_rate,
     compute_learning_rate,
+    compute_rate_scale,
     compute_step_size,
 )
 
@@ -50,7 +52,10 @@ class CoefficientTables:
 
     def __init__(self, job: Job, layout: Layout) -> None:
         self._job = job
-        self._has_decay = np.array([[tensor.kind != "bias"] for tensor in layout.tensors])
+        # Tensors with equal (rate scale, has decay) form a group, whose rates are computed once.
+        keys = [(compute_rate_scale(job, t), t.kind != "bias") for t in layout.tensors]
+        self._groups = list(dict.fromkeys(keys))
+        self._group_indices = np.array([self._groups.index(key) for key in keys])
         self._fixed_columns = np.array(
             [
                 (*_compute_gradient_scale(job, t), get_master_limit(t), get_compute_shift(t))
@@ -60,13 +65,17 @@ class CoefficientTables:
 
     def build_table(self, step: int) -> Int64Array:
         learning_rate = compute_learning_rate(self._job, step)
-        decay = _split_rate(compute_decay_rate(self._job, learning_rate), DECAY_OPERAND_SHIFT)
+        decay_rate = compute_decay_rate(self._job, learning_rate)
         step_size = compute_step_size(learning_rate, step)
-        multiplier, shift = _split_rate(step_size, MASTER_FRACTION - RATIO_FRACTION)
         dither = step * _GOLDEN_RATIO % 2**32 >> (32 - DITHER_BITS)
-        step_row = multiplier, multiplier * _INVERSE_ROOT_2 >> 16, shift, dither
-        step_columns = np.full((len(self._has_decay), len(step_row)), step_row)
-        return np.hstack([self._fixed_columns, self._has_decay * decay, step_columns])
+        rows = []
+        for scale, has_decay in self._groups:
+            decay = _split_rate(math.floor(decay_rate * scale), DECAY_OPERAND_SHIFT)
+            scaled_step_size = math.floor(step_size * scale)
+            multiplier, shift = _split_rate(scaled_step_size, MASTER_FRACTION - RATIO_FRACTION)
+            step_row = multiplier, multiplier * _INVERSE_ROOT_2 >> 16, shift, dither
+            rows.append((*(decay if has_decay else (0, 0)), *step_row))
+        return np.hstack([self._fixed_columns, np.array(rows)[self._group_indices]])
 
 
 def get_total_limit(job: Job, tensor: Tensor) -> int:

@@ -3,11 +3,14 @@
 import math
 from fractions import Fraction
 
+from exactring.job.layout import Tensor
 from exactring.job.spec import Job
 
 RATE_FRACTION = 48
 FIRST_MOMENT_SHIFT = 3  # beta1 = 1 - 2**-3
 SECOND_MOMENT_SHIFT = 7  # beta2 = 1 - 2**-7
+
+FULL_RATE_FAN_IN = 256
 
 _LAST_CORRECTED_STEP = 2048  # beta2**2048 is about 1e-7
 
@@ -23,6 +26,17 @@ def compute_learning_rate(job: Job, step: int) -> int:
     elif optimizer.decay == "linear":
         rate *= Fraction(job.steps - step + 1, job.steps - optimizer.warmup_steps)
     return math.floor(rate * (1 << RATE_FRACTION))
+
+
+def compute_rate_scale(job: Job, tensor: Tensor) -> Fraction:
+    """Return the factor on the learning rate of tensor.
+
+    Adam moves all weights of a unit by about the rate, and in one direction if the inputs are
+    non-negative. So the unit's sum moves in proportion to the fan-in, and wide layers turn off.
+    """
+    if job.numerics_version == 1 or tensor.kind != "weight":
+        return Fraction(1)
+    return min(Fraction(1), Fraction(FULL_RATE_FAN_IN, tensor.column_count))
 
 
 def compute_step_size(learning_rate: int, step: int) -> int:
