@@ -189,7 +189,7 @@ def run_worker(
 
     configure_logging("supervisor")
     urls = parse_coordinator_urls(coordinator_urls, credentials is not None)
-    host, port = parse_listen_address(listen or ("0.0.0.0:0" if credentials else "127.0.0.1:0"))
+    host, port = parse_listen_address(listen or ("*:0" if credentials else "127.0.0.1:0"))
     run_supervisor(
         WorkerSettings(
             coordinator_urls=urls,

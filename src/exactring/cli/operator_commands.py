@@ -81,10 +81,20 @@ def run_credentials(
         list[str] | None,
         Option("--host", help="A name or address to add to the certificate, for etcd; repeatable."),
     ] = None,
+    adds_read_only: Annotated[
+        bool,
+        Option("--add-read-only", help="Add the read-only certificate to existing credentials."),
+    ] = False,
 ) -> None:
     """Create a cluster's TLS credentials."""
-    from exactring.cluster.network.certificates import create_credentials
+    from exactring.cluster.network.certificates import add_read_only_certificate, create_credentials
 
+    if adds_read_only:
+        if hosts:
+            raise InputError(f"--host {hosts[0]} does not apply to --add-read-only")
+        add_read_only_certificate(output_directory)
+        print(f"Extended {output_directory}. Copy it to every coordinator, and restart them.")
+        return
     create_credentials(output_directory, hosts or ())
     print(f"Wrote {output_directory}. Copy it to every machine, and keep it secret.")
 

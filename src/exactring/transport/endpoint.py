@@ -1,7 +1,8 @@
 """Authenticated TCP connections between workers: ring links and request connections.
 
 With credentials, every connection starts with a mutual TLS handshake. A ring link inside one
-machine continues in plaintext after it, since its bytes never leave the host.
+machine continues in plaintext after it, since its bytes never leave the host. Without
+credentials, only processes of the same user may connect.
 """
 
 import contextlib
@@ -16,6 +17,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from exactring.transport.connection import Connection
+from exactring.transport.sockets import check_peer_user, choose_address_family, create_listener
 
 _MAGIC = b"EXRING\x00\x02"  # ends with the format version
 _HELLO = struct.Struct("<8sB8sQI")  # magic, purpose, run digest, generation, link id
@@ -76,7 +78,7 @@ def _dial(
     hello: bytes,
     register: Callable[[Connection], None],
 ) -> Connection:
-    connection = Connection(socket.socket(_get_address_family(host)))
+    connection = Connection(socket.socket(choose_address_family(host)))
     try:
         register(connection)
         _configure_socket(connection.socket, timeout_s)
@@ -90,10 +92,6 @@ def _dial(
         connection.close()
         raise
     return connection
-
-
-def _get_address_family(host: str) -> socket.AddressFamily:
-    return socket.AF_INET6 if ":" in host else socket.AF_INET
 
 
 def _configure_socket(stream: socket.socket, timeout_s: float) -> None:
@@ -114,9 +112,7 @@ class Endpoint:
     ) -> None:
         self.tls = tls
         self._handle_request = handle_request
-        self._listener = socket.create_server(
-            (host, port), family=_get_address_family(host), backlog=1024
-        )
+        self._listener = create_listener(host, port)
         self.port: int = self._listener.getsockname()[1]
         self._lock = threading.Lock()
         self._is_closed = False
@@ -190,6 +186,8 @@ class Endpoint:
         _configure_socket(connection.socket, _HANDSHAKE_TIMEOUT_S)
         if self.tls is not None:
             connection.start_tls(self.tls.server, None)
+        else:
+            check_peer_user(connection.socket)
         hello = connection.receive_frame(_HELLO.size)
         magic, purpose, run_digest, generation, link_id = _HELLO.unpack(hello)
         if magic != _MAGIC or purpose > _LOCAL_LINK:

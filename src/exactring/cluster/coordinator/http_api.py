@@ -1,8 +1,6 @@
 """The HTTP API. docs/operations.md lists the routes."""
 
 import asyncio
-import ipaddress
-import socket
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -15,6 +13,7 @@ from aiohttp.typedefs import Handler
 from exactring.cluster.control.events import TICK_INTERVAL_S, RetireRequested, StopRequested
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator import metrics
+from exactring.cluster.coordinator.access import build_access_middleware
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.coordinator.forwarding import Forwarder
@@ -53,7 +52,7 @@ class HttpApi:
         self._event_log = event_log
 
     def build_application(self) -> web.Application:
-        application = web.Application(middlewares=[self._refuse_web_pages])
+        application = web.Application(middlewares=[build_access_middleware(self._settings)])
         route = self._route_to_leader
         application.add_routes(
             [
@@ -71,23 +70,6 @@ class HttpApi:
             ]
         )
         return application
-
-    @web.middleware
-    async def _refuse_web_pages(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        """A browser sends Origin with every POST and WebSocket, and a rebound name as Host."""
-        if hdrs.ORIGIN in request.headers:
-            raise web.HTTPForbidden(text="requests from web pages are refused")
-        if self._settings.credentials is None and not self._is_own_host(request):
-            raise web.HTTPForbidden(text="without credentials, Host must name this machine")
-        return await handler(request)
-
-    def _is_own_host(self, request: web.Request) -> bool:
-        try:
-            host = request.url.host or ""
-            own_names = ("localhost", self._settings.host, socket.gethostname().lower())
-            return host in own_names or bool(ipaddress.ip_address(host))
-        except ValueError:
-            return False
 
     def _route_to_leader(
         self,

@@ -4,7 +4,12 @@ from collections.abc import Iterator, Mapping
 from typing import get_args
 
 from prometheus_client import generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    Metric,
+    UnknownMetricFamily,
+)
 from prometheus_client.registry import Collector
 
 from exactring.cluster.status import State, Status
@@ -33,7 +38,9 @@ class _StatusCollector(Collector):
         status = self._status
         for name, description in _GAUGES.items():
             if (value := getattr(status, name)) is not None:
-                yield GaugeMetricFamily(f"exactring_{name}", description, value)
+                # Prometheus reserves the suffix _count for histograms and untyped metrics.
+                value_type = UnknownMetricFamily if name.endswith("_count") else GaugeMetricFamily
+                yield value_type(f"exactring_{name}", description, value)
         states = {state: int(state == status.state) for state in get_args(State)}
         missing = dict.fromkeys(status.missing_machines, 1)
         slow = dict.fromkeys(status.slow_machines, 1)

@@ -23,7 +23,7 @@ from exactring.cluster.disk.run_directory import (
     write_cluster_info,
 )
 from exactring.cluster.network.addresses import choose_advertised_host, format_url, open_listener
-from exactring.cluster.network.credentials import check_listen_host, load_server_context
+from exactring.cluster.network.credentials import check_listen_host, load_http_server_context
 from exactring.cluster.processes import raise_open_file_limit
 from exactring.cluster.run_checks import check_archive_count, check_run_settings
 from exactring.cluster.settings import CoordinatorSettings
@@ -88,7 +88,7 @@ async def _serve_requests(
     storage: CoordinatorStorage,
     event_log: EventLog,
 ) -> Status:
-    tls = load_server_context(settings.credentials) if settings.credentials else None
+    tls = load_http_server_context(settings.credentials) if settings.credentials else None
     stop_signals: list[int] = []
     for number in (signal.SIGTERM, signal.SIGINT):
         if signal.getsignal(number) != signal.SIG_IGN:

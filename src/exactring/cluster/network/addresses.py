@@ -7,13 +7,19 @@ from contextlib import suppress
 from urllib.parse import SplitResult, urlsplit
 
 from exactring.errors import InputError
+from exactring.transport.sockets import choose_address_family, create_listener
 
 
 def parse_listen_address(text: str) -> tuple[str, int]:
-    """Return the host and port of HOST:PORT. Port 0 lets the system choose."""
+    """Return the host and port of HOST:PORT. Port 0 lets the system choose.
+
+    The host * is every interface: of IPv4 and, where the kernel has it, of IPv6.
+    """
     parts = split_url(f"//{text}")
     if not parts.hostname or parts.port is None or parts.path:
-        raise InputError(f"listen address {text!r} must have the form HOST:PORT")
+        raise InputError(f"listen address {text!r} must have the form HOST:PORT or *:PORT")
+    if parts.hostname == "*":
+        return "::" if socket.has_dualstack_ipv6() else "0.0.0.0", parts.port
     return parts.hostname, parts.port
 
 
@@ -59,22 +65,18 @@ def choose_advertised_host(listen_host: str, peer_urls: Sequence[str] = ()) -> s
     """
     if not is_wildcard(listen_host):
         return listen_host
+    families = dict.fromkeys([socket.AF_INET, choose_address_family(listen_host)])
     for parts in map(split_url, peer_urls):
-        with suppress(OSError), socket.socket(_get_family(listen_host), socket.SOCK_DGRAM) as probe:
-            probe.connect((parts.hostname, parts.port))  # selects a route and sends nothing
-            if not ipaddress.ip_address(host := probe.getsockname()[0]).is_loopback:
-                return str(host)
+        for family in families:
+            with suppress(OSError), socket.socket(family, socket.SOCK_DGRAM) as probe:
+                probe.connect((parts.hostname, parts.port))  # selects a route and sends nothing
+                if not ipaddress.ip_address(host := probe.getsockname()[0]).is_loopback:
+                    return str(host)
     return socket.gethostname()
 
 
 def open_listener(host: str, port: int) -> socket.socket:
-    """Return a listening socket whose backlog holds a whole cluster that connects at once."""
     try:
-        family = _get_family(host)
-        return socket.create_server((host, port), family=family, backlog=socket.SOMAXCONN)
+        return create_listener(host, port)
     except OSError as error:
         raise InputError(f"cannot listen on {host}:{port}: {error}") from error
-
-
-def _get_family(host: str) -> socket.AddressFamily:
-    return socket.AF_INET6 if ":" in host else socket.AF_INET

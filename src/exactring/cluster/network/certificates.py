@@ -1,4 +1,4 @@
-"""Creating a cluster's certificate authority and the one certificate that its members share."""
+"""Creating the certificate that a cluster's members share, and a read-only one for monitoring."""
 
 import ipaddress
 import os
@@ -13,7 +13,14 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from exactring.cluster.network.credentials import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
+from exactring.cluster.network.credentials import (
+    AUTHORITY_FILE,
+    CERTIFICATE_FILE,
+    KEY_FILE,
+    READ_ONLY_NAME,
+    READ_ONLY_PREFIX,
+    load_client_context,
+)
 from exactring.errors import InputError
 from exactring.files import create_directory, sync_directory, sync_file
 
@@ -24,8 +31,23 @@ DEFAULT_HOSTS = ("exactring", "localhost", "127.0.0.1", "::1")
 
 
 def create_credentials(output_directory: Path, hosts: Sequence[str] = ()) -> None:
-    """Write new credentials. The authority's key is discarded, so it can sign nothing else."""
-    contents = _generate_files([*DEFAULT_HOSTS, *hosts])
+    """Write new credentials. The authorities' keys are discarded, so they sign nothing else."""
+    member_files = _generate_files("exactring", [*DEFAULT_HOSTS, *hosts])
+    _write_files(output_directory, member_files | _generate_read_only_files())
+
+
+def add_read_only_certificate(directory: Path) -> None:
+    """Add a read-only certificate to the credentials in directory, which stay valid."""
+    load_client_context(directory)
+    _write_files(directory, _generate_read_only_files())
+
+
+def _generate_read_only_files() -> dict[str, bytes]:
+    files = _generate_files(READ_ONLY_NAME, hosts=())
+    return {READ_ONLY_PREFIX + name: content for name, content in files.items()}
+
+
+def _write_files(output_directory: Path, contents: dict[str, bytes]) -> None:
     try:
         for name in contents:
             if (output_directory / name).exists():
@@ -41,22 +63,26 @@ def create_credentials(output_directory: Path, hosts: Sequence[str] = ()) -> Non
         raise InputError(f"cannot write credentials to {output_directory}: {error}") from error
 
 
-def _generate_files(hosts: Sequence[str]) -> dict[str, bytes]:
+def _generate_files(name: str, hosts: Sequence[str]) -> dict[str, bytes]:
+    """Return a new authority and its one certificate. Without hosts, it is for clients only."""
     authority_key, member_key = (ec.generate_private_key(ec.SECP256R1()) for _ in range(2))
-    authority_name = _build_name(f"exactring authority {secrets.token_hex(8)}")
+    authority_name = _build_name(f"{name} authority {secrets.token_hex(8)}")
     authority = (
         _start_certificate(authority_name, authority_key, authority_name, authority_key)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(_build_key_usage(signs_certificates=True), critical=True)
     )
-    purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    purposes = [ExtendedKeyUsageOID.SERVER_AUTH] if hosts else []
+    purposes.append(ExtendedKeyUsageOID.CLIENT_AUTH)
     member = (
-        _start_certificate(_build_name("exactring"), member_key, authority_name, authority_key)
+        _start_certificate(_build_name(name), member_key, authority_name, authority_key)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(_build_key_usage(signs_certificates=False), critical=True)
         .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
-        .add_extension(x509.SubjectAlternativeName(map(_parse_host, hosts)), critical=False)
     )
+    if hosts:
+        names = x509.SubjectAlternativeName(map(_parse_host, hosts))
+        member = member.add_extension(names, critical=False)
     pem = serialization.Encoding.PEM
     return {
         AUTHORITY_FILE: authority.sign(authority_key, hashes.SHA256()).public_bytes(pem),
@@ -89,8 +115,9 @@ def _start_certificate(
     )
 
 
-def _build_name(common_name: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+def _build_name(name: str) -> x509.Name:
+    # No common name: with authentication enabled, etcd's gateway refuses a client that has one.
+    return x509.Name([x509.NameAttribute(NameOID.ORGANIZATION_NAME, name)])
 
 
 def _build_key_usage(signs_certificates: bool) -> x509.KeyUsage:

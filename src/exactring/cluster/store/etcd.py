@@ -4,7 +4,8 @@ import logging
 import ssl
 import time
 from collections.abc import Mapping, Sequence
-from typing import Any, TypeVar
+from http import HTTPStatus
+from typing import Any, NamedTuple, TypeVar
 
 import httpx
 import msgspec
@@ -19,6 +20,15 @@ COMPACTION_INTERVAL_S = 300.0
 
 Response = TypeVar("Response")
 _logger = logging.getLogger(__name__)
+
+
+class EtcdUser(NamedTuple):
+    name: str
+    password: str
+
+
+class _AuthenticateResponse(Struct):
+    token: str
 
 
 class _Header(Struct):
@@ -47,7 +57,10 @@ class EtcdBackend:
         key_prefix: str,
         tls: ssl.SSLContext | None,
         compaction_interval_s: float = COMPACTION_INTERVAL_S,
+        user: EtcdUser | None = None,
     ) -> None:
+        self._user = user
+        self._tokens: dict[str, str] = {}  # by endpoint
         self._endpoints = list(endpoints)
         self._key_prefix = key_prefix
         self._client = httpx.Client(verify=tls or True, timeout=REQUEST_TIMEOUT_S, trust_env=False)
@@ -97,9 +110,7 @@ class EtcdBackend:
         for _ in range(len(self._endpoints)):
             endpoint = self._endpoints[0]
             try:
-                response = self._client.post(
-                    f"{endpoint}/v3/kv/{method}", content=msgspec.json.encode(request)
-                )
+                response = self._post_request(endpoint, method, msgspec.json.encode(request))
                 if response.is_success:
                     return msgspec.json.decode(response.content, type=response_type)
                 failures.append(f"{endpoint}: {response.status_code} {response.text[:200].strip()}")
@@ -107,3 +118,20 @@ class EtcdBackend:
                 failures.append(f"{endpoint}: {error!r}")
             self._endpoints.append(self._endpoints.pop(0))
         raise StoreError(f"no etcd endpoint answered: {'; '.join(failures)}")
+
+    def _post_request(self, endpoint: str, method: str, body: bytes) -> httpx.Response:
+        url = f"{endpoint}/v3/kv/{method}"
+        if self._user is None:
+            return self._client.post(url, content=body)
+        if token := self._tokens.get(endpoint):
+            response = self._client.post(url, content=body, headers={"Authorization": token})
+            # An expired token gives 401, and one older than a change of roles 400. Neither
+            # request has been applied, so it is safe to repeat.
+            if response.status_code not in (HTTPStatus.UNAUTHORIZED, HTTPStatus.BAD_REQUEST):
+                return response
+        response = self._client.post(f"{endpoint}/v3/auth/authenticate", json=self._user._asdict())
+        if not response.is_success:
+            return response
+        token = msgspec.json.decode(response.content, type=_AuthenticateResponse).token
+        self._tokens[endpoint] = token
+        return self._client.post(url, content=body, headers={"Authorization": token})

@@ -1,6 +1,7 @@
 """Choosing a back end from the --store URL."""
 
 import logging
+import os
 from pathlib import Path
 
 from exactring.cluster.network.addresses import format_url, split_url
@@ -10,6 +11,8 @@ from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.errors import InputError
 
 ETCD_PORT = 2379
+USER_VARIABLE = "EXACTRING_ETCD_USER"
+PASSWORD_VARIABLE = "EXACTRING_ETCD_PASSWORD"
 _SQLITE_PREFIX = "sqlite://"
 _USES_TLS = {"etcd": False, "http": False, "etcds": True, "https": True}
 _logger = logging.getLogger(__name__)
@@ -22,6 +25,14 @@ def open_backend(url: str, default_name: str, credentials: Path | None) -> Backe
     """
     if url.startswith(_SQLITE_PREFIX) and url != _SQLITE_PREFIX:
         return SqliteBackend(Path(url.removeprefix(_SQLITE_PREFIX)).absolute())
+    if "@" in url.rpartition(":")[0] or "@" in url.partition("://")[2].partition("/")[0]:
+        raise InputError(
+            f"every local user can read a command line: set {USER_VARIABLE} and "
+            f"{PASSWORD_VARIABLE} instead of naming a user in the store URL"
+        )
+    user_name, password = os.environ.get(USER_VARIABLE), os.environ.get(PASSWORD_VARIABLE)
+    if bool(user_name) != bool(password):
+        raise InputError(f"{USER_VARIABLE} and {PASSWORD_VARIABLE} must be set together")
     scheme = url.partition("://")[0]
     if scheme not in _USES_TLS:
         raise InputError(f"store URL {url!r} must start with sqlite://, etcd:// or etcds://")
@@ -36,10 +47,13 @@ def open_backend(url: str, default_name: str, credentials: Path | None) -> Backe
         if not parts.hostname or parts.path.startswith("//"):
             raise InputError(f"store endpoint {item!r} must have the form [{scheme}://]HOST:PORT")
         if tls is None and not is_loopback(parts.hostname):
+            if password:
+                raise InputError(f"the password would reach {item} unencrypted; use etcds://")
             _logger.warning("traffic to etcd at %s is not encrypted; use etcds://", parts.hostname)
         endpoints.append(format_url(parts.hostname, parts.port or ETCD_PORT, tls is not None))
         name = parts.path.strip("/") or name
     # Imported here because httpx adds start-up time and memory to every process of `train`.
-    from exactring.cluster.store.etcd import EtcdBackend
+    from exactring.cluster.store.etcd import EtcdBackend, EtcdUser
 
-    return EtcdBackend(endpoints, f"exactring/v1/{name}", tls)
+    user = EtcdUser(user_name, password) if user_name and password else None
+    return EtcdBackend(endpoints, f"exactring/v1/{name}", tls, user=user)
