@@ -1,10 +1,11 @@
+import itertools
 from decimal import Decimal
 
 import numpy as np
 import pytest
 
 from exactring.data.synthetic import SyntheticSource
-from exactring.ingest.synthetic_files import write_synthetic_loans
+from exactring.ingest.synthetic_files import build_synthetic_loans, write_synthetic_loans
 from exactring.job.arrays import MISSING_LEVEL
 from exactring.job.spec import SyntheticSpec
 from tests.support.stream_reference import SPECIFICATION
@@ -36,6 +37,41 @@ def test_records_equal_the_specification():
     assert batch.labels.tolist() == [score >= THRESHOLD for score in scores]
 
 
+@pytest.mark.parametrize(
+    ("numeric_count", "cardinalities"), [(37, (50, 1, 1000, 2**31 - 1, 7)), (5, ()), (0, (99,))]
+)
+def test_version_2_records_equal_the_specification(numeric_count, cardinalities):
+    spec = SyntheticSpec(
+        record_count=2**40,
+        numeric_column_count=numeric_count,
+        categorical_cardinalities=cardinalities,
+        default_rate=Decimal("0.5"),
+        seed=3,
+    )
+    indices = [*range(300), 2**31, 2**32 + 1, 2**40 - 1, 5]
+    generate = SPECIFICATION["generate_version_2_record"]
+    records = [generate(spec.seed, index, numeric_count, cardinalities) for index in indices]
+    levels, categories, scores = zip(*records, strict=True)
+    source = SyntheticSource(spec, 2)
+    batch = source.read_batch(np.array(indices))
+    assert batch.levels.tolist() == list(levels)
+    assert batch.categories.tolist() == list(categories)
+    _, actual_scores = source._generate(np.array(indices), numeric_count, len(cardinalities))
+    assert actual_scores.tolist() == list(scores)
+
+
+def test_version_2_has_skewed_counts_and_irrelevant_columns():
+    batch = SyntheticSource(SPEC, 2).read_batch(np.arange(400_000))
+    counts = batch.levels[:, 4] // 24
+    assert (counts == 0).mean() == pytest.approx(15 / 16, rel=0.01)
+    rates = [batch.labels[counts == count].mean() for count in range(4)]
+    assert all(later > 1.5 * earlier for earlier, later in itertools.pairwise(rates))
+    is_high = batch.levels[:, 8] > 0
+    assert batch.labels[is_high].mean() == pytest.approx(batch.labels[~is_high].mean(), rel=0.05)
+    table = build_synthetic_loans(SyntheticSource(SPEC, 2), 0, 1000)
+    assert table["numeric_4"].to_pylist() == counts[:1000].tolist()
+
+
 @pytest.mark.slow
 def test_threshold_equals_the_specification():
     scores = sorted(generate_record(SPEC, index)[2] for index in range(2**18))
@@ -44,14 +80,15 @@ def test_threshold_equals_the_specification():
 
 @pytest.mark.parametrize("rate", ["0.005", "0.03", "0.2", "0.5"])
 @pytest.mark.parametrize(("numeric_count", "cardinalities"), [(0, (9,)), (1, ()), (12, (50, 999))])
-def test_default_rate_is_met(rate, numeric_count, cardinalities):
+@pytest.mark.parametrize("version", [1, 2])
+def test_default_rate_is_met(rate, numeric_count, cardinalities, version):
     spec = SyntheticSpec(
         record_count=2**40,
         numeric_column_count=numeric_count,
         categorical_cardinalities=cardinalities,
         default_rate=Decimal(rate),
     )
-    labels = SyntheticSource(spec).read_batch(np.arange(2**33, 2**33 + 400_000)).labels
+    labels = SyntheticSource(spec, version).read_batch(np.arange(2**33, 2**33 + 400_000)).labels
     assert labels.mean() == pytest.approx(float(rate), rel=0.1)
 
 

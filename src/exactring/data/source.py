@@ -23,7 +23,7 @@ class RecordSource(Protocol):
 def open_source(job: Job, dataset_path: Path | None) -> RecordSource:
     """Open the data of job. Raises InputError if dataset_path has another dataset hash."""
     if job.synthetic is not None:
-        return SyntheticSource(job.synthetic)
+        return SyntheticSource(job.synthetic, job.numerics_version)
     if dataset_path is None:
         raise InputError(f"the job needs dataset {job.data.dataset_hash}: pass --data DATASET")
     return DatasetSource(dataset_path, job.data.dataset_hash)

@@ -1,22 +1,39 @@
 """The synthetic source: each record is a pure integer function of (seed, index)."""
 
+from typing import Annotated, NamedTuple
+
 import numpy as np
+from numba import types
 
 from exactring.data.batches import RECORDS_PER_TASK, allocate_batch, check_indices
+from exactring.data.synthetic_terms import (
+    MAX_KEY_FACTOR_COUNT,
+    MAX_NUMERIC_FACTOR_COUNT,
+    Terms,
+    add_term_scores,
+    draw_terms,
+    generate_levels,
+)
+from exactring.errors import InputError
 from exactring.job.arrays import MISSING_LEVEL, Batch, Int8Array, Int32Array, Int64Array
 from exactring.job.spec import SyntheticSpec
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import Stream, derive_key, draw_bits
+from exactring.kernels.signatures import Int64s1D, Integer, describe_tuple
 from exactring.kernels.task_queue import SERIAL_CONTEXT
 
-# The label depends on this many leading columns; the others are noise.
-_SIGNAL_NUMERIC_COUNT = 8
-_SIGNAL_CATEGORY_COUNT = 4
 _CALIBRATION_RECORD_COUNT = 1 << 18
 _CALIBRATION_BATCH_SIZE = 1 << 12
 _LOG_FRACTION = 24
 _SCORE_FRACTION = 8  # scores are base-2 log odds
+
+
+class _Generator(NamedTuple):
+    numerics_version: Integer
+    key: Annotated[np.uint64, types.uint64]
+    cardinalities: Int64s1D
+    terms: Annotated[Terms, describe_tuple(Terms)]  # version 1 does not use them
 
 
 @inline_kernel
@@ -55,76 +72,100 @@ def _score_levels(levels: Int8Array, row: int) -> int:
 
 
 @helper_kernel
-def _generate_records(
-    key: np.uint64,
-    cardinalities: Int64Array,
-    indices: Int64Array,
-    levels: Int8Array,
-    categories: Int32Array,
-    scores: Int32Array,
-) -> None:
-    level_key, category_key = draw_bits(key, 0), draw_bits(key, 1)
-    effect_key, noise_key = draw_bits(key, 2), draw_bits(key, 3)
+def _generate_version_1_levels(level_key: np.uint64, indices: Int64Array, levels: Int8Array) -> None:
     for row in range(len(indices)):
         record_key = draw_bits(level_key, indices[row])
         for column in range(levels.shape[1]):
             bits = int(np.int64(draw_bits(record_key, column) >> np.uint64(32)))
             is_missing = (column & 3 == 3) & (bits & 15 == 0)
             levels[row, column] = MISSING_LEVEL if is_missing else (bits * 255 >> 32) - 127
-        uniform = int(np.int64(draw_bits(noise_key, indices[row]) >> np.uint64(32))) | 1
-        noise = _approximate_log2(uniform) - _approximate_log2((1 << 32) - uniform)
-        scores[row] = _score_levels(levels, row) + (noise >> (_LOG_FRACTION - _SCORE_FRACTION))
-    for column in range(categories.shape[1]):
-        column_key = draw_bits(category_key, column)
-        log_limit = _approximate_log2(cardinalities[column] + 1)
-        for row in range(len(indices)):
-            categories[row, column] = _draw_zipf_key(draw_bits(column_key, indices[row]), log_limit)
-    for column in range(min(categories.shape[1], _SIGNAL_CATEGORY_COUNT)):
+
+
+@helper_kernel
+def _add_version_1_scores(
+    effect_key: np.uint64, levels: Int8Array, categories: Int32Array, scores: Int32Array
+) -> None:
+    for row in range(len(scores)):
+        scores[row] += _score_levels(levels, row)
+    for column in range(min(categories.shape[1], MAX_KEY_FACTOR_COUNT)):
         column_key = draw_bits(effect_key, column)
-        for row in range(len(indices)):
+        for row in range(len(scores)):
             effect_bits = draw_bits(column_key, categories[row, column])
             effect = int(np.int64(effect_bits >> np.uint64(55))) - 256
             interaction = (effect * _get_level(levels, row, 6)) >> 7 if column == 0 else 0
             scores[row] += effect + interaction
 
 
+@helper_kernel
+def _generate_records(
+    generator: _Generator,
+    indices: Int64Array,
+    levels: Int8Array,
+    categories: Int32Array,
+    scores: Int32Array,
+) -> None:
+    key, cardinalities = generator.key, generator.cardinalities
+    level_key, category_key = draw_bits(key, 0), draw_bits(key, 1)
+    effect_key, noise_key = draw_bits(key, 2), draw_bits(key, 3)
+    for row in range(len(indices)):
+        uniform = int(np.int64(draw_bits(noise_key, indices[row]) >> np.uint64(32))) | 1
+        noise = _approximate_log2(uniform) - _approximate_log2((1 << 32) - uniform)
+        scores[row] = noise >> (_LOG_FRACTION - _SCORE_FRACTION)
+    for column in range(categories.shape[1]):
+        column_key = draw_bits(category_key, column)
+        log_limit = _approximate_log2(cardinalities[column] + 1)
+        for row in range(len(indices)):
+            categories[row, column] = _draw_zipf_key(draw_bits(column_key, indices[row]), log_limit)
+    if generator.numerics_version == 1:
+        _generate_version_1_levels(level_key, indices, levels)
+        _add_version_1_scores(effect_key, levels, categories, scores)
+    else:
+        generate_levels(level_key, indices, levels)
+        add_term_scores(effect_key, generator.terms, levels, categories, scores)
+
+
 @parallel_kernel
 def _generate_part(
     _context: int,
     part: int,
-    key: np.uint64,
-    cardinalities: Int64Array,
+    generator: _Generator,
     indices: Int64Array,
     outputs: tuple[Int8Array, Int32Array, Int32Array],
 ) -> None:
     rows = slice(part * RECORDS_PER_TASK, (part + 1) * RECORDS_PER_TASK)
     levels, categories, scores = outputs
-    _generate_records(
-        key, cardinalities, indices[rows], levels[rows], categories[rows], scores[rows]
-    )
+    _generate_records(generator, indices[rows], levels[rows], categories[rows], scores[rows])
 
 
 @compile_kernel(
-    "void(int64, uint64, int64[::1], int64[::1], Tuple((int8[:, ::1], int32[:, ::1], int32[::1])))"
+    types.void(
+        types.int64,
+        describe_tuple(_Generator),
+        types.int64[::1],
+        types.Tuple((types.int8[:, ::1], types.int32[:, ::1], types.int32[::1])),
+    )
 )
 def _generate_parts(
     context: int,
-    key: np.uint64,
-    cardinalities: Int64Array,
+    generator: _Generator,
     indices: Int64Array,
     outputs: tuple[Int8Array, Int32Array, Int32Array],
 ) -> None:
     part_count = divide_up(len(indices), RECORDS_PER_TASK)
-    _generate_part(context, part_count, (key, cardinalities, indices, outputs))
+    _generate_part(context, part_count, (generator, indices, outputs))
 
 
 class SyntheticSource:
     """Generates records on demand. Thread-safe."""
 
-    def __init__(self, spec: SyntheticSpec) -> None:
-        self._spec = spec
-        self._key = derive_key(spec.seed, Stream.SYNTHETIC_DATA)
+    def __init__(self, spec: SyntheticSpec, numerics_version: int = 1) -> None:
+        """numerics_version selects the definition of the levels and of the label."""
+        if numerics_version not in (1, 2):
+            raise InputError(f"the synthetic source has no {numerics_version=}; use 1 or 2")
+        self._spec, self.numerics_version = spec, numerics_version
         self._cardinalities = np.array(spec.categorical_cardinalities, np.int64)
+        key, terms = derive_key(spec.seed, Stream.SYNTHETIC_DATA), draw_terms(spec)
+        self._generator = _Generator(numerics_version, key, self._cardinalities, terms)
         self._threshold = self._calibrate_threshold()
 
     def read_batch(self, indices: Int64Array, context: int = SERIAL_CONTEXT) -> Batch:
@@ -145,13 +186,13 @@ class SyntheticSource:
         batch = allocate_batch(len(indices), numeric_count, categorical_count)
         scores = np.empty(len(indices), np.int32)
         outputs = batch.levels, batch.categories, scores
-        _generate_parts(context, self._key, self._cardinalities, indices, outputs)
+        _generate_parts(context, self._generator, indices, outputs)
         return batch, scores
 
     def _calibrate_threshold(self) -> int:
         """Return the score that a share default_rate of the calibration records reaches."""
-        numeric_count = min(self._spec.numeric_column_count, _SIGNAL_NUMERIC_COUNT)
-        categorical_count = min(len(self._cardinalities), _SIGNAL_CATEGORY_COUNT)
+        numeric_count = min(self._spec.numeric_column_count, MAX_NUMERIC_FACTOR_COUNT)
+        categorical_count = min(len(self._cardinalities), MAX_KEY_FACTOR_COUNT)
         scores = np.empty(_CALIBRATION_RECORD_COUNT, np.int32)
         for start in range(0, len(scores), _CALIBRATION_BATCH_SIZE):
             stop = start + _CALIBRATION_BATCH_SIZE

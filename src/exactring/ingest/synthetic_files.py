@@ -11,6 +11,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 
 from exactring.data.synthetic import SyntheticSource
+from exactring.data.synthetic_terms import COUNT_COLUMN_PERIOD, FIRST_COUNT_COLUMN, LEVELS_PER_COUNT
 from exactring.errors import InputError
 from exactring.ingest.parallel import OrderedPool
 from exactring.job.arrays import MISSING_LEVEL, Int8Array, Int64Array
@@ -22,13 +23,15 @@ _STEPS_PER_LEVEL = 997
 
 
 def build_synthetic_loans(source: SyntheticSource, start: int, stop: int) -> pa.Table:
-    """Return the records start to stop with decimal amounts, nulls and string keys."""
+    """Return the records start to stop with decimal amounts, counts, nulls and string keys."""
     indices = np.arange(start, stop)
     batch = source.read_batch(indices)
-    columns = {
-        f"numeric_{column}": _convert_to_amounts(levels, indices, column)
-        for column, levels in enumerate(batch.levels.T)
-    }
+    columns = {}
+    for column, levels in enumerate(batch.levels.T):
+        if source.numerics_version > 1 and column % COUNT_COLUMN_PERIOD == FIRST_COUNT_COLUMN:
+            columns[f"numeric_{column}"] = pa.array(levels // LEVELS_PER_COUNT)
+        else:
+            columns[f"numeric_{column}"] = _convert_to_amounts(levels, indices, column)
     for column, keys in enumerate(batch.categories.T):
         digits = pa.array(keys).cast(pa.string())
         columns[f"category_{column}"] = pc.binary_join_element_wise("K", digits, "")
@@ -36,13 +39,20 @@ def build_synthetic_loans(source: SyntheticSource, start: int, stop: int) -> pa.
 
 
 def write_synthetic_loans(
-    path: Path, spec: SyntheticSpec, start: int = 0, stop: int | None = None
+    path: Path,
+    spec: SyntheticSpec,
+    start: int = 0,
+    stop: int | None = None,
+    numerics_version: int = 1,
 ) -> None:
-    """Write records start to stop of spec to path: *.parquet, *.csv, or *.csv.gz."""
+    """Write records start to stop of spec to path: *.parquet, *.csv, or *.csv.gz.
+
+    numerics_version selects the definition of the records, as the job key does.
+    """
     stop = spec.record_count if stop is None else stop
     if not 0 <= start < stop <= spec.record_count:
         raise InputError(f"{start=} and {stop=} are not a range of {spec.record_count} records")
-    tables = _iterate_tables(SyntheticSource(spec), start, stop)
+    tables = _iterate_tables(SyntheticSource(spec, numerics_version), start, stop)
     first_table = next(tables)
     with pa.output_stream(Path(path)) as stream:
         open_writer = pq.ParquetWriter if Path(path).suffix == ".parquet" else pyarrow.csv.CSVWriter
