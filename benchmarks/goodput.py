@@ -17,13 +17,20 @@ from collections import defaultdict
 from pathlib import Path
 
 from benchmarks import observation
+from benchmarks.model_health import measure_run_health
 from benchmarks.observation import Throughput, read_processor_time_s
-from benchmarks.workloads import LEARNING_RATE_HELP, WORKLOADS, get_workload, write_job_file
+from benchmarks.workloads import (
+    WORKLOADS,
+    add_job_options,
+    get_job_settings,
+    get_workload,
+    write_job_file,
+)
 from exactring.cluster.client import CoordinatorClient
 
 HEADER = (
     "workload        batch side    layout  samples/s (range)         p50 ms  p99 ms"
-    " wire MB  mem MB  CPU ms"
+    " wire MB  mem MB  CPU ms  active    loss"
 )
 
 
@@ -42,8 +49,11 @@ def time_product(job_path: Path, batch_size: int, layout: str, options: argparse
             processor_s = read_processor_time_s(run_directory) - start_processor_s
             step_count = (time.time() - start_s) * throughput.samples_per_second / batch_size
             memory_bytes = max(observation.measure_worker_memory(run_directory))
+            health = measure_run_health(
+                run_directory, observation.create_credentials(job_path.parent)
+            )
     return throughput._replace(
-        memory_bytes=memory_bytes, processor_s_per_step=processor_s / step_count
+        memory_bytes=memory_bytes, processor_s_per_step=processor_s / step_count, **health._asdict()
     )
 
 
@@ -69,12 +79,15 @@ def format_row(key: tuple[str, int, str, str], runs: list[Throughput]) -> str:
     run = runs[(len(runs) - 1) // 2]
     rates = f"{runs[0].samples_per_second:.0f}-{runs[-1].samples_per_second:.0f}"
     scales = (
-        (run.sent_bytes_per_step, 1e-6),
-        (run.memory_bytes, 1e-6),
-        (run.processor_s_per_step, 1e3),
+        (run.sent_bytes_per_step, 1e-6, ".1f"),
+        (run.memory_bytes, 1e-6, ".1f"),
+        (run.processor_s_per_step, 1e3, ".1f"),
+        (run.active_share, 1, ".1%"),
+        (run.final_loss, 1, ".4f"),
     )
     costs = "".join(
-        f"{'-':>8}" if cost is None else f"{cost * scale:>8.1f}" for cost, scale in scales
+        f"{'-':>8}" if cost is None else f"{cost * scale:>8{style}}"
+        for cost, scale, style in scales
     )
     return (
         f"{workload:<13}{batch_size:>8} {side:<8}{layout:<8}{run.samples_per_second:>9.0f} "
@@ -108,7 +121,7 @@ def compare_sides(options: argparse.Namespace) -> None:
             for _ in range(options.repeats):
                 for layout in options.layouts:
                     job_path = write_job_file(
-                        workload, options.directory, batch_size, learning_rate=options.learning_rate
+                        workload, options.directory, batch_size, **get_job_settings(options)
                     )
                     run = time_product(job_path, batch_size, layout, options)
                     record_run((workload, batch_size, "product", layout), run)
@@ -129,7 +142,8 @@ def observe_cluster(options: argparse.Namespace) -> None:
     batch_size = json.loads(client.read_ledger(status.saved_step).splitlines()[0])["sample_count"]
     throughput = observation.measure_throughput(client, batch_size, options.seconds)
     sizes = {"worker_count": status.worker_count, "machine_count": status.machine_count}
-    print(json.dumps(throughput._asdict() | sizes))
+    health = measure_run_health(options.url, options.credentials)
+    print(json.dumps(throughput._asdict() | sizes | health._asdict()))
 
 
 def main() -> None:
@@ -143,7 +157,7 @@ def main() -> None:
     compare.add_argument("--bare", action="store_true", help="also time benchmarks.bare_steps")
     compare.add_argument("--train-options", default="", help="passed to `exactring train`")
     compare.add_argument("--peer-options", default="", help="passed to benchmarks.peer")
-    compare.add_argument("--learning-rate", help=LEARNING_RATE_HELP)
+    add_job_options(compare)
     compare.add_argument("--repeats", type=int, default=3)
     compare.add_argument(
         "--directory",

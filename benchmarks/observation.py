@@ -31,6 +31,8 @@ class Throughput(NamedTuple):
     sent_bytes_per_step: float | None = None  # between machines, summed over all of them
     memory_bytes: int | None = None  # of the largest worker
     processor_s_per_step: float | None = None  # summed over all workers
+    active_share: float | None = None  # these two are those of benchmarks.model_health
+    final_loss: float | None = None
 
 
 def wait_until(

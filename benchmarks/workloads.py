@@ -5,6 +5,7 @@ import subprocess
 import sys
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -13,8 +14,6 @@ from numpy.typing import NDArray
 
 EMBEDDING_SIZE = 16
 PREPARED_RECORD_COUNT = 4_000_000
-# At the default rate most units of a wide model become inactive, and zero sums cost no traffic.
-LEARNING_RATE_HELP = "0.00001 keeps the ReLU units active: the worst case for traffic"
 
 
 @dataclass(frozen=True)
@@ -105,8 +104,13 @@ def write_job_file(
     batch_size: int | None = None,
     step_count: int = 40_000,
     learning_rate: str | None = None,
+    numerics_version: int = 2,
+    backward_sampling: bool = True,
 ) -> Path:
-    """Write the job file of workload name into directory, and its dataset if that is missing."""
+    """Write the job file of workload name into directory, and its dataset if that is missing.
+
+    A version 1 file for the synthetic source has no numerics_version, so every release reads it.
+    """
     workload = get_workload(name, batch_size)
     directory.mkdir(parents=True, exist_ok=True)
     if workload.is_prepared:
@@ -122,14 +126,39 @@ def write_job_file(
             f"default_rate = {workload.default_rate}"
         )
     job_path = directory / f"{name}-{workload.batch_size}.toml"
+    has_version = numerics_version > 1 or workload.is_prepared
+    optimizer_keys = [f"learning_rate = {learning_rate}\n"] if learning_rate else []
+    if numerics_version > 1 and not backward_sampling:
+        optimizer_keys.append("backward_sampling = false\n")
     job_path.write_text(
-        f"seed = 7\nsteps = {step_count}\nglobal_batch_size = {workload.batch_size}\n\n"
+        (f"numerics_version = {numerics_version}\n" if has_version else "")
+        + f"seed = 7\nsteps = {step_count}\nglobal_batch_size = {workload.batch_size}\n\n"
         f"{data_section}\n\n"
         f"[model]\nhidden_sizes = {list(workload.hidden_sizes)}\n"
         f"embedding_size = {EMBEDDING_SIZE}\n"
-        + (f"\n[optimizer]\nlearning_rate = {learning_rate}\n" if learning_rate else "")
+        + ("".join(["\n[optimizer]\n", *optimizer_keys]) if optimizer_keys else "")
     )
     return job_path
+
+
+def add_job_options(parser: argparse.ArgumentParser) -> None:
+    """Add the options that get_job_settings reads."""
+    parser.add_argument("--numerics-version", type=int, choices=(1, 2), default=2)
+    parser.add_argument(
+        "--backward-sampling",
+        action=argparse.BooleanOptionalAction,
+        default=True,
+        help="version 2 only",
+    )
+    parser.add_argument(
+        "--learning-rate", help="in version 1, 0.00001 keeps the units of wide layers active"
+    )
+
+
+def get_job_settings(options: argparse.Namespace) -> dict[str, Any]:
+    """Return the keyword arguments of write_job_file for the options of add_job_options."""
+    names = "learning_rate", "numerics_version", "backward_sampling"
+    return {name: getattr(options, name) for name in names}
 
 
 def main() -> None:
@@ -138,10 +167,10 @@ def main() -> None:
     parser.add_argument("--output", type=Path, required=True, help="directory of the job file")
     parser.add_argument("--batch-size", type=int)
     parser.add_argument("--steps", type=int, default=40_000)
-    parser.add_argument("--learning-rate", help=LEARNING_RATE_HELP)
+    add_job_options(parser)
     options = parser.parse_args()
-    settings = options.batch_size, options.steps, options.learning_rate
-    print(write_job_file(options.workload, options.output, *settings))
+    settings = options.batch_size, options.steps
+    print(write_job_file(options.workload, options.output, *settings, **get_job_settings(options)))
 
 
 if __name__ == "__main__":

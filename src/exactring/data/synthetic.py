@@ -72,7 +72,9 @@ def _score_levels(levels: Int8Array, row: int) -> int:
 
 
 @helper_kernel
-def _generate_version_1_levels(level_key: np.uint64, indices: Int64Array, levels: Int8Array) -> None:
+def _generate_version_1_levels(
+    level_key: np.uint64, indices: Int64Array, levels: Int8Array
+) -> None:
     for row in range(len(indices)):
         record_key = draw_bits(level_key, indices[row])
         for column in range(levels.shape[1]):

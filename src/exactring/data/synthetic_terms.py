@@ -96,7 +96,9 @@ def generate_levels(level_key: np.uint64, indices: Int64Array, levels: Int8Array
             lanes = load_lanes(values, (row, column))
             plain = take_maximum(lanes, -127)
             plain = plain ^ (plain ^ MISSING_LEVEL) & (lanes - limits) >> 31
-            store_lanes(packed, row * column_count + column, plain)  # the next row overwrites excess
+            store_lanes(
+                packed, row * column_count + column, plain
+            )  # the next row overwrites excess
     for column in range(FIRST_COUNT_COLUMN, column_count, COUNT_COLUMN_PERIOD):
         for row in range(row_count):
             level = _COUNT_LEVELS[np.uint8(values[row, np.uint64(column)])]

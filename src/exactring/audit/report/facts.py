@@ -118,7 +118,9 @@ def _measure_quality(
     if job.synthetic is not None:
         count = job.synthetic.record_count
         extended = msgspec.structs.replace(job.synthetic, record_count=count + SAMPLE_ROW_COUNT)
-        batch = SyntheticSource(extended).read_batch(count + np.arange(SAMPLE_ROW_COUNT))
+        batch = SyntheticSource(extended, job.numerics_version).read_batch(
+            count + np.arange(SAMPLE_ROW_COUNT)
+        )
         return Quality(
             "On synthetic records not used in training.", evaluate_batches(model, [batch])
         )
