@@ -1,31 +1,73 @@
 #!/usr/bin/env bash
 #SBATCH --nodes=16 --ntasks-per-node=1 --cpus-per-task=16
 #SBATCH --signal=B:TERM@180
+#SBATCH --no-kill
 # Usage: sbatch train.sbatch JOB DIRECTORY
 # DIRECTORY is on a shared file system that supports flock. Machines are numbered by task, so that
 # another allocation finds the same data directories; they all depend on that one file system.
+# With --no-kill and MIN_WORKERS below the task count, training outlasts the loss of a node.
 set -euo pipefail
-job=$1 directory=$2 port=${PORT:-7400}
-credentials=$directory/credentials
+job=$1 directory=$2 port=${PORT:-7400} listen_host=${LISTEN_HOST:-*}
+min_workers=${MIN_WORKERS:-$((SLURM_NTASKS / 2 + 1))}
+idle_timeout_s=${IDLE_TIMEOUT_S:-900} poll_interval_s=${POLL_INTERVAL_S:-5}
+credentials=$directory/credentials bundle=$directory/bundle
 url=https://$SLURMD_NODENAME:$port
 [ -d "$credentials" ] || exactring credentials --output "$credentials"
 
+exit_with_error() {
+  echo "error: $1" >&2
+  exit "${2:-1}"
+}
+
+# Prints the value of the field $1 of $status, which must be a number or a word.
+get_status_field() {
+  sed --quiet --regexp-extended "s/.*\"$1\":\"?([[:alnum:]]+).*/\1/p" <<< "$status"
+}
+
+stop_processes() {
+  # The coordinator goes first: on SIGTERM it saves, which needs the workers.
+  for pid in "$coordinator_pid" "$workers_pid"; do
+    kill "$pid" 2> /dev/null || continue
+    wait "$pid" || true
+  done
+}
+
+export_finished_run() {
+  if [ -e "$bundle" ]; then
+    exactring verify "$bundle" --expect "$(get_status_field chain_hash)" && return
+    mv --no-target-directory "$bundle" "$bundle.before-$SLURM_JOB_ID"
+  fi
+  exactring export "$url" --credentials "$credentials" --output "$bundle"
+}
+
 exactring coordinator "$job" --run-dir "$directory/coordinator" --credentials "$credentials" \
-  --listen "${LISTEN_HOST:-0.0.0.0}:$port" --min-workers "$SLURM_NTASKS" &
+  --listen "$listen_host:$port" --min-workers "$min_workers" &
 coordinator_pid=$!
 # The variables in single quotes are expanded by each task.
-srun bash -c 'exec exactring worker "${@:2}" --threads "$SLURM_CPUS_PER_TASK" \
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpus-per-task="$SLURM_CPUS_PER_TASK" \
+  bash -c 'exec exactring worker "${@:2}" --threads "$SLURM_CPUS_PER_TASK" \
     --machine "machine-$SLURM_PROCID" --data-dir "$1/machine-$SLURM_PROCID"' \
   worker "$directory" --coordinator "$url" --credentials "$credentials" \
-  --listen "${LISTEN_HOST:-0.0.0.0}:0" &
+  --listen "$listen_host:0" &
 workers_pid=$!
-# The coordinator goes first: on SIGTERM it saves, which needs the workers.
-trap 'kill "$coordinator_pid" && wait "$coordinator_pid"; kill "$workers_pid"; wait' EXIT
+trap stop_processes EXIT
 trap 'exit 0' TERM
 
-until exactring status "$url" --credentials "$credentials" --json 2> /dev/null |
-  grep --quiet --extended-regexp '"state":"(finished|failed|stopped)"'; do
-  kill -0 "$coordinator_pid"
-  sleep 5
+highest_step=-1 deadline_s=$((SECONDS + idle_timeout_s))
+while true; do
+  status=$(exactring status "$url" --credentials "$credentials" --json 2> /dev/null) || true
+  case $(get_status_field state) in
+    finished) export_finished_run; exit ;;
+    stopped) echo "Stopped without a bundle. Submit the job again to resume."; exit ;;
+    failed) exit_with_error "the job failed: $status" "$(get_status_field exit_code)" ;;
+  esac
+  kill -0 "$coordinator_pid" 2> /dev/null || exit_with_error "the coordinator has exited"
+  kill -0 "$workers_pid" 2> /dev/null || exit_with_error "all workers have exited"
+  step=$(get_status_field saved_step)
+  if [[ $step =~ ^[0-9]+$ ]] && ((step > highest_step)); then
+    highest_step=$step deadline_s=$((SECONDS + idle_timeout_s))
+  elif ((SECONDS > deadline_s)); then
+    exit_with_error "no step was saved for IDLE_TIMEOUT_S = $idle_timeout_s s: $status"
+  fi
+  sleep "$poll_interval_s"
 done
-exactring export "$url" --credentials "$credentials" --output "$directory/bundle"

@@ -1,8 +1,9 @@
+import json
 from html.parser import HTMLParser
 
 import pytest
 
-from exactring.audit.replay import replay_bundle
+from exactring.audit.replay import RESULT_NAME, replay_bundle
 from exactring.audit.report.page import write_report
 from exactring.errors import InputError, MismatchError
 from exactring.saved_state.bundle import Bundle
@@ -68,3 +69,25 @@ def test_an_altered_bundle_gets_no_report(bundle, tmp_path):
     with pytest.raises(MismatchError):
         write_report(bundle, tmp_path / "report.html")
     assert not (tmp_path / "report.html").exists()
+
+
+def test_a_replay_counts_only_with_its_own_ledger_and_checkpoints(bundle, tmp_path):
+    output, replay, forged = tmp_path / "report.html", tmp_path / "replay", tmp_path / "forged"
+    replay_bundle(bundle, replay, until_step=8)
+    assert "only 8 of 12" in write_report(bundle, output, replay_directories=[replay])
+    assert "remains the word of whoever ran the replay" in Page(output).text
+    claim = json.loads((replay / RESULT_NAME).read_text())
+    complete = {"verdict": "complete", "complete": True, "saved_step": 12, "checked_step_count": 12}
+
+    def assert_refused(directory, changes, cause):
+        (directory / RESULT_NAME).write_text(json.dumps(claim | changes))
+        with pytest.raises(MismatchError, match=cause):
+            write_report(bundle, output, replay_directories=[directory])
+
+    forged.mkdir()
+    assert_refused(forged, complete, "not a run directory")
+    assert_refused(replay, complete, "up to step 12")
+    assert_refused(replay, {"from_step": 4}, "not a replay of this ledger from step 4")
+    for path in replay.glob("machines/*/checkpoints/*/*.chunks"):
+        path.unlink()
+    assert_refused(replay, {}, "chunk")

@@ -1,10 +1,13 @@
-"""Numba does not sync its cache, so a power loss can leave empty or zero-filled files."""
+"""The kernel cache survives damage, copying and a read-only file system."""
 
 import os
+import shutil
 import subprocess
 import sys
 
 import pytest
+
+from tests.support.commands import run_command, write_job_file
 
 SCRIPT = """
 from exactring.kernels.jit import compile_kernel
@@ -14,6 +17,24 @@ def triple_value(value):
     return 3 * value
 
 print(triple_value(5), len(triple_value.stats.cache_hits))
+"""
+COMPILER_TRACE = """
+import pathlib, sys
+from numba.core import event
+
+def write_line(line):
+    with pathlib.Path(__file__).with_name("trace").open("a") as file:
+        print(line, file=file)
+
+class Listener(event.Listener):
+    def on_start(self, event):
+        write_line(event.data["dispatcher"])
+
+    def on_end(self, event):
+        pass
+
+event.register("numba:compile", Listener())
+write_line("compiler process" if "kernel_cache" in " ".join(sys.orig_argv[1:3]) else "started")
 """
 
 
@@ -33,24 +54,51 @@ def zero_object_code(content):
 
 
 @pytest.mark.parametrize(
-    ("pattern", "damage"),
-    [
-        pytest.param("*.kernel", lambda _: b"", marks=pytest.mark.slow),
-        ("*.kernel", zero_object_code),
-    ],
+    "damage", [pytest.param(lambda _: b"", marks=pytest.mark.slow), zero_object_code]
 )
-def test_a_damaged_entry_is_compiled_again(tmp_path, pattern, damage):
+def test_a_damaged_entry_is_compiled_again(tmp_path, damage):
     assert run_kernel(tmp_path) == (15, 0)
-    (path,) = tmp_path.rglob(pattern)
+    (path,) = tmp_path.rglob("*.kernel")
     path.write_bytes(damage(path.read_bytes()))
     assert run_kernel(tmp_path) == (15, 0)
     assert run_kernel(tmp_path) == (15, 1)
 
 
 @pytest.mark.slow
-def test_an_unwritable_cache_is_not_used(tmp_path):
+def test_an_unwritable_cache_is_read_but_not_extended(tmp_path):
     run_kernel(tmp_path)
     (lock_path,) = tmp_path.rglob("*.lock")
     lock_path.unlink()
     lock_path.mkdir()  # permissions would not stop the root user
+    assert run_kernel(tmp_path) == (15, 1)
+    (path,) = tmp_path.rglob("*.kernel")
+    path.unlink()
+    path.mkdir()
     assert run_kernel(tmp_path) == (15, 0)
+
+
+def test_a_copied_cache_serves_the_same_source_at_another_path_and_mtime(tmp_path):
+    first, second = tmp_path / "first", tmp_path / "second"
+    first.mkdir()
+    assert run_kernel(first) == (15, 0)
+    shutil.copytree(first, second, copy_function=shutil.copyfile)
+    shutil.rmtree(first)
+    assert run_kernel(second) == (15, 1)
+    (second / "script.py").write_text(SCRIPT.replace("3 *", "4 *"))
+    assert run_kernel(second) == (20, 0)
+
+
+@pytest.mark.slow
+def test_another_processor_does_not_load_the_entry(tmp_path, monkeypatch):
+    assert run_kernel(tmp_path) == (15, 0)
+    monkeypatch.setenv("NUMBA_CPU_NAME", "generic")
+    assert run_kernel(tmp_path) == (15, 0)
+
+
+def test_after_compile_no_process_of_a_cluster_starts_a_compiler(tmp_path, monkeypatch):
+    run_command("compile")
+    (tmp_path / "sitecustomize.py").write_text(COMPILER_TRACE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    job = write_job_file(tmp_path / "job.toml")
+    run_command("train", job, "--run-dir", tmp_path / "run", "--workers", 3, "--threads", 2)
+    assert set((tmp_path / "trace").read_text().splitlines()) == {"started"}

@@ -65,11 +65,18 @@ def load_run_settings(
         options=options,
         expected_ledger=tuple(bundle.read_entries()),
         origin=_find_origin(bundle, from_step),
-        replay_id=None if replay_from_step is None else f"{bundle.summary.chain_hash} {from_step}",
+        replay_id=None
+        if replay_from_step is None
+        else format_replay_id(bundle.summary.chain_hash, from_step),
     )
     if replay_from_step is not None:
         _mark_replay_directory(run_directory, bundle, from_step)
     return settings
+
+
+def format_replay_id(chain_hash: str, from_step: int) -> str:
+    """Name the replay, from from_step, of the ledger that ends with chain_hash."""
+    return f"{chain_hash} {from_step}"
 
 
 def _limit_to_ledger(options: RunOptions, bundle: Bundle, from_step: int) -> RunOptions:

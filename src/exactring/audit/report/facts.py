@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from exactring.audit.replay import ReplayResult, read_replay_result
+from exactring.audit.report.replay_evidence import ReplayEvidence, read_replay_evidence
 from exactring.audit.verify import Verification, verify_bundle
 from exactring.cluster.status import Status
 from exactring.data.source import open_source
@@ -58,7 +58,7 @@ class Facts(NamedTuple):
     entries: list[LedgerEntry]
     verification: Verification | None  # None unless the run is a bundle
     versions: dict[str, str]
-    replays: list[ReplayResult]
+    replays: list[ReplayEvidence]
     events: list[Event]
     quality: Quality | None
 
@@ -77,6 +77,7 @@ def collect_facts(
     model = load_model(source)
     if bundle is None and (step := find_broken_link(None, model.entries)) is not None:
         raise MismatchError(f"the ledger's hash chain breaks at step {step}")
+    checkpoints = bundle.summary.checkpoints if bundle else ()
     event_log = source.read_events()
     return Facts(
         status=source.read_status(),
@@ -84,17 +85,13 @@ def collect_facts(
         entries=model.entries,
         verification=verification,
         versions=bundle.summary.versions if bundle else {},
-        replays=[_read_replay(directory, model) for directory in replay_directories],
+        replays=[
+            read_replay_evidence(path, model.job, model.entries, checkpoints)
+            for path in replay_directories
+        ],
         events=[event for event, _ in _decode_events(event_log)],
         quality=_measure_quality(source, model, inputs, dialect, event_log),
     )
-
-
-def _read_replay(directory: Path, model: SavedModel) -> ReplayResult:
-    result = read_replay_result(directory)
-    if result.bundle_chain_hash != model.entries[-1].chain_hash:
-        raise InputError(f"--replay {directory} replayed another ledger than that of the run")
-    return result
 
 
 def _decode_events(event_log: bytes) -> Iterator[tuple[Event, bytes]]:

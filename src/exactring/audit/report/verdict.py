@@ -15,13 +15,13 @@ class Verdict(NamedTuple):
 def decide_verdict(facts: Facts) -> Verdict:
     last_step = facts.entries[-1].step
     details = _describe_ledger(facts)
-    if mismatches := [item.message for item in facts.replays if item.verdict == "mismatch"]:
+    if mismatches := [item.mismatch for item in facts.replays if item.mismatch]:
         return Verdict("failed", "A replay differs from the ledger", [*mismatches, *details])
     ranges = merge_ranges(
         [
-            (item.from_step + 1, item.from_step + 1 + item.checked_step_count)
+            (item.from_step + 1, item.saved_step + 1)
             for item in facts.replays
-            if item.checked_step_count
+            if item.saved_step > item.from_step
         ]
     )
     step_count = count_indices(ranges)
@@ -29,12 +29,24 @@ def decide_verdict(facts: Facts) -> Verdict:
         details.append("No step was recomputed for this report: run `replay` and pass --replay.")
         return Verdict("incomplete", "Hashes verified; not replayed", details)
     intervals = ", ".join(f"{start} to {stop - 1}" for start, stop in ranges)
-    details.append(f"Steps {intervals} were recomputed, and every hash matches.")
+    details.append(
+        f"The replay directories hold the ledger entries of steps {intervals}, and every hash "
+        "matches. That they were recomputed, and not copied from the run, remains the word of "
+        "whoever ran the replay: only a replay of your own proves it."
+    )
+    details += [
+        f"The replay up to step {item.saved_step} keeps its checkpoints on other machines, so "
+        "only their hashes were compared."
+        for item in facts.replays
+        if item.saved_step > item.from_step and not item.has_chunks
+    ]
     if step_count < last_step:
         title = f"Hashes verified; only {step_count} of {last_step} steps replayed"
         return Verdict("incomplete", title, details)
     trusted = _find_trusted_steps(facts)
-    if trusted and not any(item.complete for item in facts.replays):
+    if trusted and not any(
+        (item.from_step, item.saved_step) == (0, last_step) for item in facts.replays
+    ):
         details.append(
             f"No replay has recomputed the optimizer moments of steps {sorted(trusted)}, "
             "from which an interval starts: end another interval there."
@@ -60,6 +72,6 @@ def _describe_ledger(facts: Facts) -> list[str]:
 
 def _find_trusted_steps(facts: Facts) -> set[int]:
     """Return the steps at which a replay starts from a checkpoint that no replay has recomputed."""
-    matched = {checkpoint for item in facts.replays for checkpoint in item.matched_checkpoints}
+    matched = {checkpoint for item in facts.replays for checkpoint in item.checkpoints}
     origins = (item.origin for item in facts.replays)
     return {origin.step for origin in origins if origin and origin not in matched}

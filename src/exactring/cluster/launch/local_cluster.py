@@ -8,6 +8,8 @@ import msgspec
 from exactring.cluster.disk.run_directory import MACHINES_DIRECTORY, list_machine_directories
 from exactring.cluster.run_checks import check_range, check_run_settings
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, RunSettings, WorkerSettings
+from exactring.errors import InputError
+from exactring.resources import read_address_space_limit, read_available_memory_bytes
 
 MIN_MACHINE_COUNT = 2
 DEFAULT_MACHINE_COUNT = 3
@@ -34,6 +36,36 @@ def check_settings(settings: LocalClusterSettings) -> None:
     if settings.machine_count is not None:
         check_range("machines", settings.machine_count, MIN_MACHINE_COUNT, MAX_WORKER_COUNT)
     check_run_settings(settings.run)
+    if (min_workers := settings.run.options.min_workers) > settings.worker_count:
+        raise InputError(
+            f"min_workers = {min_workers} exceeds workers = {settings.worker_count}, "
+            "so training could never start"
+        )
+    _check_memory(settings)
+
+
+def _check_memory(settings: LocalClusterSettings) -> None:
+    """Refuse a job whose state alone exceeds the memory. A lower bound refuses no job that fits."""
+    from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
+
+    parameter_count = Layout(settings.run.job).parameter_count
+    machines = plan_machines(settings, url="")
+    holder_count = sum(machine.machine_worker_count for machine in machines)
+    copy_count = settings.run.options.count_replicas(len(machines), holder_count)
+    # A holder has the state and a save's snapshot of it. A computing machine has int8 weights.
+    state_bytes = 2 * copy_count * parameter_count * STATE_BYTES_PER_VALUE
+    total_bytes = state_bytes + parameter_count * sum(machine.computes for machine in machines)
+    worker_bytes = state_bytes // holder_count + parameter_count
+    for required_bytes, limit_bytes, scope in (
+        (total_bytes, read_available_memory_bytes(), "this host or its cgroup has"),
+        (worker_bytes, read_address_space_limit(), "`ulimit -v` allows each worker"),
+    ):
+        if limit_bytes is not None and required_bytes > limit_bytes:
+            raise InputError(
+                f"{copy_count} copies of {parameter_count:,} parameters need at least "
+                f"{required_bytes >> 20:,} MiB of memory, but {scope} {limit_bytes >> 20:,} MiB; "
+                "use a smaller model or more machines (see `exactring plan`)"
+            )
 
 
 def choose_failure_timeout_s(settings: LocalClusterSettings, core_count: int) -> float:

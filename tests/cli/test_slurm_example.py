@@ -1,0 +1,91 @@
+"""examples/train.sbatch, with a mock of srun that starts two tasks on this host."""
+
+import os
+import signal
+import subprocess
+import sys
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+
+from tests.support.commands import (
+    COMMAND_TIMEOUT_S,
+    ENDLESS_STEP_COUNT,
+    run_command,
+    run_json_command,
+    wait_for_progress,
+    write_job_file,
+)
+from tests.support.etcd_servers import find_free_ports
+
+pytestmark = pytest.mark.slow
+SCRIPT = Path(__file__).parents[2] / "examples" / "train.sbatch"
+TWO_TASKS = """
+while [[ $1 == --* ]]; do shift; done
+for index in 0 1; do SLURM_PROCID=$index "$@" & done
+trap 'kill $(jobs -p); wait' TERM
+wait
+"""
+
+
+@contextmanager
+def submit_job(directory, steps, srun_script=TWO_TASKS, **variables):
+    for name, script in (
+        ("srun", srun_script),
+        ("exactring", f'exec {sys.executable} -m exactring "$@"'),
+    ):
+        (directory / name).write_text(f"#!/usr/bin/env bash\n{script}\n")
+        (directory / name).chmod(0o700)
+    environment = (
+        os.environ
+        | variables
+        | {
+            "PATH": f"{directory}:{os.environ['PATH']}",
+            "PORT": str(find_free_ports(1)[0]),
+            "LISTEN_HOST": "127.0.0.1",
+            "POLL_INTERVAL_S": "0.2",
+            "SLURMD_NODENAME": "127.0.0.1",
+            "SLURM_JOB_ID": "7",
+            "SLURM_NTASKS": "2",
+            "SLURM_CPUS_PER_TASK": "1",
+        }
+    )
+    command = ["bash", SCRIPT, write_job_file(directory / "job.toml", steps), directory]
+    with subprocess.Popen(command, env=environment, start_new_session=True) as process:
+        try:
+            yield process
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+def test_a_stopped_job_exports_nothing(tmp_path):
+    with submit_job(tmp_path, ENDLESS_STEP_COUNT) as process:
+        wait_for_progress(tmp_path / "coordinator")
+        run_command("stop", tmp_path / "coordinator")
+        assert process.wait(COMMAND_TIMEOUT_S) == 0
+    assert not (tmp_path / "bundle").exists()
+
+
+def test_a_stale_bundle_is_moved_aside_and_a_current_one_is_kept(tmp_path):
+    job = write_job_file(tmp_path / "job.toml", 12)
+    run_command("train", job, "--run-dir", tmp_path / "partial", "--until-step", 5)
+    run_command("export", tmp_path / "partial", "--output", tmp_path / "bundle")
+    results = []
+    for _ in range(2):
+        with submit_job(tmp_path, 12) as process:
+            assert process.wait(COMMAND_TIMEOUT_S) == 0
+        results.append(run_json_command("verify", tmp_path / "bundle"))
+    assert results[0] == results[1]
+    assert results[0]["step"] == 12
+    assert run_json_command("verify", tmp_path / "bundle.before-7")["step"] == 5
+
+
+@pytest.mark.parametrize(
+    ("srun_script", "cause"), [("exit 1", "all workers have exited"), ("exec sleep 900", "no step")]
+)
+def test_the_allocation_ends_without_workers(tmp_path, capfd, srun_script, cause):
+    with submit_job(tmp_path, 12, srun_script, IDLE_TIMEOUT_S="3") as process:
+        assert process.wait(COMMAND_TIMEOUT_S) == 1
+    assert cause in capfd.readouterr().err
