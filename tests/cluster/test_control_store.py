@@ -6,7 +6,7 @@ import pytest
 
 from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.store.backend import StoreError
-from exactring.cluster.store.election import LEASE_DURATION_S, WITNESS_KEY, ControlStore
+from exactring.cluster.store.election import LEASE_DURATION_S, RECORD_KEY, ControlStore
 from exactring.cluster.store.etcd import EtcdBackend
 from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.cluster.store.store_url import open_backend
@@ -74,7 +74,7 @@ def write_with_retries(store, value):
     def try_write():
         with suppress(StoreError):
             store.poll()
-            return store.term_id and store.write_value(store.term_id, WITNESS_KEY, value)
+            return store.term_id and store.write_value(store.term_id, RECORD_KEY, value)
 
     wait_until(try_write)
 
@@ -83,8 +83,8 @@ def test_follower_takes_over_only_an_expired_lease_and_fences_the_old_leader(bac
     clock = FakeClock()
     first, second = start_candidates(backend, clock)
     old_term_id = first.term_id
-    assert first.read_value(WITNESS_KEY) is None
-    assert first.write_value(old_term_id, WITNESS_KEY, b"\x00\xff one")
+    assert first.read_value(RECORD_KEY) is None
+    assert first.write_value(old_term_id, RECORD_KEY, b"\x00\xff one")
     for _ in range(3):
         clock.now_s += LEASE_DURATION_S * 0.9
         first.poll()
@@ -93,9 +93,9 @@ def test_follower_takes_over_only_an_expired_lease_and_fences_the_old_leader(bac
     clock.now_s += LEASE_DURATION_S * 1.1
     second.poll()
     assert second.term_id is not None
-    assert not first.write_value(old_term_id, WITNESS_KEY, b"stale")
+    assert not first.write_value(old_term_id, RECORD_KEY, b"stale")
     assert (first.term_id, first.leader_url) == (None, "http://b")
-    assert second.read_value(WITNESS_KEY) == b"\x00\xff one"
+    assert second.read_value(RECORD_KEY) == b"\x00\xff one"
 
 
 def test_resignation_hands_over_at_once(backend):
@@ -127,7 +127,7 @@ def test_damaged_sqlite_store_recovers(tmp_path, damage):
     else:
         path.write_bytes((tmp_path / "backup").read_bytes() if damage == "restore" else b"x" * 9000)
     write_with_retries(store, b"3")
-    assert store.read_value(WITNESS_KEY) == b"3"
+    assert store.read_value(RECORD_KEY) == b"3"
 
 
 def test_leader_that_cannot_reach_the_store_steps_down_after_the_lease():
@@ -151,7 +151,7 @@ def test_witness_never_moves_back_under_lost_and_delayed_requests(seed):
         with suppress(StoreError):
             if store.term_id is None or generator.random() < 0.5:
                 store.poll()
-            elif store.write_value(store.term_id, WITNESS_KEY, b"%d" % sequence_number):
+            elif store.write_value(store.term_id, RECORD_KEY, b"%d" % sequence_number):
                 assert backend.witnesses[-1] == sequence_number
         if backend.delayed_writes and generator.random() < 0.2:
             backend.apply_write(*generator.choice(backend.delayed_writes[-5:]))
@@ -207,7 +207,7 @@ def test_etcd_with_mutual_tls_survives_the_safe_replacement_of_its_leader(tmp_pa
         learner = change_members("add", {"peerURLs": [etcd.peer_urls[lost]], "isLearner": True})
         etcd.start_member(lost, "existing")
         change_members("promote", {"ID": learner["member"]["ID"]})
-        assert store.read_value(WITNESS_KEY) == b"2"
+        assert store.read_value(RECORD_KEY) == b"2"
         etcd.kill_member((lost + 1) % 3)
         write_with_retries(store, b"3")
-        assert store.read_value(WITNESS_KEY) == b"3"
+        assert store.read_value(RECORD_KEY) == b"3"

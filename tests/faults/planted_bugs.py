@@ -21,11 +21,12 @@ def skip_fsync(name_part):
 
 
 def keep_one_copy():
-    from exactring.cluster.control import generation
+    from exactring.cluster.control import generation, saves
     from exactring.cluster.control.repair import Repair
 
     real_place = generation.place_on_workers
     generation.place_on_workers = lambda *arguments: real_place(*arguments)[:, :1].copy()
+    saves.REQUIRED_COPY_COUNT = 1
     Repair._plan_copies = lambda *_: []
 
 

@@ -130,7 +130,9 @@ class Model:
                 excluded = promised if epoch >= leader.promise[0] else ()
                 confirming = restored.union(m for m in machines if m not in excluded)
                 memberships = leader.memberships
-                if all(quorum.is_confirmation_quorum(m, confirming, ()) for m in memberships):
+                if all(
+                    quorum.is_confirmation_quorum(m, confirming, (), False) for m in memberships
+                ):
                     raise InvariantError(f"a read goes back: {indices} do not depose {leader}")
 
     def _list_quorums(self, state, groups, witnesses):
@@ -246,7 +248,7 @@ def _find_head(heard, witness):
         return None
     memberships = quorum.list_live_memberships(newest, published)
     machines = [machine for machine, _ in heard]
-    if any(quorum.find_missing_readers(membership, machines, ()) for membership in memberships):
+    if any(quorum.find_missing_readers(m, machines, (), bool(witness)) for m in memberships):
         return None
     return newest.step, memberships
 

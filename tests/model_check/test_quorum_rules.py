@@ -25,13 +25,13 @@ LARGE_CONFIGURATIONS = {
 }
 
 
-def find_missing_readers_by_name(membership, heard, _retired_disk_ids):
+def find_missing_readers_by_name(membership, heard, *_):
     absent = {member.name for member in membership} - {machine.name for machine in heard}
     has_quorum = len(membership) - len(absent) >= quorum.count_read_quorum(len(membership))
     return [] if has_quorum else sorted(absent)
 
 
-def is_majority(membership, confirmed_by, _retired_disk_ids):
+def is_majority(membership, confirmed_by, *_):
     return 2 * sum(member in confirmed_by for member in membership) > len(membership)
 
 

@@ -12,13 +12,15 @@ LEASE_S = 1.0
 
 class Store:
     def __init__(self):
-        self.holder, self.expires_at_s, self.witness = None, 0.0, None
+        self.holder, self.expires_at_s, self.record = None, 0.0, None
+        self.epoch = 0
 
 
 class Coordinator(Process):
     def __init__(self, world, host):
         super().__init__(world.clock, host)
         self._world, self.leader, self._leader_id = world, None, None
+        self._store = world.separate_stores.get(host, world.store)
         self.connections, self._reads = {}, {}
         self._ids = itertools.count()
         self._run, self._started_at_s = world.run, world.clock.now_s
@@ -61,6 +63,8 @@ class Coordinator(Process):
                     self.connections.pop(connection_id).close_from_coordinator()
                 case events.Record(history):
                     self.call_later(self.clock.draw_delay_s(), self._record, leader, history)
+                case events.RecordEpoch(epoch):
+                    self.call_later(self.clock.draw_delay_s(), self._record_epoch, leader, epoch)
                 case events.AnswerRead(request_id, is_confirmed):
                     self._reads.pop(request_id)(leader.get_status(is_confirmed))
                 case events.Log(name, fields):
@@ -70,13 +74,21 @@ class Coordinator(Process):
                     self._end_term()
                     return
 
+    def _holds_lease(self, leader):
+        if leader is self.leader and self._store.holder != self._leader_id:
+            self._end_term()
+        return leader is self.leader
+
+    def _record_epoch(self, leader, epoch):
+        if self._holds_lease(leader):
+            assert epoch > self._store.epoch
+            self._store.epoch = epoch
+            self.handle(events.EpochRecorded())
+
     def _record(self, leader, history):
-        if leader is self.leader:
-            if self._world.store.holder != self._leader_id:
-                self._end_term()
-                return
+        if self._holds_lease(leader):
             self._world.check_publication(history)
-            self._world.store.witness, self._world.mirrors[self.host] = history.record, history
+            self._store.record, self._world.mirrors[self.host] = history.record, history
             self.call_later(self.clock.draw_delay_s(), self._finish_record, leader)
 
     def _finish_record(self, leader):
@@ -85,7 +97,7 @@ class Coordinator(Process):
 
     def _tick(self):
         self.call_later(events.TICK_INTERVAL_S, self._tick)
-        store, now_s = self._world.store, self.clock.now_s
+        store, now_s = self._store, self.clock.now_s
         # A leader notices a lost lease late, so that two leaders overlap.
         if self.leader and store.holder != self._leader_id and self.clock.random.random() < 0.05:
             self._end_term()
@@ -93,7 +105,8 @@ class Coordinator(Process):
             store.holder = self._leader_id = self._world.create_id("leader")
             term = events.Term(
                 leader_id=self._leader_id,
-                witness=store.witness,
+                stored_record=store.record,
+                stored_epoch=store.epoch,
                 mirror=self._world.mirrors.get(self.host),
                 is_exclusive=self._world.is_exclusive,
                 process_started_at_unix_s=self._started_at_s,

@@ -1,12 +1,21 @@
 """A machine's data directory, in memory. It decides with the product's acceptance rule."""
 
 import copy
+import functools
+import hashlib
 
 from msgspec.structs import replace
 
 from exactring.checkpoint.manifest import hash_manifest
 from exactring.cluster import protocol
+from exactring.cluster.chunk_listing import encode_listing
 from exactring.cluster.control.acceptance import accepts_commit
+from exactring.cluster.record import find_first_missing_step
+
+
+@functools.lru_cache(maxsize=1 << 16)
+def hash_chunk(step, chunk):
+    return hashlib.sha256(f"{step} {chunk}".encode()).digest()
 
 
 class Disk:
@@ -14,6 +23,7 @@ class Disk:
         self.disk_id = disk_id
         self.state = protocol.MachineState()
         self.job, self.entries, self.manifests = None, [], {}
+        self.jobs = {}  # by hash: every revision that it has stored
         self.chunks = {}  # step -> chunk indices
 
     def take_snapshot(self):
@@ -34,28 +44,43 @@ class Disk:
                     replace(state, record=request.record),
                     request.job or self.job,
                 )
+                self.jobs = self.jobs | {request.record.job_hashes[-1]: self.job}
                 self.entries = self.entries[: entries[0].step if entries else None] + entries
                 self.manifests |= {hash_manifest(item): item for item in request.manifests}
             case protocol.MarkPublished(order) if state.record and state.record.order == order:
-                self._mark_published(state.record)
+                self.state = replace(state, published=state.record)
+                if request.frees_checkpoints:
+                    self.delete_checkpoints(state.record.retention)
             case protocol.ReadHistory():
                 reply = protocol.HistoryReply(state.record, self.job, dict(self.manifests))
                 return [*protocol.split_pages(self.entries), reply]
         checkpoints = self.state.record.checkpoints if self.state.record else []
-        chunks = {
-            item.manifest_hash: sorted(self.chunks.get(item.step, ()))
-            for item in checkpoints
-            if item.manifest_hash in self.manifests
-        }
-        return [replace(self.state, chunks=chunks)]
+        hashes = tuple(c.manifest_hash for c in checkpoints if c.manifest_hash in self.manifests)
+        listing = self._list_chunks() if isinstance(request, protocol.Probe) else None
+        return [replace(self.state, manifest_hashes=hashes, listing=listing)]
 
-    def _mark_published(self, record):
-        previous, self.state = self.state.published, replace(self.state, published=record)
-        if previous is None or previous.recent_saves != record.recent_saves:
-            oldest_step, retained = (
-                record.recent_saves[0].step,
-                {c.step for c in record.checkpoints},
+    def copy_history(self, source, leader_id):
+        """Return the order of the published record after copying that of source."""
+        if record := source.state.published:
+            entries = source.entries[: record.step + 1]
+            job = source.jobs[record.job_hashes[-1]]
+            commit = protocol.Commit(record, leader_id, job, list(source.manifests.values()))
+            self.answer_request(
+                commit, entries[find_first_missing_step(self.state.record, entries) :]
             )
-            self.chunks = {
-                s: c for s, c in self.chunks.items() if s >= oldest_step or s in retained
-            }
+            self.answer_request(protocol.MarkPublished(record.order, False), [])
+        return self.state.published.order if self.state.published else (0, 0)
+
+    def delete_checkpoints(self, retention):
+        written = [step for step, c in self.chunks.items() if c and step <= max(retention.steps)]
+        retained = {*retention.steps, max(written, default=None)}
+        self.chunks = {
+            s: c for s, c in self.chunks.items() if s >= retention.first_step or s in retained
+        }
+
+    def _list_chunks(self):
+        return {
+            step: encode_listing((chunk, hash_chunk(step, chunk)) for chunk in chunks)
+            for step, chunks in self.chunks.items()
+            if chunks
+        }

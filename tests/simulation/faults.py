@@ -17,7 +17,7 @@ class Faults:
     def __init__(self, world):
         self._world, self._random = world, world.clock.random
         self.destroyed = []
-        self._snapshots, self._witnesses = {}, [None]
+        self._snapshots, self._store_backups = {}, [(None, 0)]
         self._faults = [
             self.kill_worker,
             self.restart_machine,
@@ -42,7 +42,7 @@ class Faults:
 
     def inject_fault(self):
         world = self._world
-        self._witnesses.append(world.store.witness)
+        self._store_backups.append((world.store.record, world.store.epoch))
         self._snapshots.setdefault(self._victim, [])
         if self._victim in world.disks:
             self._snapshots[self._victim].append(world.disks[self._victim].take_snapshot())
@@ -133,14 +133,14 @@ class Faults:
         world = self._world
         # A new run is told from a forgotten one only by hearing a machine that knows it.
         knows_run = all(disk.state.published for disk in world.disks.values())
-        witnesses = [w for w in self._witnesses if w or knows_run]
-        if witnesses:
-            world.store.witness = self._random.choice(witnesses)
+        backups = [backup for backup in self._store_backups if backup[0] or knows_run]
+        if backups:
+            world.store.record, world.store.epoch = self._random.choice(backups)
             world.store.holder, world.store.expires_at_s = None, 0.0
             world.mirrors.clear()
             if world.is_exclusive:
                 self.restart_coordinator()
-            if world.store.witness is None and world.add_machine in self._faults:
+            if world.store.record is None and world.add_machine in self._faults:
                 self._faults.remove(world.add_machine)
 
     def roll_back_disk(self):

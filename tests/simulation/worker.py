@@ -1,12 +1,21 @@
 """A worker that follows the control protocol, with chunk indices in place of tensors."""
 
+import functools
+import hashlib
+import zlib
+
 import numpy as np
+from msgspec.structs import replace
 
 from exactring.cluster import protocol
 from exactring.cluster.record import Failure, MachineId
 from exactring.cluster.worker.reporter import Reporter
 from exactring.job.spec import hash_job
 from tests.simulation.clock import Pipe, Process
+
+# Shared between the workers, which would otherwise take quadratic time and memory.
+decompress_plan = functools.lru_cache(maxsize=4)(zlib.decompress)
+decode_plan = functools.lru_cache(maxsize=4)(protocol.decode_plan)
 
 
 class Connection:
@@ -37,6 +46,7 @@ class Worker(Process):
         self.step = self.first_entry_step = self.pending_generation = None
         self.step_generation, self.chunks = -1, set()
         self.start = self.plan = self.reporter = None
+        self._relayed_start = self.plan_content = None
         self.is_loaded = self.is_saving = self.is_halting = False
         self.call_later(self.clock.draw_delay_s(), self._beat)
 
@@ -63,7 +73,7 @@ class Worker(Process):
         leaders = [c for c in self._world.coordinators.values() if c.leader]
         if leaders:
             self._connection = Connection(self._world, self, self.clock.random.choice(leaders))
-            self._heard_at_s = self.clock.now_s
+            self._heard_at_s, self._relayed_start = self.clock.now_s, None
             hello = protocol.Hello(
                 machine=MachineId(self.host, self.disk.disk_id),
                 worker_index=self._index,
@@ -99,8 +109,16 @@ class Worker(Process):
                         number, state.promised_epoch, state.promised_leader_id
                     )
                 )
+            case protocol.RelayedStart():
+                self._relayed_start, self._is_start_halted = message, False
+                if message.source:
+                    self.call_later(self.clock.draw_delay_s(), self._fetch_plan, message, 10)
+            case protocol.PlanContent(content):
+                self._receive_plan(content)
+            case protocol.CopyHistory():
+                self._use_disk(self._copy_history, connection, message)
             case protocol.Survey(number):
-                self.start = None
+                self.start = self._relayed_start = None
                 connection.send(protocol.MemoryReport(number, self._describe_memory()))
             case protocol.SendEntries(number, first_step, last_step):
                 steps = slice(max(first_step, self.first_entry_step), min(last_step, self.step) + 1)
@@ -112,10 +130,11 @@ class Worker(Process):
                 self.reporter.redirect(connection.send)
                 self.is_saving &= self._saved.step > step or self._saved.is_last
             case protocol.Halt():
-                self.is_halting = True
+                self.is_halting = self._is_start_halted = True
             case protocol.Published(number, step) if self.start and self.start.generation == number:
                 self.is_saving, self.first_entry_step = False, step
                 self._has_published = True
+                self.disk.delete_checkpoints(message.retention)
             case protocol.CopyChunks(fetches):
                 self._use_disk(self._copy_chunks, connection, fetches)
             case protocol.Refusal(reason):
@@ -123,6 +142,31 @@ class Worker(Process):
             case _ if isinstance(message, protocol.MachineRequest):
                 self._use_disk(self._answer_request, connection, message, connection.pages)
                 connection.pages = []
+
+    def _fetch_plan(self, message, attempt_count):
+        source = self._world.ports[message.source[1]]
+        if self._relayed_start is message and self._world.can_talk(self, source):
+            self._receive_plan(source.plan_content or b"")
+        if self._relayed_start is message and attempt_count:
+            self.call_later(
+                self._world.timeout_s / 25, self._fetch_plan, message, attempt_count - 1
+            )
+        elif self._relayed_start is message and self._connection:
+            self._connection.send(protocol.RequestPlan())
+
+    def _receive_plan(self, content):
+        message = self._relayed_start
+        if message and self._connection and hashlib.sha256(content).digest() == message.plan_hash:
+            self._relayed_start, self.plan_content = None, content
+            start = replace(message.start, plan=decompress_plan(content))
+            self.receive(self._connection, start)
+            self.is_halting = self._is_start_halted
+
+    def _copy_history(self, connection, request):
+        source, order = self._world.ports[request.source[1]], (0, 0)
+        if self._world.can_talk(self, source) and self.host not in self._world.full_disks:
+            order = self.disk.copy_history(source.disk, request.leader_id)
+        connection.send(protocol.HistoryCopied(order))
 
     def _use_disk(self, function, *arguments, delay_s=0.0):
         ready_at_s = max(
@@ -153,7 +197,7 @@ class Worker(Process):
 
     def _begin_generation(self, start, connection):
         previous_plan = self.plan
-        self.start, self.plan = start, protocol.decode_plan(start.plan)
+        self.start, self.plan = start, decode_plan(start.plan)
         self.reporter, self._has_published = Reporter(connection.send), False
         self.is_loaded = self.is_saving = self.is_halting = False
         if start.memory_action != "discard":
@@ -216,6 +260,8 @@ class Worker(Process):
             is_last=is_last,
             overflow=overflow,
         )
+        if chunks:
+            self.reporter.send(saved)
         delay_s = self._world.write_delays_s.get(self.host, 0.0)
         self._use_disk(self._write_chunks, self.reporter, saved, chunks, delay_s=delay_s)
 
@@ -225,4 +271,4 @@ class Worker(Process):
             return
         self.disk.add_chunks(saved.step, chunks)
         self._world.record_write(self.disk, saved.step, chunks)
-        reporter.send(saved)
+        reporter.send(replace(saved, is_durable=True))

@@ -1,7 +1,6 @@
 """One simulated cluster, and the checks of the promises that run inside it."""
 
 import functools
-import hashlib
 import itertools
 from collections import defaultdict
 from pathlib import Path
@@ -12,7 +11,7 @@ from exactring.errors import OverflowRefusal
 from exactring.job.layout import Layout
 from tests.simulation.clock import Clock
 from tests.simulation.coordinator import Coordinator, Store
-from tests.simulation.disk import Disk
+from tests.simulation.disk import Disk, hash_chunk
 from tests.simulation.ring import Ring
 from tests.simulation.worker import Worker
 from tests.support.jobs import build_job
@@ -51,6 +50,7 @@ class World:
         self.run = self._build_run_settings(job, random.choice([2, 3]))
         self.proposals, self.published, self.stopped_status = [], None, None
         self.store, self.mirrors, self.is_exclusive = Store(), {}, random.random() < 0.3
+        self.separate_stores = {}  # by host, of coordinators that do not use store
         self.cut_links, self.full_disks, self.stalls = set(), set(), {}
         self.write_delays_s = {}  # of chunk writes, by machine name
         self.corrupted_steps = []  # each entry fails that step's checksum once, on all workers
@@ -129,7 +129,7 @@ class World:
         return self.clock.now_s - start_s if self.clock.now_s < stop_s else 0.0
 
     def hash_chunks(self, step, chunks):
-        return b"".join(hashlib.sha256(f"{step} {chunk}".encode()).digest() for chunk in chunks)
+        return b"".join(hash_chunk(step, chunk) for chunk in chunks)
 
     def record_write(self, disk, step, chunks):
         for chunk in chunks:

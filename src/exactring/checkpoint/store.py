@@ -58,11 +58,29 @@ class CheckpointStore:
             return None
         return manifest if hash_manifest(manifest) == manifest_hash else None
 
+    def list_states(self) -> dict[int, list[tuple[int, bytes]]]:
+        """Return, by step, the (chunk index, state hash) of each copy not known as damaged."""
+        return {step: list(self._locate_chunks(step)) for step in self._list_steps()}
+
+    def find_latest_writes(self, last_step: int) -> list[int]:
+        """Return the newest step up to last_step with a chunk file, after any unfinished one."""
+        steps: list[int] = []
+        for step in sorted((s for s in self._list_steps() if s <= last_step), reverse=True):
+            suffixes = {path.suffix for path in self._get_step_directory(step).glob("*.chunks*")}
+            if ".chunks" in suffixes:
+                return [*steps, step]
+            if suffixes and not steps:
+                steps.append(step)
+        return steps
+
     def delete_steps(self, below_step: int, retained_steps: Collection[int]) -> None:
-        for directory in self.directory.glob("step-" + "[0-9]" * 9):
-            step = int(directory.name.removeprefix("step-"))
+        for step in self._list_steps():
             if step < below_step and step not in retained_steps:
-                shutil.rmtree(directory, ignore_errors=True)
+                shutil.rmtree(self._get_step_directory(step), ignore_errors=True)
+
+    def _list_steps(self) -> list[int]:
+        directories = self.directory.glob("step-" + "[0-9]" * 9)
+        return [int(directory.name.removeprefix("step-")) for directory in directories]
 
     def _get_step_directory(self, step: int) -> Path:
         return self.directory / f"step-{step:09d}"

@@ -64,6 +64,13 @@ def run_retire(
     run: RunArgument,
     machines: Annotated[list[str], Argument(metavar="MACHINE...", help="Machine names.")],
     credentials: CredentialsOption = None,
+    accept_unknown_saves: Annotated[
+        bool,
+        Option(
+            "--accept-unknown-saves",
+            help="Go on although only these machines may know the last saves.",
+        ),
+    ] = False,
 ) -> None:
     """Declare machines gone for good, so that the run no longer waits for them."""
     from exactring.cluster.run_reader import find_client, open_run
@@ -71,7 +78,7 @@ def run_retire(
     client = find_client(open_run(run, credentials))
     if client is None:
         raise InputError(f"no coordinator serves {run}; start it, then retire the machines")
-    client.retire_machines(machines)
+    client.retire_machines(machines, accept_unknown_saves)
     print(f"Retired {', '.join(machines)}.")
 
 

@@ -91,8 +91,11 @@ class CoordinatorClient:
                     f"the job is still {status.state} after {timeout_s:g} s: {status.reason}"
                 )
 
-    def retire_machines(self, machine_names: Sequence[str]) -> None:
-        body = msgspec.json.encode({"machines": machine_names})
+    def retire_machines(
+        self, machine_names: Sequence[str], accept_unknown_saves: bool = False
+    ) -> None:
+        fields = {"machines": machine_names, "accept_unknown_saves": accept_unknown_saves}
+        body = msgspec.json.encode(fields)
         self._request_with_retries("POST", "/v1/retire", body)
 
     def _request_with_retries(self, method: str, path: str, body: bytes | None = None) -> bytes:

@@ -6,12 +6,12 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from exactring.cluster.record import CommitRecord, Failure, Hash, MachineId, Natural
+from exactring.cluster.record import CommitRecord, Failure, Hash, MachineId, Natural, Retention
 from exactring.cluster.settings import RingShape
 from exactring.job.spec import Job
 from exactring.ledger.entry import LedgerEntry
 
-PROTOCOL_VERSION = 2  # it covers the ring's frames too
+PROTOCOL_VERSION = 3  # it covers the ring's frames too
 WORKER_PATH = "/v1/worker"
 MAX_MESSAGE_BYTES = 128 << 20
 ENTRIES_PER_PAGE = 2000
@@ -34,7 +34,7 @@ class LedgerPage(Message, frozen=True):
 
 
 class Probe(Message, frozen=True):
-    """Ask for the MachineState."""
+    """Ask for the MachineState, with its listing."""
 
 
 class Promise(Message, frozen=True):
@@ -59,9 +59,11 @@ class Commit(Message, frozen=True):
 
 
 class MarkPublished(Message, frozen=True):
-    """The record is published, so older checkpoints can go. Answered by MachineState."""
+    """The record is published. Answered by MachineState."""
 
     order: tuple[int, int]
+    # Only a new save frees older checkpoints: a recomputation may be writing an old step.
+    frees_checkpoints: bool = True
 
 
 class ReadHistory(Message, frozen=True):
@@ -74,8 +76,8 @@ class MachineState(Message, frozen=True, kw_only=True):
     settings_hash: Hash | None = None  # from the last Promise
     record: CommitRecord | None = None
     published: CommitRecord | None = None  # the newest record known to be published
-    # For each of the record's manifests that is on the disk: the chunks that are there too.
-    chunks: dict[str, list[Natural]] = msgspec.field(default_factory=dict)
+    manifest_hashes: tuple[str, ...] = ()  # those of the record's manifests that are on the disk
+    listing: dict[int, bytes] | None = None  # chunk_listing rows by step; answers only a Probe
 
 
 class HistoryReply(Message, frozen=True):
@@ -165,6 +167,18 @@ class Start(Message, frozen=True):
     fetches: list[Fetch]
 
 
+class RelayedStart(Message, frozen=True):
+    """A Start without its plan, which the worker gets from a peer or from a PlanContent."""
+
+    start: Start
+    plan_hash: bytes  # the SHA-256 of PlanContent.content
+    source: tuple[str, int] | None  # None: a PlanContent follows
+
+
+class PlanContent(Message, frozen=True):
+    content: bytes  # Start.plan, compressed with zlib
+
+
 class Adopt(Message, frozen=True):
     """A new leader takes over the running generation. The worker repeats its last report.
 
@@ -182,6 +196,15 @@ class Halt(Message, frozen=True):
 class Published(Message, frozen=True):
     generation: Natural
     step: Natural
+    retention: Retention
+    min_save_interval_s: float  # what the leader can sustain; a fixed save interval overrides it
+
+
+class CopyHistory(Message, frozen=True):
+    """Have a non-voter copy the published history from a peer. Answered by HistoryCopied."""
+
+    leader_id: str
+    source: tuple[str, int]
 
 
 class CopyChunks(Message, frozen=True):
@@ -263,7 +286,7 @@ class Timings(Struct, frozen=True):
 
 
 class Saved(Message, frozen=True, kw_only=True):
-    """All chunks that this worker holds are durable on its machine."""
+    """The worker has hashed its chunks. It is sent again once they are durable on its machine."""
 
     generation: Natural
     step: Natural
@@ -272,6 +295,12 @@ class Saved(Message, frozen=True, kw_only=True):
     overflow: str | None = None  # why the next step cannot be applied
     sent_byte_count: int = 0  # to other machines since the previous save
     timings: Timings | None = None
+    is_durable: bool = False
+
+    @property
+    def order(self) -> tuple[int, bool]:
+        """Orders a generation's saves. After an overflow, a step is saved again as the last."""
+        return self.step, self.is_last
 
 
 class GenerationFailed(Message, frozen=True):
@@ -290,6 +319,14 @@ class ChunksCopied(Message, frozen=True):
     pass
 
 
+class HistoryCopied(Message, frozen=True):
+    order: tuple[int, int]  # of the machine's published record; (0, 0) if the copy failed
+
+
+class RequestPlan(Message, frozen=True):
+    """The source of a RelayedStart has failed. Answered by PlanContent."""
+
+
 MachineRequest = Probe | Promise | Commit | MarkPublished | ReadHistory
 GenerationMessage = MemoryReport | EntriesSent | Ready | Saved | GenerationFailed
 CoordinatorMessage = (
@@ -301,6 +338,9 @@ CoordinatorMessage = (
     | Survey
     | SendEntries
     | Start
+    | RelayedStart
+    | PlanContent
+    | CopyHistory
     | Adopt
     | Halt
     | Published
@@ -317,6 +357,8 @@ WorkerMessage = (
     | GenerationMessage
     | DiskFailed
     | ChunksCopied
+    | HistoryCopied
+    | RequestPlan
 )
 
 encode_message = msgspec.msgpack.encode

@@ -29,15 +29,23 @@ class Failure(Struct, frozen=True):
     message: str
 
 
+class Retention(Struct, frozen=True):
+    """The checkpoints that a machine keeps: every step from first_step on, and steps."""
+
+    first_step: Natural
+    steps: tuple[Natural, ...]  # those that the record names
+
+
 class CommitRecord(Struct, frozen=True, kw_only=True):
     run_id: str
     epoch: Natural
     sequence: Natural  # counts the records of one epoch
-    members: Membership  # all of them store the record before it is published
+    members: Membership  # the voters; all of them store the record before it is published
+    machine_count: Natural = 0  # of the usable machines at the last save, voters or not
     is_first: bool = False  # written before anything of the run was known to be published
     # Memberships that this record replaces. They matter until it is known to be published.
     predecessors: tuple[Membership, ...] = ()
-    absent: Membership = ()  # former members, which the status goes on naming until retired
+    absent: Membership = ()  # some lost machines, which the status goes on naming until retired
     retired_disk_ids: tuple[str, ...] = ()
     settings_hash: Hash
     job_hashes: Annotated[
@@ -60,6 +68,11 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     def checkpoints(self) -> list[CheckpointId]:
         """The retained checkpoints in step order."""
         return sorted({*self.archives, *self.recent_saves}, key=lambda item: item.step)
+
+    @property
+    def retention(self) -> Retention:
+        first_step = min(item.step for item in self.recent_saves)
+        return Retention(first_step, tuple(item.step for item in self.checkpoints))
 
 
 class History(Struct, frozen=True):

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from exactring.cluster.control.events import Action, Log, Send, Term
-from exactring.cluster.protocol import CoordinatorMessage
+from exactring.cluster.protocol import CoordinatorMessage, PlanContent
 from exactring.cluster.record import Failure
 from exactring.cluster.settings import RunSettings
 from exactring.job.layout import Layout
@@ -19,6 +19,7 @@ class Context:
     epoch: int = 0  # 0 until the leader has chosen one
     retired_disk_ids: set[str] = field(default_factory=set)
     failure: Failure | None = None  # ends this term's work; a restart may try again
+    relayed_plan: PlanContent | None = None  # the last one, for workers whose source fails
     actions: list[Action] = field(default_factory=list)
 
     @property

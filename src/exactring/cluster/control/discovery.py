@@ -1,11 +1,12 @@
 """How a new leader finds the head: probe, collect promises from a quorum, load the history."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from exactring.cluster import protocol
 from exactring.cluster.control import quorum
 from exactring.cluster.control.context import Context
-from exactring.cluster.control.events import Resign
+from exactring.cluster.control.events import RecordEpoch, Resign
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.protocol import MachineState
 from exactring.cluster.record import CommitRecord, History, Membership, find_first_missing_step
@@ -27,15 +28,22 @@ class Discovery:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         term = context.term
-        self._witnesses = [r for r in (term.witness, term.mirror and term.mirror.record) if r]
+        self._own_records = [
+            r for r in (term.stored_record, term.mirror and term.mirror.record) if r
+        ]
+        # With a shared store, the mirror is from this coordinator's last term, however long ago.
+        self._has_stored_record = bool(term.stored_record or (term.mirror and term.is_exclusive))
         self._history = term.mirror
+        self._recorded_epoch = term.stored_epoch
+        self._is_recording_epoch = False
+        self.accepts_unknown_saves = False  # set by `retire`
         self._settings_hash = context.run.hash_settings()
-        self.run_id = self._witnesses[0].run_id if self._witnesses else None
-        self.newest = quorum.choose_newest_record((), self._witnesses)
-        self._published = self._witnesses
+        self.run_id = self._own_records[0].run_id if self._own_records else None
+        self.newest = quorum.choose_newest_record((), self._own_records)
+        self._published = self._own_records
         self._abandoned: list[CommitRecord] = []  # they contradict a published record
         self.memberships = (
-            quorum.list_live_memberships(self.newest, self._witnesses) if self.newest else ()
+            quorum.list_live_memberships(self.newest, self._own_records) if self.newest else ()
         )
         self.lacks_ledger = False  # a read quorum has promised, and lacks the newest history
         self.head: Head | None = None
@@ -79,22 +87,50 @@ class Discovery:
     def request_promises(self) -> None:
         """Keep every machine's state current and its promise at this leader's epoch."""
         context = self._context
-        for machine in self._roster.list_askable():
-            if machine.is_stale or machine.state is None:
+        for machine in self._roster.machines.values():
+            state = None if machine.is_stale else machine.state
+            is_settled = state is not None and state.promised_epoch >= context.epoch
+            if (
+                is_settled
+                or machine.pending_request_worker
+                or self._roster.find_quarantine(machine)
+            ):
+                continue
+            if state is None:
                 self._roster.request(machine, protocol.Probe())
-            elif machine.state.promised_epoch < context.epoch:
+            else:
                 is_bound = self.head is not None and not self.is_run_tentative
                 binding = self._settings_hash if is_bound else None
                 promise = protocol.Promise(context.epoch, context.term.leader_id, binding)
                 self._roster.request(machine, promise)
 
-    def advance(self) -> None:
+    def finish_recording_epoch(self) -> None:
+        """Use the recorded epoch, unless a machine has meanwhile reported one as high."""
+        self._is_recording_epoch = False
+        if self._recorded_epoch > self._find_highest_promise():
+            self._context.epoch = self._recorded_epoch
+
+    def hides_saves(self, retired_disk_ids: Collection[str]) -> bool:
+        """Return whether the last saves may be known only to the machines of retired_disk_ids."""
+        if self.head or self._has_stored_record or self.newest is None:
+            return False
+        recorded = set(self.newest.retired_disk_ids)
+        added = set(retired_disk_ids) - recorded
+        return any(
+            quorum.removes_read_quorum(membership, added | recorded)
+            for membership in self.memberships
+            if any(member.disk_id in added for member in membership)
+        )
+
+    def advance_discovery(self) -> None:
         context, self.lacks_ledger = self._context, False
         if context.epoch == 0:
             probed = [machine for machine in self._roster.machines.values() if machine.state]
-            if self._find_quorum(probed) is not None:
-                epochs = [machine.state.promised_epoch for machine in probed if machine.state]
-                context.epoch = 1 + max([*epochs, *(r.epoch for r in self._witnesses), 0])
+            if not self._is_recording_epoch and self._find_quorum(probed) is not None:
+                epochs = self._recorded_epoch, *(record.epoch for record in self._own_records)
+                self._recorded_epoch = 1 + max(self._find_highest_promise(), *epochs)
+                self._is_recording_epoch = True
+                context.actions.append(RecordEpoch(self._recorded_epoch))
             return
         promised = [m for m in self._roster.machines.values() if self._roster.has_promised(m)]
         memberships = self._find_quorum(promised)
@@ -110,11 +146,15 @@ class Discovery:
             else:
                 self._abandoned.append(self.newest)
 
+    def _find_highest_promise(self) -> int:
+        machines = self._roster.machines.values()
+        return max((m.state.promised_epoch for m in machines if m.state), default=0)
+
     def _find_quorum(self, machines: list[Machine]) -> tuple[Membership, ...] | None:
         """Update newest; return its live memberships if machines are a read quorum of each."""
         states = [machine.state for machine in machines if machine.state]
         self._published = published = [
-            *self._witnesses,
+            *self._own_records,
             *(s.published for s in states if s.published),
         ]
         stored = [s.record for s in states if s.record and self._is_of_this_run(s.record)]
@@ -127,11 +167,16 @@ class Discovery:
             return None
         if self.newest is None:
             return () if self._may_start_new_run(machines) else None
-        retired = self._context.retired_disk_ids | set(self.newest.retired_disk_ids)
+        retired = set(self.newest.retired_disk_ids)
+        # A membership that was found after the retirement may have lost its read quorum to it.
+        if self.accepts_unknown_saves or not self.hides_saves(self._context.retired_disk_ids):
+            retired |= self._context.retired_disk_ids
         heard = [machine.id for machine in machines]
-        self.missing_machines = sorted(
-            {name for m in memberships for name in quorum.find_missing_readers(m, heard, retired)}
+        missing = (
+            quorum.find_missing_readers(membership, heard, retired, self._has_stored_record)
+            for membership in memberships
         )
+        self.missing_machines = sorted({name for names in missing for name in names})
         if self.missing_machines:
             self.reason = describe_missing_quorum(self.missing_machines)
             return None
@@ -173,7 +218,7 @@ class Discovery:
         self.lacks_ledger = not sources
         self.reason = "loading the ledger" if sources else "no connected machine has the ledger"
         if sources and not any(machine.pending_request_worker for machine in sources):
-            source = max(sources, key=lambda m: len(m.state.chunks) if m.state else 0)
+            source = max(sources, key=lambda m: len(m.state.manifest_hashes) if m.state else 0)
             self._roster.request(source, protocol.ReadHistory())
         return None
 

@@ -17,9 +17,10 @@ class Term:
     """What a new leader knows before it hears from a machine."""
 
     leader_id: str  # random; also the run id if the run is new
-    witness: CommitRecord | None  # from the control store
+    stored_record: CommitRecord | None  # the last published one, from the control store
+    stored_epoch: int  # the highest that a leader has recorded in the control store
     mirror: History | None  # the coordinator's own copy of the last history that it published
-    is_exclusive: bool  # the store admits no second coordinator, as with SQLite
+    is_exclusive: bool  # no other coordinator can use the store, as with SQLite
     process_started_at_unix_s: float
 
 
@@ -45,6 +46,11 @@ class Recorded:
 
 
 @dataclass(frozen=True)
+class EpochRecorded:
+    """The last RecordEpoch action has succeeded. If it fails, the server ends the term."""
+
+
+@dataclass(frozen=True)
 class ReadRequested:
     """A reader is waiting for the AnswerRead with this request_id."""
 
@@ -59,9 +65,19 @@ class StopRequested:
 @dataclass(frozen=True)
 class RetireRequested:
     machine_names: tuple[str, ...]  # the server checks them against Leader.list_machine_names
+    accepts_unknown_saves: bool = False  # see Leader.find_retirement_problem
 
 
-Event = Received | Disconnected | Tick | Recorded | ReadRequested | StopRequested | RetireRequested
+Event = (
+    Received
+    | Disconnected
+    | Tick
+    | Recorded
+    | EpochRecorded
+    | ReadRequested
+    | StopRequested
+    | RetireRequested
+)
 
 
 @dataclass(frozen=True)
@@ -79,12 +95,19 @@ class Close:
 
 @dataclass(frozen=True)
 class Record:
-    """Write history.record as the store's witness, then HistoryStore.store_published(history).
+    """Write history.record to the store, then HistoryStore.store_published(history).
 
     At most one is under way, and history does not change meanwhile. Answer with Recorded.
     """
 
     history: History
+
+
+@dataclass(frozen=True)
+class RecordEpoch:
+    """Write epoch to the store, so that no later leader uses it. Answer with EpochRecorded."""
+
+    epoch: int
 
 
 @dataclass(frozen=True)
@@ -110,4 +133,4 @@ class Resign:
     reason: str
 
 
-Action = Send | Close | Record | AnswerRead | Log | Resign
+Action = Send | Close | Record | RecordEpoch | AnswerRead | Log | Resign

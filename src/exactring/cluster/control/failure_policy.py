@@ -63,7 +63,7 @@ class FailurePolicy:
             if roster.is_connected(left) and roster.is_connected(right)
         }
         self._silent_links = []
-        usable = roster.list_usable()
+        usable = list(roster.list_usable())
         usable_count = len(usable)
         while links := {link for link in links if len(link) == 2 and link.issubset(usable)}:
             counts = Counter(machine for link in links for machine in link)

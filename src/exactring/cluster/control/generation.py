@@ -1,27 +1,24 @@
-"""One running generation: its plan, and the collection of its saves."""
+"""One running generation: its plan, its start and its adoption by a new leader."""
 
 import msgspec
 import numpy as np
 
-from exactring.checkpoint.manifest import HASH_SIZE
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.known_ledger import KnownLedger
 from exactring.cluster.control.placement import place_on_workers
+from exactring.cluster.control.plan_tree import send_starts
 from exactring.cluster.control.publisher import Publisher
 from exactring.cluster.control.restore import FetchPlanner, RestorePoint, Source
 from exactring.cluster.control.roster import Worker
+from exactring.cluster.control.saves import SaveCollector, get_archive_interval
 from exactring.cluster.protocol import Member, Saved
-from exactring.cluster.record import Failure, History
-from exactring.errors import MismatchError, OverflowRefusal
 from exactring.job.arrays import Int32Array
 from exactring.job.spec import Job
 
-MIN_DEFAULT_ARCHIVE_INTERVAL = 1000
-
-
-class StateDivergedError(Exception):
-    """Workers report state that cannot all be right."""
+# Beyond this many machines, a first packet to a new peer can take seconds. The timeout of ring
+# links then grows in proportion; lost machines are still noticed by their heartbeats.
+LARGE_CLUSTER_MACHINE_COUNT = 256
 
 
 class Generation:
@@ -45,31 +42,35 @@ class Generation:
         self.uses_memory = False
         self.save_count = 0
         self.slow_machines: list[str] = []
-        self._archive_interval = context.run.options.archive_interval or max(
-            MIN_DEFAULT_ARCHIVE_INTERVAL, self.job.steps // 10
-        )
         self._held_chunks: list[list[int]] = [[] for _ in workers]
-        self._checked_step = self._adopted_step = -1
-        self._saves: dict[int, Saved] = {}  # by rank
-        self._is_publishing = False
+        self.saves = SaveCollector(
+            context,
+            publisher,
+            ledger,
+            number=number,
+            job=self.job,
+            workers=workers,
+            held_chunks=self._held_chunks,
+        )
 
     def start(self, point: RestorePoint, last_step: int, waits_for_first_save: bool) -> None:
         layout, options = self._context.layout, self._context.run.options
         holders = place_on_workers(layout, self.members, point.in_memory, point.on_disk, options)
         self._assign_chunks(holders)
         self.uses_memory = any(point.in_memory)
-        self._checked_step = min(point.step, len(self._ledger.entries) - 1)
+        self.saves.checked_step = min(point.step, len(self._ledger.entries) - 1)
         plan = protocol.encode_message(
             self._build_plan(point.step, last_step, waits_for_first_save, holders)
         )
-        planner = self._create_fetch_planner(point)
+        planner, starts = self._create_fetch_planner(point), []
         for rank, worker in enumerate(self.workers):
             missing = [
                 chunk for chunk in self._held_chunks[rank] if chunk not in point.in_memory[rank]
             ]
             fetches = planner.plan_fetches(worker.hello.machine.name, missing)
-            start = protocol.Start(self.number, plan, rank, point.memory_actions[rank], fetches)
-            self._context.send(worker.connection_id, start)
+            action = point.memory_actions[rank]
+            starts.append(protocol.Start(self.number, plan, rank, action, fetches))
+        send_starts(self._context, self.workers, starts)
 
     def adopt(self, published_step: int, last_step: int) -> bool:
         """Take over the workers' running generation, if this leader could have planned it."""
@@ -90,7 +91,7 @@ class Generation:
         if not are_ranks_valid or plan != msgspec.structs.replace(expected, entry=plan.entry):
             return False
         self._assign_chunks(holders)
-        self._checked_step = self._adopted_step = published_step
+        self.saves.adopt(published_step)
         self.is_training, self.save_count = True, 1
         self._broadcast(protocol.Adopt(self.number, published_step))
         return True
@@ -101,83 +102,21 @@ class Generation:
             self._broadcast(protocol.Halt())
 
     def receive_save(self, worker: Worker, saved: Saved) -> None:
-        if saved.step <= self._adopted_step and not saved.is_last:
-            return
-        self._saves[self.ranks[worker]] = saved
-        if len(self._saves) < len(self.workers):
-            return
-        if saved.step <= self._checked_step:
-            self._submit_save()
-        else:
-            request = protocol.SendEntries(self.number, self._checked_step + 1, saved.step)
-            self._context.send(self.workers[0].connection_id, request)
+        self.saves.receive_save(self.ranks[worker], saved)
 
     def receive_entries(self, worker: Worker) -> None:
-        entries = worker.take_pages()
-        if len(self._saves) < len(self.workers):  # none were requested
-            return
-        if not self._ledger.extend(entries) or entries[-1].step != self._saves[0].step:
-            raise StateDivergedError("the reported ledger entries do not continue the ledger")
-        self._checked_step = entries[-1].step
-        self._submit_save()
+        self.saves.receive_entries(worker)
 
     def advance(self) -> None:
-        """Release the workers for their next save once the submitted one is published."""
-        if not (self._is_publishing and self._publisher.is_caught_up):
-            return
-        saves, first = list(self._saves.values()), self._saves[0]
-        self._saves, self._is_publishing = {}, False
-        self.save_count += 1
-        self.is_complete = first.is_last
-        self.slow_machines = first.timings.slow_machines if first.timings else []
-        self._broadcast(protocol.Published(self.number, first.step))
-        self._context.log(
-            "saved",
-            step=first.step,
-            step_durations_s=first.timings.step_durations_s if first.timings else [],
-            sent_byte_count=sum(saved.sent_byte_count for saved in saves),
-        )
+        if saved := self.saves.announce_publication():
+            self.save_count += 1
+            self.is_complete = saved.is_last
+            self.slow_machines = saved.timings.slow_machines if saved.timings else []
 
     def _assign_chunks(self, holders: Int32Array) -> None:
         for chunk, ranks in enumerate(holders.tolist()):
             for rank in ranks:
                 self._held_chunks[rank].append(chunk)
-
-    def _submit_save(self) -> None:
-        saved, publisher = self._saves[0], self._publisher
-        manifest = self._assemble_manifest()
-        latest, step = publisher.latest, saved.step
-        if latest and _contradicts_checkpoint(latest, step, manifest):
-            message = f"step {step} does not match its checkpoint: the optimizer state differs"
-            self._context.fail(MismatchError.exit_code, message)
-            return
-        publisher.add_save(self._ledger.entries, step, manifest, self._is_archive(step))
-        if saved.overflow:
-            publisher.amend(failure=Failure(OverflowRefusal.exit_code, saved.overflow))
-        self._is_publishing = True
-
-    def _is_archive(self, step: int) -> bool:
-        if step == 0:  # random initial weights can be recomputed, those of a warm start cannot
-            return self.job.model.warm_start_hash is not None
-        origin = self._context.run.origin
-        is_origin = origin is not None and step == origin.step
-        return is_origin or step == self.job.steps or step % self._archive_interval == 0
-
-    def _assemble_manifest(self) -> bytes:
-        """Every chunk has holders on two machines or more, and all have reported it durable."""
-        manifest = np.zeros((self._context.layout.chunk_count, HASH_SIZE), np.uint8)
-        reports = []
-        for rank, saved in self._saves.items():
-            chunks = self._held_chunks[rank]
-            has_all_hashes = len(saved.state_hashes) == HASH_SIZE * len(chunks)
-            if saved.step != self._saves[0].step or not has_all_hashes:
-                raise StateDivergedError("workers saved different steps or chunks")
-            hashes = np.frombuffer(saved.state_hashes, np.uint8).reshape(-1, HASH_SIZE)
-            manifest[chunks] = hashes
-            reports.append((chunks, hashes))
-        if not all(np.array_equal(manifest[chunks], hashes) for chunks, hashes in reports):
-            raise StateDivergedError("the holders of a chunk disagree about its state")
-        return manifest.tobytes()
 
     def _create_fetch_planner(self, point: RestorePoint) -> FetchPlanner:
         planner = FetchPlanner(point.manifest, point.fallback)
@@ -193,6 +132,8 @@ class Generation:
         self, step: int, last_step: int, waits_for_first_save: bool, holders: Int32Array
     ) -> protocol.Plan:
         run, entries = self._context.run, self._ledger.entries
+        machine_count = len({member.machine for member in self.members})
+        timeout_factor = max(1.0, machine_count / LARGE_CLUSTER_MACHINE_COUNT)
         return protocol.Plan(
             run_id=self._publisher.run_id,
             job=self.job,
@@ -207,22 +148,14 @@ class Generation:
             entry=entries[step] if step < len(entries) else None,
             last_step=last_step,
             waits_for_first_save=waits_for_first_save,
-            archive_interval=self._archive_interval,
+            archive_interval=get_archive_interval(self._context, self.job),
             save_interval_s=run.options.save_interval_s,
-            failure_timeout_s=run.options.failure_timeout_s,
+            failure_timeout_s=timeout_factor * run.options.failure_timeout_s,
         )
 
     def _broadcast(self, message: protocol.CoordinatorMessage) -> None:
         for worker in self.workers:
             self._context.send(worker.connection_id, message)
-
-
-def _contradicts_checkpoint(history: History, step: int, manifest: bytes) -> bool:
-    return any(
-        history.manifests.get(checkpoint.manifest_hash, manifest) != manifest
-        for checkpoint in history.record.checkpoints
-        if checkpoint.step == step
-    )
 
 
 def _describe_member(hello: protocol.Hello) -> Member:

@@ -1,4 +1,8 @@
-"""One term of leadership, as a state machine without sockets, clocks or disks."""
+"""One term of leadership, as a state machine without sockets, clocks or disks.
+
+A message only updates the state that it concerns. Everything that looks at all machines happens
+in a *pass*, which a large cluster runs once per tick (journal/voters.md).
+"""
 
 from weakref import WeakSet
 
@@ -8,6 +12,7 @@ from exactring.cluster import protocol
 from exactring.cluster.control import events, reporting
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Action, Event, Term
+from exactring.cluster.control.history_copies import HistoryCopies
 from exactring.cluster.control.publisher import Publisher
 from exactring.cluster.control.reads import ReadConfirmer
 from exactring.cluster.control.recovery import Recovery
@@ -23,6 +28,9 @@ from exactring.job.revision import list_changed_settings
 
 MAX_TICK_GAP_S = 4 * events.TICK_INTERVAL_S  # beyond it, the leader itself was not running
 ISOLATION_LIMIT = 3  # failure timeouts
+# Up to this many workers a pass is so cheap that it follows every event, without a tick's latency.
+MAX_EAGER_WORKER_COUNT = 32
+_PASS_EVENTS = events.Tick, events.StopRequested, events.RetireRequested
 
 
 class Leader:
@@ -33,6 +41,8 @@ class Leader:
         self._discovery = self._state.discovery
         self._reads = ReadConfirmer(context, self._roster)
         self._repair = Repair(context, self._roster)
+        self._history_copies = HistoryCopies(context, self._roster)
+        self._statuses: dict[bool, Status] = {}  # by is_confirmed; valid until the next pass
         self._ticked_at_s = self._connected_at_s = now_s
         self._logged_state: tuple[State, str | None] = ("starting", None)
         self._rate = reporting.SampleRate(run.job.global_batch_size)
@@ -40,31 +50,30 @@ class Leader:
         if term.mirror and (changes := list_changed_settings(term.mirror.job, run.job)):
             message = f"the job differs from that of the run: {'; '.join(changes)}"
             context.fail(InputError.exit_code, message)
+        # As of the last pass: the state is final, and no record, repair or copy is under way.
+        self.is_done = context.failure is not None
 
     @property
     def published(self) -> History | None:
         return self._state.published
 
-    @property
-    def is_done(self) -> bool:
-        """The state is final, and no record or repair is under way."""
-        if reporting.describe_state(self._state)[0] not in FINAL_STATES:
-            return False
-        if self._state.publisher is None or self.published is None or self._context.failure:
-            return True
-        return self._state.publisher.is_idle and self._repair.is_idle
-
     def handle(self, event: Event, now_s: float) -> list[Action]:
         context = self._context
         context.now_s, context.actions = now_s, []
         self._apply_event(event)
-        has_resigned = any(isinstance(action, events.Resign) for action in context.actions)
-        if not (has_resigned or _is_heartbeat(event)):
-            self._advance_term()
+        if _is_heartbeat(event) or any(type(item) is events.Resign for item in context.actions):
+            return context.actions
+        if isinstance(event, _PASS_EVENTS) or len(self._roster.workers) <= MAX_EAGER_WORKER_COUNT:
+            self._run_pass()
+        elif self._state.publisher and _concerns_reads(event):
+            self._reads.advance(self._state.publisher.list_memberships())
         return context.actions
 
     def get_status(self, is_confirmed: bool) -> Status:
-        return reporting.build_status(self._state, is_confirmed, self._rate.samples_per_second)
+        if is_confirmed not in self._statuses:
+            rate = self._rate.samples_per_second
+            self._statuses[is_confirmed] = reporting.build_status(self._state, is_confirmed, rate)
+        return self._statuses[is_confirmed]
 
     def list_checkpoint_holders(self, step: int | None = None) -> CheckpointHolders | None:
         """Return who has the chunks of a retained checkpoint; by default, of the saved step."""
@@ -72,6 +81,21 @@ class Leader:
 
     def list_machine_names(self) -> list[str]:
         return sorted({machine.name for machine in self._state.list_known_machines()})
+
+    def find_retirement_problem(self, names: tuple[str, ...]) -> str | None:
+        """Return why retiring names needs accepts_unknown_saves, or None if it does not."""
+        retired = self._context.retired_disk_ids | self._find_disk_ids(names)
+        if not self._discovery.hides_saves(retired):
+            return None
+        return (
+            "the control store has no published step, and too few voters would remain to know the "
+            "last one, so the saved step could move back. Start more of the missing machines, or "
+            "pass --accept-unknown-saves"
+        )
+
+    def _find_disk_ids(self, names: tuple[str, ...]) -> set[str]:
+        known, name_set = self._state.list_known_machines(), set(names)
+        return {machine.disk_id for machine in known if machine.name in name_set}
 
     def _apply_event(self, event: Event) -> None:
         context, roster, state = self._context, self._roster, self._state
@@ -91,11 +115,14 @@ class Leader:
                 self._ticked_at_s = context.now_s
             case events.Recorded() if state.publisher:
                 self._finish_recording(state.publisher)
+            case events.EpochRecorded():
+                self._discovery.finish_recording_epoch()
             case events.ReadRequested(request_id):
                 self._request_read(request_id)
             case events.StopRequested() if state.stop is None or state.is_handing_over:
                 state.stop = event
-            case events.RetireRequested(machine_names):
+            case events.RetireRequested(machine_names, accepts_unknown_saves):
+                self._discovery.accepts_unknown_saves |= accepts_unknown_saves
                 self._retire_machines(machine_names)
 
     def _receive_message(self, worker: Worker, message: protocol.WorkerMessage) -> None:
@@ -107,10 +134,7 @@ class Leader:
             case protocol.LedgerPage(entries) if len(worker.pages) <= self._context.run.job.steps:
                 worker.pages += entries
             case protocol.MachineState() if machine.pending_request_worker is worker:
-                machine.pending_request_worker, machine.state = (
-                    None,
-                    self._drop_invalid_listings(message),
-                )
+                self._roster.receive_state(machine, message)
                 self._check_machine(machine, message)
             case protocol.HistoryReply() if machine.pending_request_worker is worker:
                 machine.pending_request_worker = None
@@ -121,17 +145,14 @@ class Leader:
                 self._roster.quarantine(machine, f"its disk failed: {reason}")
             case protocol.EpochConfirmation():
                 self._reads.receive(worker, message)
+            case protocol.HistoryCopied(order):
+                self._history_copies.finish_copy(machine, order)
+            case protocol.RequestPlan() if self._context.relayed_plan:
+                self._context.send(worker.connection_id, self._context.relayed_plan)
             case protocol.ChunksCopied():
                 self._repair.finish_copy(worker)
             case _ if isinstance(message, protocol.GenerationMessage) and self._state.recovery:
                 self._state.recovery.receive(worker, message)
-
-    def _drop_invalid_listings(self, state: protocol.MachineState) -> protocol.MachineState:
-        count = self._context.layout.chunk_count
-        chunks = {
-            key: value for key, value in state.chunks.items() if max(value, default=0) < count
-        }
-        return replace(state, chunks=chunks)
 
     def _check_machine(self, machine: Machine, state: protocol.MachineState) -> None:
         self._discovery.check_state(machine, state)
@@ -147,7 +168,7 @@ class Leader:
 
     def _request_read(self, request_id: int) -> None:
         published = self.published
-        if published is None or self._context.term.is_exclusive or self._is_head_final(published):
+        if published is None or self._is_head_final(published):
             self._context.actions.append(events.AnswerRead(request_id, published is not None))
         else:
             self._reads.add_read(request_id)
@@ -157,8 +178,7 @@ class Leader:
 
     def _retire_machines(self, names: tuple[str, ...]) -> None:
         context = self._context
-        known = self._state.list_known_machines()
-        context.retired_disk_ids |= {machine.disk_id for machine in known if machine.name in names}
+        context.retired_disk_ids |= self._find_disk_ids(names)
         context.log("retired", machines=list(names))
         self._connected_at_s = context.now_s
         for name in sorted(self._roster.machines.keys() & names):
@@ -168,19 +188,22 @@ class Leader:
 
     def _finish_recording(self, publisher: Publisher) -> None:
         publisher.finish_recording()
+        self._statuses = {}
         self._discovery.is_run_tentative = False
         step = publisher.published.record.step if publisher.published else 0
         if self._state.recovery and self._state.recovery.has_started:
             self._rate.record_save(self._context.now_s, step)
 
-    def _advance_term(self) -> None:
-        context, state = self._context, self._state
+    def _run_pass(self) -> None:
+        context, state, self._statuses = self._context, self._state, {}
         if state.publisher is None and context.failure is None:
-            self._discovery.advance()
+            self._discovery.advance_discovery()
             self._assume_head()
         if state.publisher and state.recovery:
             self._advance_training(state.publisher, state.recovery)
-            if self._reads.advance(state.publisher.list_memberships()):
+            self._reads.advance(state.publisher.list_memberships())
+            if self._reads.has_failed:
+                self._reads.has_failed = False
                 state.publisher.replace_absent_members()
         if state.publisher or context.failure is None:
             self._discovery.request_promises()
@@ -228,12 +251,16 @@ class Leader:
             recovery.send_surveys()
         elif recovery.generation or not (latest and latest.record.failure):
             recovery.advance()
-        publisher.advance()
+        publisher.advance_publication()
         generation = recovery.generation
         is_quiet = generation.save_count > 0 if generation else recovery.pause_reason is not None
         is_final = recovery.is_complete or self._state.failure is not None
-        if publisher.published and publisher.is_idle and (is_quiet or is_final):
-            self._repair.advance(publisher.published)
+        if (published := publisher.published) is None:
+            return
+        self._history_copies.advance(published.record, is_final)
+        if publisher.is_idle and (is_quiet or is_final):
+            unwritten_steps = generation.saves.list_unwritten_steps() if generation else []
+            self._repair.advance(_omit_manifests(published, unwritten_steps))
 
     def _announce_state(self) -> None:
         state, reason = reporting.describe_state(self._state)
@@ -242,15 +269,34 @@ class Leader:
             self._logged_state = state, reason
             self._context.log("state_changed", state=state, reason=reason)
         # After a SIGTERM or a refused job file, the workers wait for another coordinator.
-        is_handover = self._state.is_handing_over
-        if state in FINAL_STATES and self._state.publisher and not is_handover and self.is_done:
+        self.is_done = state in FINAL_STATES and self._is_idle()
+        if self.is_done and self._state.publisher and not self._state.is_handing_over:
             self._send_done()
+
+    def _is_idle(self) -> bool:
+        publisher = self._state.publisher
+        if publisher is None or publisher.published is None or self._context.failure:
+            return True
+        return publisher.is_idle and self._repair.is_idle and self._history_copies.is_idle
 
     def _send_done(self) -> None:
         for worker in self._roster.workers.values():
             if worker not in self._notified_workers:
                 self._notified_workers.add(worker)
                 self._context.send(worker.connection_id, protocol.Done(self._state.exit_code))
+
+
+def _omit_manifests(history: History, steps: list[int]) -> History:
+    """Hide the checkpoints of steps from the repair: their last copies are being written."""
+    omitted = {item.manifest_hash for item in history.record.recent_saves if item.step in steps}
+    manifests = {key: value for key, value in history.manifests.items() if key not in omitted}
+    return replace(history, manifests=manifests)
+
+
+def _concerns_reads(event: Event) -> bool:
+    if isinstance(event, events.Received):
+        return isinstance(event.message, protocol.EpochConfirmation)
+    return isinstance(event, events.ReadRequested)
 
 
 def _is_heartbeat(event: Event) -> bool:

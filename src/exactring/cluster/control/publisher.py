@@ -1,5 +1,6 @@
-"""Writing commit records to the machines, and publishing those that all have stored."""
+"""Writing commit records to the voters, and publishing those that all of them have stored."""
 
+from dataclasses import dataclass
 from typing import Any
 
 from msgspec.structs import replace
@@ -10,15 +11,18 @@ from exactring.cluster.control.context import Context
 from exactring.cluster.control.discovery import Head
 from exactring.cluster.control.events import Record
 from exactring.cluster.control.quorum import (
+    ROLLBACK_TOLERANT_MEMBER_COUNT,
     count_required_members,
     find_missing_writers,
     list_predecessors,
 )
 from exactring.cluster.control.roster import Machine, Roster
+from exactring.cluster.control.voters import choose_voters
 from exactring.cluster.record import (
     CheckpointId,
     CommitRecord,
     History,
+    MachineId,
     Membership,
     find_first_missing_step,
 )
@@ -26,6 +30,21 @@ from exactring.errors import InputError
 from exactring.job.revision import find_revision_problem
 from exactring.job.spec import hash_job
 from exactring.ledger.entry import LedgerEntry
+
+MAX_RECORDED_ABSENT_COUNT = 32  # bounds the record; the leader itself remembers all
+# A voter is slow when it has taken SLOW_VOTER_RATIO times as long as a majority, and the timeout.
+SLOW_VOTER_RATIO = 3
+# Durations, as multiples of the failure timeout.
+SLOW_VOTER_TIMEOUT = 0.2
+SMALL_MEMBERSHIP_TIMEOUT = 1  # if fewer than five would remain, which tolerate fewer faults
+SLOW_VOTER_EXCLUSION = 12
+
+
+@dataclass
+class _Proposal:
+    history: History
+    started_at_s: float
+    majority_time_s: float | None = None  # how long a majority of its members took to store it
 
 
 class Publisher:
@@ -41,7 +60,10 @@ class Publisher:
         absent = head.history.record.absent if head.history else ()
         memberships = absent, *head.memberships[::-1]
         self.known_machines = {m.name: m for members in memberships for m in members}
-        self._proposal: History | None = None
+        self._proposal: _Proposal | None = None
+        self._known_usable: list[Machine] = []  # the roster's list when known_machines was updated
+        self._slow_until_s: dict[MachineId, float] = {}
+        self._frees_checkpoints = True  # the published record brought a new save
         self._memberships = head.memberships
         self._is_dirty = head.history is not None
         self._sequence = 0
@@ -56,12 +78,16 @@ class Publisher:
     @property
     def is_idle(self) -> bool:
         """Nothing is left to write that can be written now."""
-        usable = self._roster.list_usable()
-        is_blocked = bool(self.missing_machines) or len(usable) < 2
-        is_waiting = self.recording is not None or any(
-            machine.pending_request_worker for machine in usable
-        )
+        is_blocked = bool(self.missing_machines) or len(self._roster.list_usable()) < 2
+        voters = self._find_usable(self._list_current_members())
+        is_waiting = self.recording is not None or any(m.pending_request_worker for m in voters)
         return not is_waiting and (self.is_caught_up or is_blocked)
+
+    @property
+    def has_all_machines(self) -> bool:
+        """As many machines are usable as at the last save. A record names only the voters."""
+        saved_count = self.latest.record.machine_count if self.latest else 0
+        return len(self._roster.list_usable()) >= saved_count
 
     def list_memberships(self) -> tuple[Membership, ...]:
         """Return the memberships from which another leader may have collected its promises."""
@@ -86,6 +112,7 @@ class Publisher:
         archives = {*record.archives, checkpoint} if is_archive else record.archives
         record = replace(
             record,
+            machine_count=len(self._roster.list_usable()),
             step=head.step,
             data_cursor=head.data_cursor,
             chain_hash=head.chain_hash,
@@ -108,36 +135,94 @@ class Publisher:
 
     def finish_recording(self) -> None:
         assert self.recording is not None
+        previous, record = self.published, self.recording.record
+        self._frees_checkpoints = (
+            not previous or previous.record.recent_saves != record.recent_saves
+        )
         self.published, self.recording = self.recording, None
         self._memberships = (self.published.record.members,)
 
-    def advance(self) -> None:
+    def advance_publication(self) -> None:
         if self.latest is None or self.recording:
             return
         usable = self._roster.list_usable()
-        if self._needs_proposal(usable):
-            self._propose_record(self.latest, tuple(machine.id for machine in usable))
-        for machine in usable:
+        if usable is not self._known_usable:
+            self._known_usable = usable
+            self.known_machines.update({machine.id.name: machine.id for machine in usable})
+        if voters := self._choose_next_voters(usable):
+            self._propose_record(self.latest, tuple(machine.id for machine in voters))
+        history = self._proposal.history if self._proposal else self.published
+        if history is None:
+            return
+        memberships = history.record.members, *history.record.predecessors
+        recipients = self._find_usable(tuple(m for members in memberships for m in members))
+        for machine in recipients:
             if machine.is_current:
                 self._update_machine(machine)
-        if self._proposal and self._is_stored(self._proposal.record):
-            self.recording, self._proposal = self._proposal, None
-            self._context.actions.append(Record(self.recording))
+        if self._proposal and self._is_stored(history.record, recipients):
+            self.recording, self._proposal = history, None
+            self._context.actions.append(Record(history))
 
-    def _needs_proposal(self, usable: list[Machine]) -> bool:
+    def _list_current_members(self) -> Membership:
+        if self._proposal:
+            return self._proposal.history.record.members
+        return self._memberships[0] if self._memberships else ()
+
+    def _find_usable(self, members: Membership) -> list[Machine]:
+        machines = dict.fromkeys(map(self._roster.find_machine, members))
+        return [machine for machine in machines if machine and self._roster.is_usable(machine)]
+
+    def _choose_next_voters(self, usable: list[Machine]) -> list[Machine]:
+        """Return the members of a record to propose now; none if there is no need for one."""
         # One machine is enough only to tell readers the head, after the others were retired.
         required_count = count_required_members(self._memberships, self._context.retired_disk_ids)
         if len(usable) < (2 if self.published else required_count):
-            return False
-        if self._proposal:
-            return not {machine.id for machine in usable}.issuperset(self._proposal.record.members)
-        if self._is_dirty or self.published is None:
-            return True
-        return not all(_has_stored(machine, self.published.record) for machine in usable)
+            return []
+        members = set(self._list_current_members())
+        present = [m for m in self._find_usable(self._list_current_members()) if m.id in members]
+        if self._proposal and len(present) == len(members):
+            return self._exclude_slow_voters(self._proposal, present)
+        now_s = self._context.now_s
+        self._slow_until_s = {key: s for key, s in self._slow_until_s.items() if s > now_s}
+        fast = (
+            [m for m in usable if m.id not in self._slow_until_s] if self._slow_until_s else usable
+        )
+        voters = choose_voters(fast if len(fast) >= 2 else usable, members, int(self._is_dirty))
+        if self._proposal or self._is_dirty or self.published is None:
+            return voters
+        # A departure alone writes no record, or an orderly shutdown would shrink the membership.
+        record = self.published.record
+        return [] if all(m.id in members and _has_stored(m, record) for m in voters) else voters
+
+    def _exclude_slow_voters(self, proposal: _Proposal, voters: list[Machine]) -> list[Machine]:
+        """Return the voters that have stored proposal, once the others are overdue.
+
+        Their successors join with a later record, so that this one waits for nobody new.
+        """
+        context = self._context
+        fast = [machine for machine in voters if _has_stored(machine, proposal.history.record)]
+        if not max(1, len(voters) // 2) < len(fast) < len(voters):
+            return []
+        elapsed_s = context.now_s - proposal.started_at_s
+        if proposal.majority_time_s is None:
+            proposal.majority_time_s = elapsed_s
+        is_small = len(fast) < ROLLBACK_TOLERANT_MEMBER_COUNT
+        timeout_s = (
+            SMALL_MEMBERSHIP_TIMEOUT if is_small else SLOW_VOTER_TIMEOUT
+        ) * context.timeout_s
+        if elapsed_s < max(timeout_s, SLOW_VOTER_RATIO * proposal.majority_time_s):
+            return []
+        slow = [machine.id for machine in voters if machine not in fast]
+        until_s = context.now_s + SLOW_VOTER_EXCLUSION * context.timeout_s
+        self._slow_until_s |= dict.fromkeys(slow, until_s)
+        context.log("slow_voters_replaced", machines=[member.name for member in slow])
+        return fast
 
     def _propose_record(self, latest: History, members: Membership) -> None:
         self._sequence += 1
-        self.known_machines.update({member.name: member for member in members})
+        retired = self._context.retired_disk_ids
+        absent = set(self.known_machines.values()) - {m.id for m in self._roster.list_usable()}
+        absent_members = sorted(member for member in absent if member.disk_id not in retired)
         record = replace(
             latest.record,
             epoch=self._context.epoch,
@@ -145,35 +230,38 @@ class Publisher:
             members=members,
             is_first=latest.record.is_first and self.published is None,
             predecessors=list_predecessors(self._memberships, members),
-            absent=tuple(sorted(set(self.known_machines.values()) - set(members))),
-            retired_disk_ids=tuple(sorted(self._context.retired_disk_ids)),
+            absent=tuple(absent_members[:MAX_RECORDED_ABSENT_COUNT]),
+            retired_disk_ids=tuple(sorted(retired)),
         )
-        self._proposal, self._is_dirty = replace(latest, record=record), False
+        self._proposal = _Proposal(replace(latest, record=record), self._context.now_s)
+        self._is_dirty = False
 
     def _update_machine(self, machine: Machine) -> None:
-        state, proposal = machine.state, self._proposal
+        state, proposal = machine.state, self._proposal.history if self._proposal else None
         assert state is not None
-        if self.published and state.record == self.published.record != state.published:
-            self._roster.request(machine, protocol.MarkPublished(self.published.record.order))
+        if machine.copied_order != (0, 0):  # state does not show which entries it has copied
+            machine.is_stale = True
+        elif self.published and state.record == self.published.record != state.published:
+            request = protocol.MarkPublished(self.published.record.order, self._frees_checkpoints)
+            self._roster.request(machine, request)
         elif proposal and not _has_stored(machine, proposal.record):
             has_job = state.record and state.record.job_hashes[-1] == proposal.record.job_hashes[-1]
-            manifests = [
-                value for key, value in proposal.manifests.items() if key not in state.chunks
-            ]
+            missing_hashes = sorted(proposal.manifests.keys() - set(state.manifest_hashes))
+            manifests = [proposal.manifests[manifest_hash] for manifest_hash in missing_hashes]
             job = None if has_job else proposal.job
             commit = protocol.Commit(proposal.record, self._context.term.leader_id, job, manifests)
             first_step = find_first_missing_step(state.record, proposal.entries)
             self._roster.request(machine, commit, proposal.entries[first_step:])
 
-    def _is_stored(self, record: CommitRecord) -> bool:
-        machines = self._roster.machines.values()
-        stored_on = {machine.id for machine in machines if _has_stored(machine, record)}
+    def _is_stored(self, record: CommitRecord, recipients: list[Machine]) -> bool:
+        """Return whether record may be published, and update missing_machines."""
+        stored_on = {machine.id for machine in recipients if _has_stored(machine, record)}
         if not stored_on.issuperset(record.members):
             return False
-        retired = self._context.retired_disk_ids
-        missing = (find_missing_writers(m, stored_on, retired) for m in record.predecessors)
+        retired, reachable = self._context.retired_disk_ids, [m.id for m in recipients]
+        missing = (find_missing_writers(m, reachable, retired) for m in record.predecessors)
         self.missing_machines = sorted({name for names in missing for name in names})
-        return not self.missing_machines
+        return not any(find_missing_writers(m, stored_on, retired) for m in record.predecessors)
 
     def _create_history(self, checkpoint: CheckpointId, entry: LedgerEntry) -> History:
         job = self._context.run.job

@@ -4,6 +4,8 @@ from collections.abc import Collection, Iterable
 
 from exactring.cluster.record import CommitRecord, MachineId, Membership
 
+ROLLBACK_TOLERANT_MEMBER_COUNT = 5
+
 
 def count_write_quorum(member_count: int) -> int:
     """Return how many members of a membership must store the record that replaces it."""
@@ -15,22 +17,43 @@ def count_read_quorum(member_count: int) -> int:
 
     From five members on it shares two with every write quorum, so one of them may be rolled back.
     """
-    return member_count // 2 + (2 if member_count >= 5 else 1)
+    return member_count // 2 + (2 if member_count >= ROLLBACK_TOLERANT_MEMBER_COUNT else 1)
+
+
+def count_required_readers(member_count: int, has_stored_record: bool) -> int:
+    """Return the read quorum, or all of a small membership if the store has no published record.
+
+    The store's record is what exposes a rolled-back disk among fewer than five members.
+    """
+    is_small = member_count < ROLLBACK_TOLERANT_MEMBER_COUNT
+    return member_count if is_small and not has_stored_record else count_read_quorum(member_count)
 
 
 def find_missing_readers(
-    membership: Membership, heard: Collection[MachineId], retired_disk_ids: Collection[str]
+    membership: Membership,
+    heard: Collection[MachineId],
+    retired_disk_ids: Collection[str],
+    has_stored_record: bool,
 ) -> list[str]:
     """Return the members that a new leader still waits for; none if heard is a read quorum.
 
     A machine with a new disk has no vote. It only shows that waiting for the old disk is useless
-    once every other member has answered.
+    once every other member has answered. has_stored_record says whether the control store has a
+    published record. Without one, retired members may have been most of the last write quorum, so
+    they do not lower the number of readers.
     """
     members = _exclude_retired(membership, retired_disk_ids)
+    member_count = len(members if has_stored_record else membership)
     disk_ids = {machine.disk_id for machine in heard}
-    if sum(member.disk_id in disk_ids for member in members) >= count_read_quorum(len(members)):
+    heard_count = sum(member.disk_id in disk_ids for member in members)
+    if heard_count >= count_required_readers(member_count, has_stored_record):
         return []
     return _list_absent(members, heard)
+
+
+def removes_read_quorum(membership: Membership, retired_disk_ids: Collection[str]) -> bool:
+    """Return whether the remaining members are too few to know the last published record."""
+    return len(_exclude_retired(membership, retired_disk_ids)) < count_read_quorum(len(membership))
 
 
 def find_missing_writers(
@@ -46,14 +69,22 @@ def find_missing_writers(
 
 
 def is_confirmation_quorum(
-    membership: Membership, confirmed_by: Collection[MachineId], retired_disk_ids: Collection[str]
+    membership: Membership,
+    confirmed_by: Collection[MachineId],
+    retired_disk_ids: Collection[str],
+    is_store_exclusive: bool,
 ) -> bool:
     """Return whether confirmed_by proves that no newer leader has a read quorum.
 
     It shares two members with every read quorum, because a rolled-back disk forgets its promise.
+    If is_store_exclusive, a newer leader has another store, which is empty or old. With an empty
+    one it needs all of a small membership, and an old one beside an old disk is survived only from
+    five members on. A write quorum covers both.
     """
     members = _exclude_retired(membership, retired_disk_ids)
     required_count = len(members) - count_read_quorum(len(members)) + 2
+    if is_store_exclusive:
+        required_count = count_write_quorum(len(members))
     return sum(member in confirmed_by for member in members) >= min(required_count, len(members))
 
 

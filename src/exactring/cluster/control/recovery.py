@@ -3,12 +3,13 @@
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.failure_policy import FailurePolicy, find_shortage
-from exactring.cluster.control.generation import Generation, StateDivergedError
+from exactring.cluster.control.generation import Generation
 from exactring.cluster.control.known_ledger import KnownLedger
 from exactring.cluster.control.publisher import Publisher
 from exactring.cluster.control.recovery_timers import RecoveryTimers
 from exactring.cluster.control.restore import RestorePoint, choose_restore_point
 from exactring.cluster.control.roster import Machine, Roster, Worker
+from exactring.cluster.control.saves import StateDivergedError
 from exactring.cluster.control.survey import Survey
 from exactring.cluster.protocol import GenerationFailed, MemoryState
 from exactring.cluster.record import Failure
@@ -224,7 +225,7 @@ class Recovery:
         is_overdue = self._timers.poll_missing_chunk_timeout()
         self.recovery_reason = "chunks of the saved step are unavailable; recomputing them"
         is_recomputing = any(point.in_memory)
-        is_everyone_here = not self.list_absent_machines()
+        is_everyone_here = self._publisher.has_all_machines and not self.list_absent_machines()
         return is_recomputing or is_everyone_here or is_overdue
 
     def _expects_later_step(self, point: RestorePoint, memories: list[MemoryState | None]) -> bool:

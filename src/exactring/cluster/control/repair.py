@@ -64,7 +64,7 @@ class Repair:
     ) -> list[tuple[Machine, protocol.Fetch]]:
         machines, layout = self._machines, self._context.layout
         replica_count = self._context.run.options.count_replicas(len(machines), len(machines))
-        on_disk = list_disk_chunks(machines, checkpoint)
+        on_disk = list_disk_chunks(machines, checkpoint, manifest)
         present = [{c for c in on_disk[m.id.name] if c < layout.chunk_count} for m in machines]
         planner = FetchPlanner(manifest)
         for machine, chunks in zip(machines, present, strict=True):

@@ -67,10 +67,11 @@ def list_checkpoint_holders(term: TermState, step: int | None) -> CheckpointHold
     if checkpoint is None:
         return None
     manifest_hash = checkpoint.manifest_hash
+    manifest = term.published.manifests.get(manifest_hash, b"")
     holders = [
         ChunkHolder(name, machine.id.disk_id, *machine.choose_worker().address, chunks)
         for name, machine in sorted(term.roster.machines.items())
-        if machine.state and (chunks := machine.state.chunks.get(manifest_hash))
+        if (chunks := machine.listing.list_chunks(checkpoint, manifest))
     ]
     return CheckpointHolders(step, manifest_hash, term.context.layout.chunk_count, holders)
 

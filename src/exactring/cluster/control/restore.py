@@ -50,7 +50,7 @@ def choose_restore_point(
         point = _describe_memory(step, memories)
         if history and step in checkpoints and checkpoints[step].manifest_hash in history.manifests:
             point.manifest = history.manifests[checkpoints[step].manifest_hash]
-            point.on_disk = list_disk_chunks(machines, checkpoints[step])
+            point.on_disk = list_disk_chunks(machines, checkpoints[step], point.manifest)
         if step == first_step:
             point.fallback = Source("origin" if origin else "initial")
             point.manifest = origin.manifest if origin else point.manifest
@@ -59,12 +59,10 @@ def choose_restore_point(
     raise AssertionError("the first step is always available")
 
 
-def list_disk_chunks(machines: Iterable[Machine], checkpoint: CheckpointId) -> dict[str, list[int]]:
-    return {
-        machine.id.name: machine.state.chunks.get(checkpoint.manifest_hash, [])
-        for machine in machines
-        if machine.state
-    }
+def list_disk_chunks(
+    machines: Iterable[Machine], checkpoint: CheckpointId, manifest: bytes
+) -> dict[str, list[int]]:
+    return {m.id.name: m.listing.list_chunks(checkpoint, manifest) for m in machines}
 
 
 def _describe_memory(step: int, memories: Sequence[MemoryState | None]) -> RestorePoint:

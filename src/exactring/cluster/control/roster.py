@@ -1,9 +1,11 @@
 """The connected workers and their machines: admission, heartbeats, requests and quarantine."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from exactring.cluster import protocol
+from exactring.cluster.chunk_listing import ChunkListing
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Close
 from exactring.cluster.protocol import Hello, MachineRequest, MachineState
@@ -22,6 +24,7 @@ class Worker:
     connection_id: int
     hello: Hello
     heard_at_s: float
+    listing: ChunkListing  # that of its machine
     stalled_s: float = 0.0
     pages: list[LedgerEntry] = field(default_factory=list)
 
@@ -41,6 +44,14 @@ class Machine:
     state: MachineState | None = None
     is_stale: bool = True  # state may have changed since it was reported
     pending_request_worker: Worker | None = None  # the worker that owes an answer
+    listing: ChunkListing = field(default_factory=ChunkListing)
+    copied_order: tuple[int, int] = (0, 0)  # of a record that it has copied since it sent state
+
+    @property
+    def published_order(self) -> tuple[int, int]:
+        """The order of the newest record that it stores as published; (0, 0) if none."""
+        published = self.state.published if self.state else None
+        return max(self.copied_order, published.order if published else (0, 0))
 
     @property
     def is_current(self) -> bool:
@@ -66,6 +77,10 @@ class Roster:
         self.largest_ring_size = 0
         self._quarantines: dict[MachineId, Quarantine] = {}
         self._heartbeat_at_s = context.now_s
+        self._machines_by_disk_id: dict[str, Machine] = {}
+        self._usable: list[Machine] | None = None  # None if it must be computed again
+        self._usable_epoch = 0
+        self._usable_until_s = 0.0  # the next end of a quarantine
 
     def admit(self, connection_id: int, hello: Hello) -> None:
         context, machine = self._context, self.machines.get(hello.machine.name)
@@ -82,7 +97,8 @@ class Roster:
         if machine and hello.worker_index in machine.workers:
             self.disconnect(machine.workers[hello.worker_index])
         machine = self.machines.setdefault(hello.machine.name, Machine(hello.machine))
-        worker = Worker(connection_id, hello, context.now_s)
+        self._machines_by_disk_id[machine.id.disk_id] = machine
+        worker = Worker(connection_id, hello, context.now_s, machine.listing)
         self.workers[connection_id] = machine.workers[hello.worker_index] = worker
         machine.is_stale = True
         self.changed_at_s = context.now_s
@@ -95,7 +111,8 @@ class Roster:
         if machine.pending_request_worker is worker:
             machine.pending_request_worker, machine.is_stale = None, True
         if not machine.workers:
-            del self.machines[machine.id.name]
+            del self.machines[machine.id.name], self._machines_by_disk_id[machine.id.disk_id]
+            self._usable = None
 
     def disconnect(self, worker: Worker) -> None:
         self.remove(worker)
@@ -110,33 +127,52 @@ class Roster:
     def get_machine(self, worker: Worker) -> Machine:
         return self.machines[worker.hello.machine.name]
 
+    def find_machine(self, member: MachineId) -> Machine | None:
+        """Return the connected machine that has member's disk, or else its name."""
+        return self._machines_by_disk_id.get(member.disk_id) or self.machines.get(member.name)
+
     def is_connected(self, worker: Worker) -> bool:
         return worker.connection_id in self.workers
 
     def request(
         self, machine: Machine, request: MachineRequest, entries: Sequence[LedgerEntry] = ()
     ) -> None:
-        machine.pending_request_worker, machine.is_stale = machine.choose_worker(), False
+        machine.pending_request_worker = machine.choose_worker()
+        if isinstance(request, protocol.Probe):
+            machine.is_stale = False
+            machine.listing.start_probe()
         for message in (*protocol.split_pages(entries), request):
             self._context.send(machine.pending_request_worker.connection_id, message)
 
-    def list_askable(self) -> list[Machine]:
-        """Return the machines that can take a request now."""
-        return [
-            m
-            for m in self.machines.values()
-            if m.pending_request_worker is None and not self.find_quarantine(m)
-        ]
+    def receive_state(self, machine: Machine, state: MachineState) -> None:
+        """Take state as the answer to machine's pending request."""
+        had_promised = self.has_promised(machine)
+        if state.listing is not None:
+            machine.listing.finish_probe(state.listing)
+        machine.pending_request_worker, machine.state, machine.copied_order = None, state, (0, 0)
+        if self.has_promised(machine) != had_promised:
+            self._usable = None
 
     def has_promised(self, machine: Machine) -> bool:
         state, context = machine.state, self._context
         promise = context.epoch, context.term.leader_id
         return state is not None and (state.promised_epoch, state.promised_leader_id) == promise
 
+    def is_usable(self, machine: Machine) -> bool:
+        """Return whether machine is connected, follows this leader and is not quarantined."""
+        is_connected = bool(machine.workers)
+        return is_connected and self.has_promised(machine) and not self.find_quarantine(machine)
+
     def list_usable(self) -> list[Machine]:
-        """Return the machines that follow this leader and are not quarantined, by name."""
-        machines = (self.machines[name] for name in sorted(self.machines))
-        return [m for m in machines if self.has_promised(m) and not self.find_quarantine(m)]
+        """Return the usable machines by name. The list is shared, so do not mutate it."""
+        context = self._context
+        is_valid = self._usable_epoch == context.epoch and context.now_s < self._usable_until_s
+        if self._usable is None or not is_valid:
+            machines = (self.machines[name] for name in sorted(self.machines))
+            self._usable, self._usable_epoch = list(filter(self.is_usable, machines)), context.epoch
+            ends_s = (item.until_s for item in self._quarantines.values())
+            self._usable_until_s = min((s for s in ends_s if s > context.now_s), default=math.inf)
+        return self._usable
 
     def quarantine(self, machine: Machine, reason: str) -> None:
         """Leave machine out, for twice as long as last time unless that was long ago."""
@@ -148,11 +184,11 @@ class Roster:
         if last and context.now_s < last.until_s + longest_s:
             duration_s = min(2 * last.duration_s, longest_s)
         self._quarantines[machine.id] = Quarantine(reason, duration_s, context.now_s + duration_s)
-        machine.is_stale = True
+        machine.is_stale, self._usable = True, None
         context.log("quarantined", machine=machine.id.name, reason=reason, duration_s=duration_s)
 
     def find_quarantine(self, machine: Machine) -> str | None:
-        quarantine = self._quarantines.get(machine.id)
+        quarantine = self._quarantines.get(machine.id) if self._quarantines else None
         return (
             quarantine.reason if quarantine and self._context.now_s < quarantine.until_s else None
         )
@@ -162,8 +198,9 @@ class Roster:
         context = self._context
         if context.now_s >= self._heartbeat_at_s:
             self._heartbeat_at_s = context.now_s + HEARTBEAT_INTERVAL * context.timeout_s
+            heartbeat = protocol.Welcome(context.timeout_s)
             for connection_id in self.workers:
-                context.send(connection_id, protocol.Welcome(context.timeout_s))
+                context.send(connection_id, heartbeat)
         for worker in list(self.workers.values()):
             worker.heard_at_s = min(worker.heard_at_s + unobserved_s, context.now_s)
             if context.now_s - worker.heard_at_s > context.timeout_s:
@@ -184,7 +221,7 @@ class Roster:
             )
         if hello.machine.disk_id in self._context.retired_disk_ids:
             return f"machine {hello.machine.name} was retired; give it an empty data directory"
-        for machine in self.machines.values():
-            if machine.id.disk_id == hello.machine.disk_id and machine.id != hello.machine:
-                return f"the data directory is a copy of that of machine {machine.id.name}"
+        machine = self._machines_by_disk_id.get(hello.machine.disk_id)
+        if machine and machine.id != hello.machine:
+            return f"the data directory is a copy of that of machine {machine.id.name}"
         return None

@@ -85,7 +85,8 @@ class Candidate:
             mirror = await self._storage.open_mirror()
         term = Term(
             leader_id=secrets.token_hex(16),
-            witness=await self._storage.read_witness(),
+            stored_record=await self._storage.read_stored_record(),
+            stored_epoch=await self._storage.read_epoch(),
             mirror=mirror,
             is_exclusive=self._settings.store_url is None,
             process_started_at_unix_s=self._started_at_unix_s,

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeVar, assert_never
 
@@ -125,8 +125,9 @@ class LeaderDriver:
                 if connection := self._connections.get(connection_id):
                     connection.close()
             case events.Record(history):
-                if not self.has_ended:
-                    self._recorder = asyncio.create_task(self._record(history))
+                self._start_write(partial(self._record_history, history), "the head")
+            case events.RecordEpoch(epoch):
+                self._start_write(partial(self._record_epoch, epoch), "the epoch")
             case events.AnswerRead(request_id, is_confirmed):
                 if answer_read := self._reads.get(request_id):
                     answer_read(is_confirmed)
@@ -138,18 +139,32 @@ class LeaderDriver:
             case _:
                 assert_never(action)
 
-    async def _record(self, history: History) -> None:
-        try:
-            async with asyncio.timeout(DISK_TIMEOUT_FACTOR * self._failure_timeout_s):
-                await self._storage.record_history(self.term_id, history)
-        except Exception as error:
-            if not isinstance(error, StoreError | OSError):
-                _logger.exception("recording the head failed")
-                self.has_crashed = True
-            self.end_term(f"cannot record the head: {error!r}")
-        else:
-            self.record_count += 1
-            self.dispatch(events.Recorded())
+    def _start_write(self, write: Callable[[], Awaitable[events.Event]], subject: str) -> None:
+        """Dispatch the event that write returns, or end the term if it fails."""
+
+        async def run_write() -> None:
+            try:
+                async with asyncio.timeout(DISK_TIMEOUT_FACTOR * self._failure_timeout_s):
+                    event = await write()
+            except Exception as error:
+                if not isinstance(error, StoreError | OSError):
+                    _logger.exception("recording %s failed", subject)
+                    self.has_crashed = True
+                self.end_term(f"cannot record {subject}: {error!r}")
+            else:
+                self.dispatch(event)
+
+        if not self.has_ended:
+            self._recorder = asyncio.create_task(run_write())
+
+    async def _record_history(self, history: History) -> events.Event:
+        await self._storage.record_history(self.term_id, history)
+        self.record_count += 1
+        return events.Recorded()
+
+    async def _record_epoch(self, epoch: int) -> events.Event:
+        await self._storage.record_epoch(self.term_id, epoch)
+        return events.EpochRecorded()
 
     async def _send_ticks(self) -> None:
         while True:

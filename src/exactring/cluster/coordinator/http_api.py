@@ -36,6 +36,7 @@ LeaderHandler = Callable[[web.Request, LeaderDriver], Awaitable[web.StreamRespon
 
 class RetireRequest(msgspec.Struct, forbid_unknown_fields=True):
     machines: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
+    accept_unknown_saves: bool = False
 
 
 class HttpApi:
@@ -126,8 +127,7 @@ class HttpApi:
         while not (driver.leader.is_done or driver.has_ended) and time.monotonic() < deadline_s:
             await asyncio.sleep(TICK_INTERVAL_S)
         # The workers and this process may be exiting, so a read could no longer be confirmed.
-        is_current = self._settings.store_url is None or driver.record_count > record_count
-        if driver.leader.is_done and is_current:
+        if driver.leader.is_done and driver.record_count > record_count:
             return _respond_with_json(driver.leader.get_status(True))
         return _respond_with_json(await _read_status(driver))
 
@@ -173,17 +173,19 @@ async def _get_checkpoint(request: web.Request, driver: LeaderDriver) -> web.Res
 
 async def _post_retire(request: web.Request, driver: LeaderDriver) -> web.Response:
     try:
-        names = msgspec.json.decode(await request.read(), type=RetireRequest).machines
+        body = msgspec.json.decode(await request.read(), type=RetireRequest)
     except DECODE_ERRORS as error:
         raise web.HTTPBadRequest(text=f'expected {{"machines": [NAME, ...]}}: {error}') from error
     if driver.has_ended:
         raise TermEndedError
-    known_names = sorted(driver.leader.list_machine_names())
+    names, known_names = body.machines, sorted(driver.leader.list_machine_names())
     if unknown_names := sorted(set(names).difference(known_names)):
         raise web.HTTPBadRequest(
             text=f"unknown machines {unknown_names}; the run's machines are {known_names}"
         )
-    driver.dispatch(RetireRequested(names))
+    if not body.accept_unknown_saves and (problem := driver.leader.find_retirement_problem(names)):
+        raise web.HTTPConflict(text=problem)
+    driver.dispatch(RetireRequested(names, body.accept_unknown_saves))
     return _respond_with_json({"retired": names})
 
 

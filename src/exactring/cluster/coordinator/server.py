@@ -36,6 +36,7 @@ from exactring.errors import InputError
 from exactring.locks import DirectoryLock
 
 SHUTDOWN_TIMEOUT_S = 1.0
+ACCEPT_BATCH_SIZE = 16  # TLS handshakes that start between two turns of the connected workers
 _logger = logging.getLogger(__name__)
 
 
@@ -105,7 +106,9 @@ async def _serve_requests(
         if settings.store_url is None:  # it leads at once, so no worker need be turned away
             first_poll = asyncio.create_task(candidate.has_polled.wait())
             await asyncio.wait([election, first_poll], return_when=asyncio.FIRST_COMPLETED)
-        await web.SockSite(runner, listener, ssl_context=tls, backlog=socket.SOMAXCONN).start()
+        # asyncio takes backlog both as the queue's length and as the accepts per iteration.
+        await web.SockSite(runner, listener, ssl_context=tls, backlog=ACCEPT_BATCH_SIZE).start()
+        listener.listen(socket.SOMAXCONN)
         tasks = [election, asyncio.create_task(_wait_for_stop(candidate, stop_signals))]
         tasks.append(asyncio.create_task(_wait_for_end(settings, candidate, storage, stop_signals)))
         if settings.exit_when_done and settings.store_url is not None:

@@ -20,10 +20,11 @@ from exactring.cluster.record import CommitRecord, History
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import (
+    EPOCH_KEY,
     LEASE_DURATION_S,
     OUTCOME_KEY,
     POLL_INTERVAL_S,
-    WITNESS_KEY,
+    RECORD_KEY,
     ControlStore,
 )
 from exactring.decoding import DECODE_ERRORS
@@ -48,13 +49,15 @@ class CoordinatorStorage:
     async def call_store(self, call: Callable[[], Result]) -> Result:
         return await asyncio.wrap_future(self._store_thread.submit(call))
 
-    async def read_witness(self) -> CommitRecord | None:
-        content = await self.call_store(lambda: self.store.read_value(WITNESS_KEY))
-        try:
-            return None if content is None else msgspec.json.decode(content, type=CommitRecord)
-        except DECODE_ERRORS as error:
-            _logger.warning("ignoring the store's witness, which is damaged: %s", error)
-            return None
+    async def read_stored_record(self) -> CommitRecord | None:
+        return await self._read_value(RECORD_KEY, CommitRecord)
+
+    async def read_epoch(self) -> int:
+        return await self._read_value(EPOCH_KEY, int) or 0
+
+    async def record_epoch(self, term_id: str, epoch: int) -> None:
+        """Raises StoreError, also if term_id has lost the lease."""
+        await self._write_value(term_id, EPOCH_KEY, msgspec.json.encode(epoch))
 
     async def open_mirror(self) -> History | None:
         def open_and_read() -> History | None:
@@ -65,11 +68,11 @@ class CoordinatorStorage:
         return await asyncio.wrap_future(self._disk_thread.submit(open_and_read))
 
     async def record_history(self, term_id: str, history: History) -> None:
-        """Write the witness, then the mirror; raises StoreError or OSError."""
+        """Write the record to the store, then the mirror; raises StoreError or OSError."""
         await asyncio.wrap_future(
             self._disk_thread.submit(failpoints.hit, "coordinator.before_record")
         )
-        await self._write_value(term_id, WITNESS_KEY, msgspec.json.encode(history.record))
+        await self._write_value(term_id, RECORD_KEY, msgspec.json.encode(history.record))
 
         def write_mirror() -> None:
             self._mirror.store_published(history)
@@ -99,6 +102,14 @@ class CoordinatorStorage:
         await self.call_store(self.store.close)
         self._store_thread.shutdown()
         self._disk_thread.shutdown(wait=False, cancel_futures=True)
+
+    async def _read_value(self, key: str, value_type: type[Result]) -> Result | None:
+        content = await self.call_store(lambda: self.store.read_value(key))
+        try:
+            return None if content is None else msgspec.json.decode(content, type=value_type)
+        except DECODE_ERRORS as error:
+            _logger.warning("ignoring the store's key %r, which is damaged: %s", key, error)
+            return None
 
     async def _write_value(self, term_id: str, key: str, value: bytes) -> None:
         """Retry for as long as the lease lasts, so that an etcd election does not end the term."""

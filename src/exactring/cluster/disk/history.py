@@ -6,6 +6,7 @@ either the old or the new history. Several processes may share a directory.
 
 import secrets
 import zlib
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,14 +15,15 @@ from msgspec.structs import replace
 
 from exactring.checkpoint.manifest import hash_manifest
 from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.chunk_listing import encode_listing
 from exactring.cluster.control.acceptance import accepts_commit
 from exactring.cluster.protocol import Commit, MachineState, Promise
-from exactring.cluster.record import CommitRecord, History, find_first_missing_step
+from exactring.cluster.record import CommitRecord, History, Retention, find_first_missing_step
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.files import create_directory, sync_directory, sync_file, write_durably
 from exactring.job.spec import Job, decode_job, hash_job
-from exactring.ledger.entry import LedgerEntry, decode_entries, encode_entries
+from exactring.ledger.entry import LedgerEntry, decode_entries, encode_entries, find_broken_link
 from exactring.locks import wait_for_lock
 
 FORMAT_VERSION = 1
@@ -29,6 +31,15 @@ FORMAT_VERSION = 1
 
 class DamagedHistoryError(OSError):
     """The history is missing or does not match its checksums."""
+
+
+class HistoryDelta(msgspec.Struct, frozen=True):
+    """What a non-voter lacks of a peer's published history."""
+
+    record: CommitRecord
+    job: Job | None
+    manifests: list[bytes]
+    ledger: bytes  # JSON Lines from the requested offset on; they may go past the record
 
 
 class _Blob(msgspec.Struct, frozen=True):
@@ -86,19 +97,37 @@ class HistoryStore:
         state = self._read_state()
         return state.promised_epoch, state.promised_leader_id
 
-    def read_machine_state(self) -> MachineState:
+    def read_machine_state(self, *, has_listing: bool = False) -> MachineState:
         """Return the state, which the leader takes as proof that it is durable."""
         state = self._read_state()
         if state != self._durable_state:
             # Its writer may have died, or failed, between the rename and the directory's fsync.
             sync_directory(self._directory)
             self._durable_state = state
-        chunks = {}
-        for checkpoint in state.record.checkpoints if state.record else ():
-            step, manifest_hash = checkpoint.step, checkpoint.manifest_hash
-            if manifest := self.checkpoints.read_manifest(step, manifest_hash):
-                chunks[manifest_hash] = self.checkpoints.list_chunks(step, manifest)
-        return _describe_state(state, chunks)
+        listing = None
+        if has_listing:
+            states = self.checkpoints.list_states()
+            listing = {step: encode_listing(keys) for step, keys in states.items() if keys}
+        manifest_hashes = tuple(self._read_manifests(state.record)) if state.record else ()
+        return replace(_describe_state(state), manifest_hashes=manifest_hashes, listing=listing)
+
+    def read_ledger_size(self) -> int:
+        ledger = self._read_state().ledger
+        return ledger.byte_count if ledger else 0
+
+    def read_delta(
+        self, ledger_offset: int, job_hash: str, manifest_hashes: Collection[str]
+    ) -> HistoryDelta | None:
+        """Return the published history without the parts that the arguments name, if any."""
+        state = self._read_state()
+        if (record := state.published) is None or state.ledger is None:
+            return None
+        job = None if job_hash == record.job_hashes[-1] else self._read_job(state, record)
+        manifests = self._read_manifests(record, manifest_hashes)
+        with (self._directory / state.ledger.name).open("rb") as file:
+            file.seek(ledger_offset)  # the receiver checks the chain instead of the checksum
+            ledger = file.read(max(0, state.ledger.byte_count - ledger_offset))
+        return HistoryDelta(record, job, list(manifests.values()), ledger)
 
     def read_published_record(self) -> CommitRecord | None:
         try:
@@ -113,20 +142,14 @@ class HistoryStore:
             record = state.published if is_published else state.record
             if record is None or state.job is None or state.ledger is None:
                 return None
-            job = decode_job(self._read_blob(state.job), self._directory)
-            if state.record and state.record.job_hashes[-1] != record.job_hashes[-1]:
-                job = self._read_job_revision(record.job_hashes[-1])
+            job = self._read_job(state, record)
             ledger = self._read_blob(state.ledger)
             if is_head_only:  # `status` has no time to decode a long ledger
                 ledger = ledger.split(b"\n")[record.step]
             entries = decode_entries(ledger)[: record.step + 1]
         except DamagedHistoryError:
             return None
-        manifests = (
-            self.checkpoints.read_manifest(item.step, item.manifest_hash)
-            for item in record.checkpoints
-        )
-        return History(record, job, entries, {hash_manifest(m): m for m in manifests if m})
+        return History(record, job, entries, self._read_manifests(record))
 
     def store_promise(self, promise: Promise) -> None:
         with wait_for_lock(self._lock_path):
@@ -144,17 +167,50 @@ class HistoryStore:
         """Store the record, unless it is stale or entries do not fit; the state shows which."""
         with wait_for_lock(self._lock_path):
             state = self._read_state()
-            if accepts_commit(_describe_state(state, {}), commit, entries):
+            if accepts_commit(_describe_state(state), commit, entries):
                 self._write_state(
                     self._extend(state, commit.record, commit.job, entries, commit.manifests)
                 )
 
-    def mark_published(self, order: tuple[int, int]) -> None:
+    def mark_published(self, order: tuple[int, int], frees_checkpoints: bool = True) -> None:
         with wait_for_lock(self._lock_path):
             state = self._read_state()
             if state.record and state.record.order == order:
                 self._write_state(replace(state, published=state.record))
-                self._delete_unused_files(state, state.record)
+                self._delete_unused_files(state)
+                if frees_checkpoints:
+                    self.delete_checkpoints(state.record.retention)
+
+    def store_delta(self, delta: HistoryDelta, leader_id: str) -> bool:
+        """Store a published record as leader_id's commit would; return whether it was accepted.
+
+        It deletes no checkpoint, because it may arrive long after the record's publication.
+        """
+        record = delta.record
+        try:
+            entries = [entry for entry in decode_entries(delta.ledger) if entry.step <= record.step]
+        except DECODE_ERRORS:  # the offset was inside a line
+            return False
+        previous = entries[0] if entries and entries[0].step else None
+        if find_broken_link(previous, entries[1:] if previous else entries) is not None:
+            return False
+        if delta.job is not None and hash_job(delta.job) != record.job_hashes[-1]:
+            return False
+        commit = Commit(record, leader_id, delta.job, delta.manifests)
+        with wait_for_lock(self._lock_path):
+            state = self._read_state()
+            if state.record != record:
+                if not accepts_commit(_describe_state(state), commit, entries):
+                    return False
+                state = self._extend(state, record, delta.job, entries, delta.manifests)
+            self._write_state(replace(state, published=record))
+            self._delete_unused_files(state)
+        return True
+
+    def delete_checkpoints(self, retention: Retention) -> None:
+        """Delete the steps outside retention, except what a slow disk has written last."""
+        latest_steps = self.checkpoints.find_latest_writes(max(retention.steps))
+        self.checkpoints.delete_steps(retention.first_step, {*retention.steps, *latest_steps})
 
     def store_published(self, history: History) -> None:
         """Store a published history in one step, as a coordinator does for its own copy."""
@@ -171,7 +227,8 @@ class HistoryStore:
             job, entries = None if has_job else history.job, history.entries[first_step:]
             state = self._extend(state, history.record, job, entries, manifests)
             self._write_state(replace(state, published=history.record))
-            self._delete_unused_files(state, history.record)
+            self._delete_unused_files(state)
+            self.delete_checkpoints(history.record.retention)
 
     def _extend(
         self,
@@ -195,15 +252,11 @@ class HistoryStore:
             state = replace(state, ledger=self._append_blob(state.ledger, encode_entries(entries)))
         return replace(state, record=record)
 
-    def _delete_unused_files(self, state: _State, record: CommitRecord) -> None:
+    def _delete_unused_files(self, state: _State) -> None:
         used_names = {"state.json", *(blob.name for blob in (state.job, state.ledger) if blob)}
         for path in self._directory.iterdir():
             if path.name not in used_names:
                 path.unlink()
-        # Only a new save frees steps: a recomputation may be writing an old step right now.
-        if state.published is None or state.published.recent_saves != record.recent_saves:
-            oldest_step = min(item.step for item in record.recent_saves)
-            self.checkpoints.delete_steps(oldest_step, {item.step for item in record.checkpoints})
 
     def _read_state(self) -> _State:
         path = self._directory / "state.json"
@@ -227,6 +280,21 @@ class HistoryStore:
         )
         write_durably(self._directory / "state.json", msgspec.json.encode(envelope))
         self._durable_state = state
+
+    def _read_manifests(
+        self, record: CommitRecord, omitted_hashes: Collection[str] = ()
+    ) -> dict[str, bytes]:
+        items = (item for item in record.checkpoints if item.manifest_hash not in omitted_hashes)
+        return {
+            item.manifest_hash: manifest
+            for item in items
+            if (manifest := self.checkpoints.read_manifest(item.step, item.manifest_hash))
+        }
+
+    def _read_job(self, state: _State, record: CommitRecord) -> Job:
+        if state.job and state.record and state.record.job_hashes[-1] == record.job_hashes[-1]:
+            return decode_job(self._read_blob(state.job), self._directory)
+        return self._read_job_revision(record.job_hashes[-1])
 
     def _read_job_revision(self, job_hash: str) -> Job:
         """Return a replaced revision. Its file is deleted only when a later record is published."""
@@ -263,12 +331,11 @@ class HistoryStore:
         return _Blob(blob.name, blob.byte_count + len(content), zlib.crc32(content, blob.checksum))
 
 
-def _describe_state(state: _State, chunks: dict[str, list[int]]) -> MachineState:
+def _describe_state(state: _State) -> MachineState:
     return MachineState(
         promised_epoch=state.promised_epoch,
         promised_leader_id=state.promised_leader_id,
         settings_hash=state.settings_hash,
         record=state.record,
         published=state.published,
-        chunks=chunks,
     )

@@ -1,4 +1,4 @@
-"""Requesting chunk states from a worker's memory or from its machine's disk."""
+"""Requests between workers: above all, for chunk states from memory or from a disk."""
 
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing
@@ -27,13 +27,32 @@ class DiskRequest(msgspec.Struct, frozen=True, tag=True):
     chunks: list[tuple[Natural, bytes]]  # chunk index, state hash
 
 
-def receive_request(connection: Connection) -> MemoryRequest | DiskRequest:
+class PlanRequest(msgspec.Struct, frozen=True, tag=True):
+    plan_hash: bytes
+
+
+class HistoryRequest(msgspec.Struct, frozen=True, tag=True):
+    """The published history, without the parts that the fields say the requester has."""
+
+    ledger_offset: Natural
+    job_hash: str
+    manifest_hashes: tuple[str, ...]
+
+
+PeerRequest = MemoryRequest | DiskRequest | PlanRequest | HistoryRequest
+
+
+def send_request(connection: Connection, request: PeerRequest) -> None:
+    connection.send_frame(msgspec.msgpack.encode(request))
+
+
+def receive_request(connection: Connection) -> PeerRequest:
     try:
-        request: MemoryRequest | DiskRequest = msgspec.msgpack.decode(
-            connection.receive_frame(MAX_REQUEST_BYTES), type=MemoryRequest | DiskRequest
+        request: PeerRequest = msgspec.msgpack.decode(
+            connection.receive_frame(MAX_REQUEST_BYTES), type=PeerRequest
         )
     except DECODE_ERRORS as error:
-        raise ConnectionError(f"malformed chunk request: {error}") from error
+        raise ConnectionError(f"malformed peer request: {error}") from error
     return request
 
 
@@ -48,7 +67,7 @@ def request_chunks(
     connection: Connection, request: MemoryRequest | DiskRequest
 ) -> Iterator[bytes | None]:
     """Yield each requested state, or None if the peer has no intact copy."""
-    connection.send_frame(msgspec.msgpack.encode(request))
+    send_request(connection, request)
     expected_hashes: Sequence[bytes | None]
     if isinstance(request, DiskRequest):
         expected_hashes = [state_hash for _, state_hash in request.chunks]

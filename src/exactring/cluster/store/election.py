@@ -19,7 +19,8 @@ from exactring.decoding import DECODE_ERRORS
 
 LEASE_DURATION_S = 4.0
 POLL_INTERVAL_S = 0.5
-WITNESS_KEY = "witness"
+RECORD_KEY = "witness"  # the last published commit record
+EPOCH_KEY = "epoch"  # the highest that a leader has chosen
 OUTCOME_KEY = "outcome"  # the final status, for followers that exit when the job ends
 _LEASE_KEY = "lease"
 _RELEASED = b"released"

@@ -54,12 +54,12 @@ def _perform_request(
             failpoints.hit("commit.before_store")
             store.store_commit(request, entries)
             failpoints.hit("commit.after_store")
-        case protocol.MarkPublished(order):
-            store.mark_published(order)
+        case protocol.MarkPublished(order, frees_checkpoints):
+            store.mark_published(order, frees_checkpoints)
         case protocol.ReadHistory():
             history = store.read_history(is_published=False)
             if history is None:
                 raise DamagedHistoryError("the stored history is unreadable")
             reply = protocol.HistoryReply(history.record, history.job, history.manifests)
             return [*protocol.split_pages(history.entries), reply]
-    return [store.read_machine_state()]
+    return [store.read_machine_state(has_listing=isinstance(request, protocol.Probe))]

@@ -14,6 +14,7 @@ from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.allocator import configure_allocator
 from exactring.cluster.worker.connection import Receive, maintain_connection
+from exactring.cluster.worker.history_copy import copy_history
 from exactring.cluster.worker.loading import copy_chunks
 from exactring.cluster.worker.machine_requests import answer_request, read_promise
 from exactring.cluster.worker.resources import Resources, Send
@@ -45,6 +46,7 @@ class _WorkerProcess:
         self._history_thread = SerialThread("history")
         self._promise_thread = SerialThread("promise")  # reads while the other waits for an fsync
         self._repair_thread = SerialThread("repair")
+        self._copy_thread = SerialThread("history-copy")
         self._send: Send = lambda _: None
         self._exit_requested = asyncio.Event()
         self._heartbeat_due = asyncio.Event()
@@ -108,6 +110,8 @@ class _WorkerProcess:
     def _open_session(self, send: Send) -> Receive:
         self._send = send
         entries: list[LedgerEntry] = []
+        plan_relay = self._training.plan_relay
+        plan_relay.observe_message(None)
 
         def receive(message: protocol.CoordinatorMessage) -> None:
             nonlocal entries
@@ -116,7 +120,12 @@ class _WorkerProcess:
             elif isinstance(message, protocol.MachineRequest):
                 arguments, entries = (self._resources, message, entries, send), []
                 self._history_thread.submit(lambda: answer_request(*arguments))
+            elif isinstance(message, protocol.RelayedStart):
+                plan_relay.expect_plan(message, send, lambda m: self._handle_message(m, send))
+            elif isinstance(message, protocol.PlanContent):
+                plan_relay.receive_plan(message.content)
             else:
+                plan_relay.observe_message(message)
                 self._handle_message(message, send)
 
         return receive
@@ -141,8 +150,10 @@ class _WorkerProcess:
                 generation.follow_leader(step, send)
             case protocol.Halt() if generation:
                 generation.extra_vote |= Vote.HALT
-            case protocol.Published(number, step) if generation and generation.number == number:
-                generation.saver.mark_published(step)
+            case protocol.Published(number) if generation and generation.number == number:
+                generation.saver.receive_publication(message)
+            case protocol.CopyHistory():
+                self._copy_thread.submit(lambda: copy_history(resources, message, send))
             case protocol.CopyChunks():
                 self._repair_thread.submit(lambda: copy_chunks(resources, message))
                 self._repair_thread.submit(lambda: send(protocol.ChunksCopied()))

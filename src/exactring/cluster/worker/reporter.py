@@ -14,9 +14,15 @@ class Reporter:
 
     def send(self, message: WorkerMessage) -> None:
         with self._lock:
-            # A save that ends after its generation must not hide the failure.
-            can_replace = self._last_message is None or isinstance(self._last_message, Saved)
-            if can_replace and not isinstance(message, Ready):
+            # A slow write that ends after its generation, or after the next save has begun, must
+            # not hide the failure or that save.
+            last = self._last_message
+            is_older = (
+                isinstance(last, Saved)
+                and isinstance(message, Saved)
+                and message.order < last.order
+            )
+            if isinstance(last, Saved | None) and not (is_older or isinstance(message, Ready)):
                 self._last_message = message
             self._send(message)
 

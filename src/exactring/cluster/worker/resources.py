@@ -24,4 +24,5 @@ class Resources:
     pool: ThreadPool
     failure_timeout_s: float = DEFAULT_FAILURE_TIMEOUT_S  # the coordinator's, once it has said it
     watchdog: Watchdog = field(default_factory=Watchdog)
+    hash_thread: SerialThread = field(default_factory=lambda: SerialThread("hash"))
     save_thread: SerialThread = field(default_factory=lambda: SerialThread("save"))

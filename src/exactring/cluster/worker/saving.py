@@ -1,9 +1,15 @@
-"""Saving beside training: when to save, and writing a snapshot on the save thread."""
+"""Saving beside training: when to save, and hashing and writing a snapshot in the background.
 
+A save is published when the two fastest holders of each chunk have written it. A slower holder
+finishes the write that it has begun, and skips those that were published while they were queued.
+"""
+
+import contextlib
 import enum
 import threading
 import time
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,7 +17,7 @@ from msgspec.structs import replace
 from exactring import failpoints
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import hash_chunk_state
-from exactring.cluster.protocol import DiskFailed, Saved
+from exactring.cluster.protocol import DiskFailed, Published, Saved
 from exactring.cluster.worker.cancellation import Cancellation, CancelledError
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.job.arrays import Int64Array
@@ -40,6 +46,15 @@ def is_save_due(votes: Vote) -> bool:
     return Vote.BUSY not in votes and (Vote.OVERDUE in votes or Vote.EARLY not in votes)
 
 
+@dataclass
+class _Snapshot:
+    report: Saved
+    states: dict[int, memoryview]  # by chunk index; the write removes them one by one
+    cost_s: float  # how long it has held up training, with background processor time
+    is_published: bool = False
+    is_writing: bool = False
+
+
 class Saver:
     """One generation's saves. At most one is unpublished, which bounds the disk space."""
 
@@ -48,7 +63,8 @@ class Saver:
     ) -> None:
         self._resources, self._send, self._cancellation = resources, send, cancellation
         self._fixed_interval_s = interval_s
-        self._adaptive_interval_s = MIN_INTERVAL_S
+        self._adaptive_interval_s = self._min_interval_s = MIN_INTERVAL_S
+        self._snapshot: _Snapshot | None = None  # of the last save
         self._is_published = threading.Event()
         self._is_published.set()
         self.started_at_s = time.monotonic()  # of the last save
@@ -63,21 +79,30 @@ class Saver:
         fixed_s = self._fixed_interval_s
         if not self._is_published.is_set():
             vote |= Vote.BUSY
-        if elapsed_s < (self._adaptive_interval_s if fixed_s is None else fixed_s):
+        adaptive_s = max(self._adaptive_interval_s, self._min_interval_s)
+        if elapsed_s < (adaptive_s if fixed_s is None else fixed_s):
             vote |= Vote.EARLY
         if elapsed_s >= (MAX_INTERVAL_S if fixed_s is None else fixed_s):
             vote |= Vote.OVERDUE
         return vote
 
-    def mark_published(self, step: int) -> None:
-        self.published_step, self.published_started_at_s = step, self.started_at_s
-        self._is_published.set()
+    def receive_publication(self, message: Published) -> None:
+        def delete_checkpoints() -> None:
+            # A later generation may be recomputing, and so writing, an old step.
+            if not self._cancellation.is_cancelled:
+                with contextlib.suppress(OSError):
+                    self._resources.history.delete_checkpoints(message.retention)
+
+        self._min_interval_s = max(MIN_INTERVAL_S, message.min_save_interval_s)
+        self._resources.save_thread.submit(delete_checkpoints)
+        with self._lock:
+            self._mark_published(message.step)
 
     def adopt_published_step(self, step: int) -> None:
         """The previous leader may have published the last save without saying so."""
         with self._lock:
             if self.report and self.report.step <= step and not self.report.is_last:
-                self.mark_published(self.report.step)
+                self._mark_published(self.report.step)
 
     def wait_until_published(self) -> None:
         if not self._cancellation.is_cancelled:
@@ -85,63 +110,92 @@ class Saver:
         self._cancellation.raise_if_cancelled()
 
     def start_save(self, held_state: HeldState, report: Saved, check_time_s: float) -> None:
-        """Copy the committed state, then write it and send report in the background.
+        """Copy the committed state, then hash it, write it and send report in the background.
 
         check_time_s is how long training has already stood still for this save.
         """
         self.wait_until_published()
         with self._lock:
             self._is_published.clear()
-            self.report, self.started_at_s = report, time.monotonic()
+            self.report, self.started_at_s, self._snapshot = report, time.monotonic(), None
         chunks = held_state.chunk_indices.tolist()
-        snapshot: dict[int, memoryview] = {}
+        states: dict[int, memoryview] = {}
 
         def copy_chunk(position: int) -> None:
-            snapshot[chunks[position]] = held_state.export_chunk(chunks[position]).data
+            states[chunks[position]] = held_state.export_chunk(chunks[position]).data
 
         self._resources.pool.run_tasks(copy_chunk, len(chunks))
         stall_s = check_time_s + time.monotonic() - self.started_at_s
-        self._resources.save_thread.submit(lambda: self._save(snapshot, report, stall_s))
+        self._snapshot = snapshot = _Snapshot(report, states, stall_s)
+        self._resources.hash_thread.submit(lambda: self._hash_snapshot(snapshot))
 
-    def _save(self, snapshot: dict[int, memoryview], report: Saved, stall_s: float) -> None:
+    def _mark_published(self, step: int) -> None:
+        self.published_step, self.published_started_at_s = step, self.started_at_s
+        if snapshot := self._snapshot:
+            snapshot.is_published = True
+            if not snapshot.is_writing:
+                snapshot.states = {}
+        self._is_published.set()
+
+    def _hash_snapshot(self, snapshot: _Snapshot) -> None:
+        """Report the hashes at once: they must not wait for the disk, nor for an earlier write."""
+        keys, processor_time_s = [], time.thread_time()
+        for chunk, state in sorted(snapshot.states.items()):
+            if self._cancellation.is_cancelled:
+                return
+            keys.append((chunk, hash_chunk_state(state)))
+        state_hashes = b"".join(state_hash for _, state_hash in keys)
+        snapshot.report = replace(snapshot.report, state_hashes=state_hashes)
+        self._add_cost(snapshot, processor_time_s, 0.0)
+        if keys:
+            self._send(snapshot.report)
+        self._resources.save_thread.submit(lambda: self._write_snapshot(snapshot, keys))
+
+    def _write_snapshot(self, snapshot: _Snapshot, keys: list[tuple[int, bytes]]) -> None:
+        with self._lock:
+            if snapshot.is_published:
+                return
+            snapshot.is_writing = True
         started_at_s, processor_time_s = time.monotonic(), time.thread_time()
         try:
             with self._resources.watchdog.watch_operation() as operation:
-                state_hashes = self._write_snapshot(snapshot, report.step, operation)
+                if keys:
+                    self._write_chunks(snapshot, keys, operation)
         except CancelledError:
             return
         except OSError as error:
-            self._send(DiskFailed(error.strerror or repr(error), is_reply=False))
+            # Another worker of this machine may have deleted the step, after two newer saves.
+            if not (snapshot.is_published and isinstance(error, FileNotFoundError)):
+                self._send(DiskFailed(error.strerror or repr(error), is_reply=False))
             return
-        thread_count = self._resources.pool.thread_count
-        cost_s = stall_s + (time.thread_time() - processor_time_s) / thread_count
-        disk_time_s = time.monotonic() - started_at_s
-        self._adaptive_interval_s = max(
-            MIN_INTERVAL_S, COMPUTE_COST_FACTOR * cost_s, DISK_COST_FACTOR * disk_time_s
-        )
+        finally:
+            snapshot.states = {}
+        # A disk that the save did not wait for must not delay the next one either.
+        disk_time_s = 0.0 if snapshot.is_published else time.monotonic() - started_at_s
+        self._add_cost(snapshot, processor_time_s, disk_time_s)
         failpoints.hit("save.before_report")
-        self._send(replace(report, state_hashes=state_hashes))
+        self._send(replace(snapshot.report, is_durable=True))
 
-    def _write_snapshot(
-        self, snapshot: dict[int, memoryview], step: int, operation: object
-    ) -> bytes:
-        store, keys = self._resources.history.checkpoints, []
+    def _add_cost(self, snapshot: _Snapshot, processor_time_s: float, disk_time_s: float) -> None:
+        """Charge snapshot this thread's time since processor_time_s, and update the interval."""
+        thread_count = self._resources.pool.thread_count
+        snapshot.cost_s += (time.thread_time() - processor_time_s) / thread_count
+        self._adaptive_interval_s = max(
+            COMPUTE_COST_FACTOR * snapshot.cost_s, DISK_COST_FACTOR * disk_time_s
+        )
 
-        def check_progress() -> None:
-            self._cancellation.raise_if_cancelled()
-            self._resources.watchdog.record_progress(operation)
-
-        for chunk in sorted(snapshot):
-            check_progress()
-            keys.append((chunk, hash_chunk_state(snapshot[chunk])))
+    def _write_chunks(
+        self, snapshot: _Snapshot, keys: list[tuple[int, bytes]], operation: object
+    ) -> None:
+        store, step = self._resources.history.checkpoints, snapshot.report.step
 
         def list_missing_chunks() -> Iterator[ChunkState]:
             # After a restart the step is usually on this disk already. Reading it proves that.
             for key, stored in zip(keys, store.read_chunks(step, keys), strict=True):
-                check_progress()
-                state = snapshot.pop(key[0])
+                self._cancellation.raise_if_cancelled()
+                self._resources.watchdog.record_progress(operation)
+                state = snapshot.states.pop(key[0])
                 if stored is None:
                     yield ChunkState(*key, state)
 
         store.write_chunks(step, list_missing_chunks())
-        return b"".join(state_hash for _, state_hash in keys)

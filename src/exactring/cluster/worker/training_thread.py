@@ -2,9 +2,17 @@
 
 from exactring import failpoints
 from exactring.cluster import protocol
-from exactring.cluster.network.chunk_transfer import MemoryRequest, receive_request, send_chunks
+from exactring.cluster.network.chunk_transfer import (
+    HistoryRequest,
+    MemoryRequest,
+    PlanRequest,
+    receive_request,
+    send_chunks,
+)
 from exactring.cluster.worker.engine import Engine, create_engine
 from exactring.cluster.worker.generation import WorkerGeneration
+from exactring.cluster.worker.history_copy import serve_history
+from exactring.cluster.worker.plan_relay import PlanRelay
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.retained_state import RetainedTrainingState
 from exactring.cluster.worker.threads import SerialThread
@@ -22,6 +30,7 @@ class TrainingThread:
         self._memory = RetainedTrainingState()
         self._engine: Engine | None = None
         self.generation: WorkerGeneration | None = None
+        self.plan_relay = PlanRelay(resources)
         settings = resources.settings
         self.endpoint = Endpoint(settings.host, settings.port, resources.tls, self._serve_chunks)
 
@@ -56,7 +65,11 @@ class TrainingThread:
 
     def _serve_chunks(self, connection: Connection) -> None:
         resources, request = self._resources, receive_request(connection)
-        if isinstance(request, MemoryRequest):
+        if isinstance(request, PlanRequest):
+            self.plan_relay.serve_plan(connection, request)
+        elif isinstance(request, HistoryRequest):
+            serve_history(resources, connection, request)
+        elif isinstance(request, MemoryRequest):
             chunks, timeout_s = request.chunk_indices, resources.failure_timeout_s
             send_chunks(
                 connection, self._memory.export_chunks(request.generation, chunks, timeout_s)

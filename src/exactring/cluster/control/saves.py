@@ -1,0 +1,192 @@
+"""Collecting one generation's saves from its workers, and handing them to the publisher.
+
+A worker reports each save twice: when it has hashed its chunks, and when they are durable. A save
+is submitted once all hashes agree and each chunk is durable on two machines.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from exactring.checkpoint.manifest import HASH_SIZE, split_hashes
+from exactring.cluster import protocol
+from exactring.cluster.chunk_listing import encode_listing
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.known_ledger import KnownLedger
+from exactring.cluster.control.publisher import Publisher
+from exactring.cluster.control.roster import Worker
+from exactring.cluster.protocol import Saved
+from exactring.cluster.record import Failure, History
+from exactring.errors import MismatchError, OverflowRefusal
+from exactring.job.spec import Job
+
+REQUIRED_COPY_COUNT = 2
+MIN_DEFAULT_ARCHIVE_INTERVAL = 1000
+# A save costs the leader about 0.15 ms for each worker. This keeps saves under 10% of its core.
+SAVE_INTERVAL_PER_WORKER_S = 0.002
+
+
+class StateDivergedError(Exception):
+    """Workers report state that cannot all be right."""
+
+
+@dataclass
+class _Save:
+    reports: dict[int, Saved] = field(default_factory=dict)  # by rank
+    durable_ranks: set[int] = field(default_factory=set)
+    machines: defaultdict[int, set[str]] = field(default_factory=lambda: defaultdict(set))
+    durable_chunk_count: int = 0  # of the chunks that are on REQUIRED_COPY_COUNT machines
+    manifest: bytes | None = None  # set when all hashes have arrived and agree
+
+
+def get_archive_interval(context: Context, job: Job) -> int:
+    default = max(MIN_DEFAULT_ARCHIVE_INTERVAL, job.steps // 10)
+    return context.run.options.archive_interval or default
+
+
+class SaveCollector:
+    def __init__(
+        self,
+        context: Context,
+        publisher: Publisher,
+        ledger: KnownLedger,
+        *,
+        number: int,
+        job: Job,
+        workers: Sequence[Worker],
+        held_chunks: Sequence[Sequence[int]],
+    ) -> None:
+        """number is the generation's; held_chunks[rank] are that worker's sorted chunk indices."""
+        self._context, self._publisher, self._ledger = context, publisher, ledger
+        self._number, self._job = number, job
+        self._workers, self._held_chunks = workers, held_chunks
+        self.checked_step = -1  # the ledger entries up to it need not be requested
+        self._save = _Save()
+        self._submitted: _Save | None = None  # until it is published
+        self._submitted_order = (-1, False)
+        self._unwritten_ranks: dict[int, set[int]] = {}  # by step, of the recent saves
+        self._retained_steps = self._list_retained_steps()
+
+    def adopt(self, published_step: int) -> None:
+        """Ignore the saves up to published_step, which an earlier leader has published."""
+        self.checked_step, self._submitted_order = published_step, (published_step, False)
+
+    def list_unwritten_steps(self) -> list[int]:
+        """Return the recent saves whose slowest holders are still writing."""
+        return [step for step, ranks in self._unwritten_ranks.items() if ranks]
+
+    def receive_save(self, rank: int, saved: Saved) -> None:
+        worker, chunks, save = self._workers[rank], self._held_chunks[rank], self._save
+        if len(saved.state_hashes) != HASH_SIZE * len(chunks):
+            raise StateDivergedError(f"rank {rank} saved other chunks than its {len(chunks)}")
+        if saved.is_durable and chunks:
+            rows = encode_listing(zip(chunks, split_hashes(saved.state_hashes), strict=True))
+            worker.listing.add_save(saved.step, rows, self._retained_steps)
+        if saved.order <= self._submitted_order:  # from a holder that the save did not wait for
+            if saved.is_durable:
+                self._unwritten_ranks.get(saved.step, set()).discard(rank)
+            return
+        save.reports.setdefault(rank, saved)
+        if saved.order != next(iter(save.reports.values())).order:
+            raise StateDivergedError("workers saved different steps")
+        if saved.is_durable:
+            self._count_copies(rank)
+        if save.manifest is None and len(save.reports) == len(self._workers):
+            save.manifest = self._assemble_manifest()
+            if saved.step > self.checked_step:
+                request = protocol.SendEntries(self._number, self.checked_step + 1, saved.step)
+                self._context.send(self._workers[0].connection_id, request)
+        self._submit_if_complete()
+
+    def receive_entries(self, worker: Worker) -> None:
+        entries = worker.take_pages()
+        if self._save.manifest is None:  # none were requested
+            return
+        if not self._ledger.extend(entries) or entries[-1].step != self._save.reports[0].step:
+            raise StateDivergedError("the reported ledger entries do not continue the ledger")
+        self.checked_step = entries[-1].step
+        self._submit_if_complete()
+
+    def announce_publication(self) -> Saved | None:
+        """Release the workers once the submitted save is published; then return rank 0's report."""
+        save, published = self._submitted, self._publisher.published
+        if save is None or published is None or not self._publisher.is_caught_up:
+            return None
+        self._submitted, first = None, save.reports[0]
+        interval_s = SAVE_INTERVAL_PER_WORKER_S * len(self._workers)
+        message = protocol.Published(
+            self._number, first.step, published.record.retention, interval_s
+        )
+        for worker in self._workers:
+            self._context.send(worker.connection_id, message)
+        self._context.log(
+            "saved",
+            step=first.step,
+            step_durations_s=first.timings.step_durations_s if first.timings else [],
+            sent_byte_count=sum(saved.sent_byte_count for saved in save.reports.values()),
+        )
+        return first
+
+    def _count_copies(self, rank: int) -> None:
+        save, name = self._save, self._workers[rank].hello.machine.name
+        save.durable_ranks.add(rank)
+        for chunk in self._held_chunks[rank]:
+            machines = save.machines[chunk]
+            if name not in machines:
+                machines.add(name)
+                save.durable_chunk_count += len(machines) == REQUIRED_COPY_COUNT
+
+    def _submit_if_complete(self) -> None:
+        save, publisher = self._save, self._publisher
+        if save.manifest is None or save.durable_chunk_count < self._context.layout.chunk_count:
+            return
+        saved = save.reports[0]
+        step, is_archive = saved.step, self._is_archive(saved.step)
+        is_written = len(save.durable_ranks) == len(self._workers)
+        if step > self.checked_step or ((is_archive or saved.is_last) and not is_written):
+            return
+        if publisher.latest and _contradicts_checkpoint(publisher.latest, step, save.manifest):
+            message = f"step {step} does not match its checkpoint: the optimizer state differs"
+            self._context.fail(MismatchError.exit_code, message)
+            return
+        publisher.add_save(self._ledger.entries, step, save.manifest, is_archive)
+        if saved.overflow:
+            publisher.amend(failure=Failure(OverflowRefusal.exit_code, saved.overflow))
+        self._save, self._submitted, self._submitted_order = _Save(), save, saved.order
+        self._retained_steps = self._list_retained_steps()
+        self._unwritten_ranks[step] = save.reports.keys() - save.durable_ranks
+        for old_step in self._unwritten_ranks.keys() - self._retained_steps:
+            del self._unwritten_ranks[old_step]
+
+    def _list_retained_steps(self) -> set[int]:
+        histories = filter(None, (self._publisher.published, self._publisher.latest))
+        return {item.step for history in histories for item in history.record.checkpoints}
+
+    def _is_archive(self, step: int) -> bool:
+        if step == 0:  # random initial weights can be recomputed, those of a warm start cannot
+            return self._job.model.warm_start_hash is not None
+        origin = self._context.run.origin
+        is_origin = origin is not None and step == origin.step
+        is_periodic = step % get_archive_interval(self._context, self._job) == 0
+        return is_origin or step == self._job.steps or is_periodic
+
+    def _assemble_manifest(self) -> bytes:
+        reports = self._save.reports
+        chunks = [chunk for rank in reports for chunk in self._held_chunks[rank]]
+        content = b"".join(saved.state_hashes for saved in reports.values())
+        hashes = np.frombuffer(content, np.uint8).reshape(-1, HASH_SIZE)
+        manifest = np.zeros((self._context.layout.chunk_count, HASH_SIZE), np.uint8)
+        manifest[chunks] = hashes
+        if not np.array_equal(manifest[chunks], hashes):
+            raise StateDivergedError("the holders of a chunk disagree about its state")
+        return manifest.tobytes()
+
+
+def _contradicts_checkpoint(history: History, step: int, manifest: bytes) -> bool:
+    return any(
+        history.manifests.get(checkpoint.manifest_hash, manifest) != manifest
+        for checkpoint in history.record.checkpoints
+        if checkpoint.step == step
+    )

@@ -1,0 +1,58 @@
+"""A non-voter's copy of the published history, which it fetches from a peer."""
+
+import logging
+from contextlib import closing
+
+import msgspec
+
+from exactring.cluster import protocol
+from exactring.cluster.disk.history import DamagedHistoryError, HistoryDelta
+from exactring.cluster.network.chunk_transfer import HistoryRequest, send_request
+from exactring.cluster.worker.resources import Resources, Send
+from exactring.decoding import DECODE_ERRORS
+from exactring.transport.connection import Connection
+from exactring.transport.endpoint import open_request_connection
+
+MAX_DELTA_BYTES = 1 << 32  # the first copy has the whole ledger
+
+_logger = logging.getLogger(__name__)
+
+
+def copy_history(resources: Resources, request: protocol.CopyHistory, send: Send) -> None:
+    """Fetch and store what this machine lacks. The leader repeats a failed request."""
+    store, order = resources.history, (0, 0)
+    try:
+        state = store.read_machine_state()
+        job_hash = state.record.job_hashes[-1] if state.record else ""
+        # An abandoned record can leave entries that the published ledger does not continue.
+        for offset in dict.fromkeys((store.read_ledger_size(), 0)):
+            peer_request = HistoryRequest(offset, job_hash, state.manifest_hashes)
+            delta = _fetch_delta(resources, request.source, peer_request)
+            if delta is None or store.store_delta(delta, request.leader_id):
+                break
+        published = store.read_published_record()
+        order = published.order if published else order
+    except (OSError, *DECODE_ERRORS) as error:
+        _logger.debug("cannot copy the history from %s: %r", request.source, error)
+    send(protocol.HistoryCopied(order))
+
+
+def serve_history(resources: Resources, connection: Connection, request: HistoryRequest) -> None:
+    try:
+        delta = resources.history.read_delta(
+            request.ledger_offset, request.job_hash, request.manifest_hashes
+        )
+    except DamagedHistoryError:  # or a commit has just replaced a file
+        delta = None
+    connection.send_frame(msgspec.msgpack.encode(delta))
+
+
+def _fetch_delta(
+    resources: Resources, source: tuple[str, int], request: HistoryRequest
+) -> HistoryDelta | None:
+    connection = open_request_connection(*source, resources.tls, resources.failure_timeout_s)
+    with closing(connection):
+        send_request(connection, request)
+        content = connection.receive_frame(MAX_DELTA_BYTES)
+    delta: HistoryDelta | None = msgspec.msgpack.decode(content, type=HistoryDelta | None)
+    return delta
