@@ -202,3 +202,26 @@ def test_chunks_cannot_change_under_a_pending_update():
     for index in (0, LAYOUT.chunk_count - 1):
         with pytest.raises(RuntimeError, match="pending"):
             state.initialize_chunk(index)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_kept_chunks_survive_any_sequence_of_set_chunks(seed):
+    generator, expected = np.random.default_rng(seed), build_trained_state()
+    state = HeldState(JOB, LAYOUT)
+    for _ in range(30):
+        held = ALL_CHUNKS[generator.random(len(ALL_CHUNKS)) < generator.random()]
+        added = np.setdiff1d(held, state.chunk_indices)
+        state.set_chunks(held)
+        for index in added:
+            assert not state.export_chunk(index).any()
+            state.load_chunk(index, expected.export_chunk(index))
+        assert export_chunks(state) == [expected.export_chunk(index).tobytes() for index in held]
+        np.testing.assert_array_equal(state.hash_chunks(held), expected.hash_chunks(held))
+
+
+def test_dropping_one_chunk_neither_moves_nor_rehashes_the_others():
+    state = build_trained_state()
+    words = state.describe_arrays(2).words
+    state.set_chunks(ALL_CHUNKS[1:])
+    assert state.describe_arrays(2).words is words
+    assert not state.trees.arrays.changed_leaves[:, 0].any()

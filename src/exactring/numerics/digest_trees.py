@@ -61,6 +61,13 @@ class DigestTrees:
             -(-value_counts // LEAF_VALUE_COUNT),
         )
 
+    def copy_trees(self, source: "DigestTrees", chunk_indices: Int64Array) -> None:
+        """Take the cached trees of chunk_indices from source, so that they are not rehashed."""
+        new, old = self.arrays, source.arrays
+        for slot, old_slot in zip(new.slots[chunk_indices], old.slots[chunk_indices], strict=True):
+            new.nodes[slot] = old.nodes[old_slot]
+            new.changed_leaves[slot] = old.changed_leaves[old_slot]
+
     def compute_roots(
         self,
         chunk_indices: Int64Array,

@@ -11,7 +11,6 @@ from exactring.errors import InputError
 from exactring.job.arrays import Bytes, Int32Array, Int64Array, SparseRows
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
-from exactring.kernels.memory import CACHE_LINE_BYTES
 from exactring.kernels.task_queue import SERIAL_CONTEXT
 from exactring.numerics.digest_trees import LEAF_VALUE_COUNT, DigestTrees
 from exactring.numerics.optimizer.coefficients import CoefficientTables
@@ -35,8 +34,11 @@ from exactring.numerics.optimizer.update import (
     update_chunks,
     update_rows,
 )
+from exactring.numerics.word_arena import WordArena
 
 _LEAF_SHIFT = LEAF_VALUE_COUNT.bit_length() - 1
+# A change of the held chunks copies the kept ones only if their size leaves this range.
+_MIN_ARENA_USAGE, _INITIAL_ARENA_USAGE = 0.3, 0.6
 _NO_DIFFERENCES = np.empty(0, np.uint8)
 
 
@@ -58,10 +60,21 @@ class HeldState:
         self._counts = np.zeros((layout.chunk_count, 2), np.int64)
         self._undo_log: list[_UndoRecord] = []
         self.chunk_indices: Int64Array = np.empty(0, np.int64)  # held, ascending
-        self._allocate_chunks()
+        self._placements = _build_placements(layout)
+        is_dense = np.arange(layout.chunk_count) < layout.dense_chunk_count
+        self._region_sizes = 2 * self._placements[:, MOMENT_DISTANCE] * (1 + is_dense)
+        # One array for all held chunks, so that random rows hit few huge pages.
+        self._arena = WordArena(0)
+        self._words = self._arena.words
+        # Where each chunk's state is with the pending update: a dense chunk's spare buffer.
+        self._newest_offsets = self._placements[:, COMMITTED_OFFSET].copy()
+        self.trees = DigestTrees(self._placements[:, SLOT].copy(), layout.chunk_value_counts)
 
     def set_chunks(self, chunk_indices: Int64Array) -> None:
-        """Hold exactly chunk_indices. Chunks that stay keep their state, and new ones are zero."""
+        """Hold exactly chunk_indices. Chunks that stay keep their state, and new ones are zero.
+
+        After a MemoryError, the object must be discarded.
+        """
         if self._undo_log or len(self._find_pending_dense_chunks()):
             raise RuntimeError("set_chunks needs the pending update committed or rolled back")
         held = np.unique(np.asarray(chunk_indices, np.int64))
@@ -69,11 +82,19 @@ class HeldState:
             raise ValueError(f"chunk_indices must be below {self._layout.chunk_count}: {held}")
         if np.array_equal(held, self.chunk_indices):
             return
-        kept = {i: self._get_state(i) for i in np.intersect1d(held, self.chunk_indices).tolist()}
+        kept = np.intersect1d(held, self.chunk_indices)
+        for chunk_index in np.setdiff1d(self.chunk_indices, held).tolist():
+            self._free_chunk(chunk_index)
+        word_count = int(self._region_sizes[held].sum())
+        is_oversized = word_count < _MIN_ARENA_USAGE * self._arena.capacity
+        if is_oversized or not all(map(self._allocate_chunk, np.setdiff1d(held, kept).tolist())):
+            self._replace_arena(held, kept, word_count)
         self.chunk_indices = held
-        self._allocate_chunks()
-        for chunk_index, state in kept.items():
-            self._get_state(chunk_index)[:] = state
+        self._placements[held, SLOT] = np.arange(len(held))
+        self._newest_offsets = self._placements[:, COMMITTED_OFFSET].copy()
+        trees = DigestTrees(self._placements[:, SLOT].copy(), self._layout.chunk_value_counts)
+        trees.copy_trees(self.trees, kept)
+        self.trees = trees
 
     def initialize_chunk(self, chunk_index: int, master: Int32Array | None = None) -> None:
         """Set the state of step 0. master replaces the random weights, for a warm start."""
@@ -175,14 +196,34 @@ class HeldState:
         self.trees.arrays.changed_leaves[self._placements[np.concatenate(changed_chunks), SLOT]] = 1
         self._forget_pending()
 
-    def _allocate_chunks(self) -> None:
-        """Allocate one array for all held chunks, so that random rows hit few huge pages."""
-        self._placements, word_count = _build_placements(self._layout, self.chunk_indices)
-        words = np.zeros(word_count + CACHE_LINE_BYTES // 4, np.int32)
-        self._words = words[-words.ctypes.data % CACHE_LINE_BYTES // 4 :]
-        # Where each chunk's state is with the pending update: a dense chunk's spare buffer.
-        self._newest_offsets = self._placements[:, COMMITTED_OFFSET].copy()
-        self.trees = DigestTrees(self._placements[:, SLOT].copy(), self._layout.chunk_value_counts)
+    def _allocate_chunk(self, chunk_index: int) -> bool:
+        """Return whether the arena had room for chunk_index."""
+        size = int(self._region_sizes[chunk_index])
+        if (offset := self._arena.allocate_region(size)) is None:
+            return False
+        self._placements[chunk_index, COMMITTED_OFFSET] = offset
+        if chunk_index < self._layout.dense_chunk_count:
+            self._placements[chunk_index, SPARE_OFFSET] = offset + size // 2
+        return True
+
+    def _free_chunk(self, chunk_index: int) -> None:
+        offsets = self._placements[chunk_index, [COMMITTED_OFFSET, SPARE_OFFSET]]
+        self._arena.free_region(
+            int(offsets[offsets >= 0].min()), int(self._region_sizes[chunk_index])
+        )
+        self._placements[chunk_index, [SLOT, COMMITTED_OFFSET, SPARE_OFFSET]] = -1
+
+    def _replace_arena(self, held: Int64Array, kept: Int64Array, word_count: int) -> None:
+        """Allocate the chunks in held, of word_count words, and copy the state of those in kept."""
+        states = {chunk_index: self._get_state(chunk_index) for chunk_index in kept.tolist()}
+        capacity = min(int(word_count / _INITIAL_ARENA_USAGE), int(self._region_sizes.sum()))
+        self._arena = WordArena(capacity)
+        self._words = self._arena.words
+        for chunk_index in held.tolist():
+            is_allocated = self._allocate_chunk(chunk_index)
+            assert is_allocated, f"chunk {chunk_index} does not fit {capacity} words"
+        for chunk_index, state in states.items():
+            self._get_state(chunk_index)[:] = state
 
     def _find_pending_dense_chunks(self) -> Int64Array:
         return np.flatnonzero(self._newest_offsets != self._placements[:, COMMITTED_OFFSET])
@@ -232,20 +273,14 @@ class HeldState:
         self._undo_log.clear()
 
 
-def _build_placements(layout: Layout, held: Int64Array) -> tuple[Int64Array, int]:
-    """Return the placement table, and the number of words that the chunks in held take."""
+def _build_placements(layout: Layout) -> Int64Array:
+    """Return the placement table of a worker that holds no chunk."""
     placements = np.full((layout.chunk_count, PLACEMENT_COLUMN_COUNT), -1, np.int64)
-    placements[held, SLOT] = np.arange(len(held))
     placements[:, TENSOR], *_, placements[:, COLUMN_COUNT] = layout.chunk_table.T
     placements[:, VALUE_COUNT] = value_counts = layout.chunk_value_counts
     placements[:, COMPUTE_WIDTH] = layout.chunk_compute_byte_counts // value_counts
     placements[:, MOMENT_DISTANCE] = value_counts + -value_counts % LEAF_VALUE_COUNT
-    buffer_sizes = 2 * placements[held, MOMENT_DISTANCE]
-    is_dense = held < layout.dense_chunk_count
-    sizes = buffer_sizes * (1 + is_dense)
-    placements[held, COMMITTED_OFFSET] = offsets = sizes.cumsum() - sizes
-    placements[held, SPARE_OFFSET] = np.where(is_dense, offsets + buffer_sizes, -1)
-    return placements, int(sizes.sum())
+    return placements
 
 
 def _check_size(name: str, array: NDArray[Any], expected_size: int) -> None:
