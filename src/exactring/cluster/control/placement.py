@@ -12,26 +12,31 @@ import numpy as np
 
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
-from exactring.collective.routes import MACHINE_GROUP_SIZE
+from exactring.collective.routes import MACHINE_GROUP_SIZE, NO_PEER
 from exactring.job.arrays import Int32Array
-from exactring.job.layout import Layout
+from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
+
+MIN_HOLDER_COUNT = 2  # a save needs every chunk on two machines
+
+# For each chunk, how well it suits some bins. Bins that it does not list score 0.
+Scores = dict[int, dict[int, int]]
 
 
 def place_on_machines(
     layout: Layout, present: Sequence[Collection[int]], replica_count: int
 ) -> list[list[int]]:
     """Return each chunk's machine indices; present[m] are the chunks that machine m has."""
-    machine_count = len(present)
-    scores: list[Counter[int]] = [Counter() for _ in range(layout.chunk_count)]
+    machine_count, sizes = len(present), layout.chunk_value_counts.tolist()
+    scores: list[dict[int, int]] = [{} for _ in range(layout.chunk_count)]
     for machine, chunks in enumerate(present):
-        groups = [(machine - offset) % machine_count for offset in range(replica_count)]
-        for chunk in chunks:
-            scores[chunk].update(groups)
+        for offset in range(replica_count if chunks and replica_count < machine_count else 0):
+            group = (machine - offset) % machine_count
+            for chunk in chunks:
+                scores[chunk][group] = scores[chunk].get(group, 0) + 1
     first_machines: dict[int, int] = {}
     for chunks in _split_by_kind(layout, range(layout.chunk_count)):
-        first_machines |= _balance_chunks(
-            layout, {chunk: scores[chunk] for chunk in chunks}, range(machine_count)
-        )
+        kind_scores = {chunk: scores[chunk] for chunk in chunks}
+        first_machines |= _balance_chunks(sizes, kind_scores, range(machine_count))
     return [
         [(first_machines[chunk] + offset) % machine_count for offset in range(replica_count)]
         for chunk in range(layout.chunk_count)
@@ -45,32 +50,90 @@ def place_on_workers(
     on_disk: Mapping[str, Collection[int]],
     options: RunOptions,
 ) -> Int32Array:
-    """Return each chunk's holder ranks, owner first."""
+    """Return each chunk's holder ranks, owner first.
+
+    in_memory has the chunks of each rank, and on_disk those of each machine name.
+    """
     if options.replicas == "all":
         ranks = np.add.outer(np.arange(layout.chunk_count), np.arange(len(members)))
         return (ranks % len(members)).astype(np.int32)
     ranks_by_name: dict[str, list[int]] = {}
     for rank, member in enumerate(members):
         ranks_by_name.setdefault(member.machine, []).append(rank)
-    machines = list(ranks_by_name.values())
+    machines = [_rotate_ranks(ranks, index) for index, ranks in enumerate(ranks_by_name.values())]
     present = [
         set(on_disk.get(name, ())).union(*(in_memory[rank] for rank in ranks))
         for name, ranks in ranks_by_name.items()
     ]
-    computes = [any(members[rank].computes for rank in ranks) for ranks in machines]
     groups = place_on_machines(layout, present, options.count_replicas(len(machines), len(members)))
-    columns: list[dict[int, int]] = [{} for _ in machines]
-    for chunk, group in enumerate(groups):
-        # An owner that computes saves sending the sums to a holder-only machine and back.
-        for column, machine in enumerate(sorted(group, key=lambda index: not computes[index])):
-            columns[machine][chunk] = column
-    holders = np.empty((layout.chunk_count, len(groups[0])), np.int32)
-    for index, (machine_ranks, machine_columns) in enumerate(zip(machines, columns, strict=True)):
-        ranks_in_turn = _rotate_ranks(machine_ranks, index)
-        placed = _place_in_machine(layout, machine_columns, ranks_in_turn, in_memory)
-        for chunk, rank in placed.items():
-            holders[chunk, machine_columns[chunk]] = rank
+    # An owner that computes saves sending the sums to a holder-only machine and back.
+    is_holder_only = [not any(members[rank].computes for rank in ranks) for ranks in machines]
+    groups = [sorted(group, key=is_holder_only.__getitem__) for group in groups]
+    return _place_in_machines(layout, groups, machines, in_memory)
+
+
+def defer_moves(
+    layout: Layout,
+    target: Int32Array,
+    members: Sequence[Member],
+    in_memory: Sequence[Collection[int]],
+    max_byte_count: float,
+) -> Int32Array:
+    """Return holders for a generation that starts before the embedding chunks of target move.
+
+    Return target itself if its moves make no machine send or receive more than max_byte_count.
+    Otherwise each such chunk stays with the ranks that have it in memory, and its row ends in
+    NO_PEER for each lost replica. A dense chunk always moves at once: every step changes all of it.
+    """
+    sources: dict[int, list[int]] = {}
+    for rank, chunks in enumerate(in_memory):
+        for chunk in chunks:
+            if chunk >= layout.dense_chunk_count:
+                sources.setdefault(chunk, []).append(rank)
+    rows, sizes = target.tolist(), (STATE_BYTES_PER_VALUE * layout.chunk_value_counts).tolist()
+    moving_chunks = []
+    sent_byte_counts: Counter[str] = Counter()
+    received_byte_counts: Counter[str] = Counter()
+    for chunk, ranks in sources.items():
+        if receivers := [rank for rank in rows[chunk] if chunk not in in_memory[rank]]:
+            moving_chunks.append(chunk)
+            for rank in receivers:
+                received_byte_counts[members[rank].machine] += sizes[chunk]
+            for rank in ranks:
+                sent_byte_counts[members[rank].machine] += (
+                    sizes[chunk] * len(receivers) // len(ranks)
+                )
+    if max((sent_byte_counts | received_byte_counts).values(), default=0) <= max_byte_count:
+        return target
+    holders = target.copy()
+    for chunk in moving_chunks:
+        row = _choose_interim_holders(rows[chunk], sources[chunk], members)
+        holders[chunk] = row + [NO_PEER] * (target.shape[1] - len(row))
     return holders
+
+
+def list_held_chunks(holders: Int32Array, member_count: int) -> list[list[int]]:
+    """Return the chunks of each rank in ascending order."""
+    held_chunks: list[list[int]] = [[] for _ in range(member_count)]
+    for chunk, ranks in enumerate(holders.tolist()):
+        for rank in ranks:
+            if rank != NO_PEER:
+                held_chunks[rank].append(chunk)
+    return held_chunks
+
+
+def _choose_interim_holders(
+    target_ranks: list[int], source_ranks: list[int], members: Sequence[Member]
+) -> list[int]:
+    """Return source_ranks on distinct machines, and as many of target_ranks as a save needs."""
+    ranks_by_machine: dict[str, int] = {}
+    for rank in (*(rank for rank in target_ranks if rank in source_ranks), *source_ranks):
+        if len(ranks_by_machine) < len(target_ranks):
+            ranks_by_machine.setdefault(members[rank].machine, rank)
+    for rank in target_ranks:
+        if len(ranks_by_machine) < MIN_HOLDER_COUNT:
+            ranks_by_machine.setdefault(members[rank].machine, rank)
+    return sorted(ranks_by_machine.values(), key=lambda rank: not members[rank].computes)
 
 
 def _rotate_ranks(ranks: list[int], machine_index: int) -> list[int]:
@@ -83,20 +146,44 @@ def _rotate_ranks(ranks: list[int], machine_index: int) -> list[int]:
     return ranks[start:] + ranks[:start]
 
 
-def _place_in_machine(
-    layout: Layout, columns: dict[int, int], ranks: list[int], in_memory: Sequence[Collection[int]]
-) -> dict[int, int]:
-    scores: dict[int, Counter[int]] = {chunk: Counter() for chunk in columns}
-    for rank in ranks:
-        for chunk in scores.keys() & in_memory[rank]:
-            scores[chunk][rank] = 1
-    placed: dict[int, int] = {}
-    # Owners also hash and gather, so they are balanced by themselves, from the other end.
-    for is_owner, order in ((True, ranks), (False, ranks[::-1])):
-        role_chunks = [chunk for chunk, column in columns.items() if (column == 0) == is_owner]
-        for chunks in _split_by_kind(layout, role_chunks):
-            placed |= _balance_chunks(layout, {chunk: scores[chunk] for chunk in chunks}, order)
-    return placed
+def _place_in_machines(
+    layout: Layout,
+    groups: list[list[int]],
+    machines: list[list[int]],
+    in_memory: Sequence[Collection[int]],
+) -> Int32Array:
+    """Choose a worker on each machine of groups[chunk]. machines has the ranks of each machine.
+
+    Owners also hash and send, so they are balanced separately from replicas. An embedding chunk's
+    replica prefers the position that its owner has in its own machine: the chunks of one owner
+    then have the same replicas, and share frames.
+    """
+    holders = np.array([ranks[0] for ranks in machines], np.int32)[groups]
+    sizes = layout.chunk_value_counts.tolist()
+    positions = {rank: position for ranks in machines for position, rank in enumerate(ranks)}
+    for is_owner in (True, False):
+        columns_by_machine: dict[int, dict[int, int]] = {}
+        for chunk, group in enumerate(groups):
+            for column in (0,) if is_owner else range(1, len(group)):
+                if len(machines[group[column]]) > 1:
+                    columns_by_machine.setdefault(group[column], {})[chunk] = column
+        owners = holders[:, 0].tolist()
+        for machine, columns in columns_by_machine.items():
+            ranks = machines[machine]
+            scores: Scores = {chunk: {} for chunk in columns}
+            for chunk, column in columns.items():
+                if not is_owner and chunk >= layout.dense_chunk_count:
+                    scores[chunk][ranks[(positions[owners[chunk]] - column) % len(ranks)]] = 1
+            for rank in ranks:
+                for chunk in filter(scores.__contains__, in_memory[rank]):
+                    scores[chunk][rank] = 2
+            # With few chunks, owners fill a machine's first workers and replicas its last ones.
+            order = ranks if is_owner else ranks[::-1]
+            for chunks in _split_by_kind(layout, columns):
+                kind_scores = {chunk: scores[chunk] for chunk in chunks}
+                for chunk, rank in _balance_chunks(sizes, kind_scores, order).items():
+                    holders[chunk, columns[chunk]] = rank
+    return holders
 
 
 def _split_by_kind(layout: Layout, chunks: Collection[int]) -> tuple[list[int], list[int]]:
@@ -105,25 +192,32 @@ def _split_by_kind(layout: Layout, chunks: Collection[int]) -> tuple[list[int], 
     return dense, [chunk for chunk in chunks if chunk >= layout.dense_chunk_count]
 
 
-def _balance_chunks(
-    layout: Layout, scores: dict[int, Counter[int]], bins: Sequence[int]
-) -> dict[int, int]:
-    """Give each chunk its best-scoring bin that is below the mean load, else the emptiest bin."""
-    sizes = {chunk: int(layout.chunk_value_counts[chunk]) for chunk in scores}
-    capacity = sum(sizes.values()) / len(bins)
+def _balance_chunks(sizes: list[int], scores: Scores, bins: Sequence[int]) -> dict[int, int]:
+    """Give each chunk its best-scoring bin that is below the mean load, else the emptiest bin.
+
+    A bin's load exceeds the mean by less than one chunk. Small chunks go first, so that the last
+    chunk of a bin is its largest, and a placement that this function made stays as it is.
+    """
+    capacity = sum(sizes[chunk] for chunk in scores) / len(bins)
     loads = dict.fromkeys(bins, 0)
     placed: dict[int, int] = {}
-    distinct_scores = {value for item in scores.values() for value in item.values()}
-    for score in sorted(distinct_scores, reverse=True):
-        for chunk in (chunk for chunk in scores if chunk not in placed):
+    unplaced = sorted(scores, key=sizes.__getitem__)
+    for score in sorted({value for item in scores.values() for value in item.values()})[::-1]:
+        for chunk in unplaced:
             options = [
-                b for b, value in scores[chunk].items() if value == score and loads[b] < capacity
+                item
+                for item, value in scores[chunk].items()
+                if value == score and loads[item] < capacity
             ]
             if options:
-                placed[chunk] = min(options, key=lambda option: (loads[option], option))
+                placed[chunk] = min(options, key=loads.__getitem__)
                 loads[placed[chunk]] += sizes[chunk]
-    heap = sorted((loads[item], position, item) for position, item in enumerate(bins))
-    for chunk in (chunk for chunk in scores if chunk not in placed):
-        load, position, placed[chunk] = heap[0]
-        heapq.heapreplace(heap, (load + sizes[chunk], position, placed[chunk]))
+        unplaced = [chunk for chunk in unplaced if chunk not in placed]
+    # With fewer chunks than bins, ties go to evenly spaced bins, whose groups overlap the least.
+    spaced = {index * len(bins) // len(scores) for index in range(len(scores))}
+    heap = sorted((loads[item], index not in spaced, index) for index, item in enumerate(bins))
+    for chunk in sorted(unplaced, key=lambda chunk: -sizes[chunk]):
+        load, is_between, index = heap[0]
+        placed[chunk] = bins[index]
+        heapq.heapreplace(heap, (load + sizes[chunk], is_between, index))
     return placed
