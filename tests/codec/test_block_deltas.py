@@ -39,5 +39,5 @@ def test_malformed_deltas_are_refused():
     delta = DeltaEncoder().encode_delta(np.zeros(128, np.uint8))
     other_size = DeltaEncoder().encode_delta(np.zeros(64, np.uint8))
     for malformed in (b"", delta[:-1], delta[:-4] + b"\x02\0\0\0", other_size):
-        with pytest.raises(ValueError, match="block index|not a delta"):
+        with pytest.raises(ValueError, match=r"block index|not a delta"):
             DeltaDecoder(128).apply_delta(memoryview(malformed))

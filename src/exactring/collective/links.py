@@ -1,4 +1,7 @@
-"""Opens, uses and closes all links of one worker in one generation."""
+"""Opens, uses and closes all links of one worker in one generation.
+
+Their connections go back to the endpoint, so that the next generation dials only new peers.
+"""
 
 import itertools
 import socket
@@ -7,10 +10,10 @@ import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
-from exactring.collective.plan import RingPlan
+from exactring.collective.plan import RingMember, RingPlan
 from exactring.job.arrays import Bytes
 from exactring.transport.connection import Connection
-from exactring.transport.endpoint import Endpoint, make_generation_key, open_link
+from exactring.transport.endpoint import Endpoint, make_generation_key, open_link, reopen_link
 from exactring.transport.errors import LinkError
 from exactring.transport.frames import (
     FrameKey,
@@ -24,7 +27,10 @@ from exactring.transport.link_io import NO_PAYLOAD, FrameSink, IncomingLink, IoT
 _COMPUTE_THREADS_PER_IO_THREAD = 2
 _COMPUTE_THREADS_PER_LINK = 4
 _MAX_LINKS_PER_PEER = 2  # more readers only contend for the GIL (journal/ring-step.md)
-_DIAL_THREAD_COUNT = 3
+# A first packet to another host can take seconds in a large network, so those dials overlap.
+_MIN_DIAL_THREAD_COUNT, _MAX_DIAL_THREAD_COUNT = 3, 128
+_MIN_GOODBYE_WAIT_S = 0.05  # for the rest of a frame; a link that needs longer is not kept
+_REOPEN_TIMEOUT = 0.2  # link timeouts, after which a kept connection is replaced
 _MAX_UNSENT_SOCKET_BYTES = 256 << 10
 _TCP_NOTSENT_LOWAT = 25  # from linux/tcp.h; some builds of Python lack the constant
 
@@ -37,11 +43,12 @@ class Links:
         self._key = make_generation_key(plan.run_key, plan.generation)
         self._lock = threading.Lock()
         self._is_interrupted = False
-        self._connections: list[Connection] = []
+        self._incoming: list[IncomingLink] = []
         self._dialing: set[Connection] = set()
         self._missing_sources: set[int] = set()
         self._target_ids: dict[int, range] = {}
         self._outgoing: dict[int, OutgoingLink] = {}
+        self._released_ids: set[int] = set()  # of outgoing links, since close may be repeated
         self._turns = itertools.count()
         self._io_threads: list[IoThread] = []
 
@@ -71,8 +78,12 @@ class Links:
             for _ in range(max(1, min(thread_count, len(self._missing_sources)))):
                 self._io_threads.append(IoThread(self._plan.link_timeout_s, ping, self._sink))
         self._endpoint.claim_links(self._key, self._adopt_link)
-        with ThreadPoolExecutor(_DIAL_THREAD_COUNT, "ring-dial") as executor:
-            list(executor.map(self._dial_link, itertools.chain(*self._target_ids.values())))
+        members, link_ids = self._plan.members, list(itertools.chain(*self._target_ids.values()))
+        other_hosts = {members[peer].host for peer in self._target_ids} - {members[self._rank].host}
+        thread_count = min(_MIN_DIAL_THREAD_COUNT + len(other_hosts), _MAX_DIAL_THREAD_COUNT)
+        with ThreadPoolExecutor(thread_count, "ring-dial") as executor:
+            list(executor.map(self._dial_link, link_ids))
+        self._endpoint.close_outgoing_links()
 
     def send(self, header: Header, payload: Bytes, is_urgent: bool) -> None:
         """Queue a frame; payload must not change afterwards. Urgent frames pass queued ones."""
@@ -97,17 +108,32 @@ class Links:
         self._endpoint.release_links(self._key)
         self.interrupt()
         goodbye = self._encode_signal(Kind.GOODBYE, finished_collective)
-        deadline_s = time.monotonic() + wait_s
+        deadline_s = time.monotonic() + max(wait_s, _MIN_GOODBYE_WAIT_S)
         for link in list(self._outgoing.values()):
-            link.send(goodbye, NO_PAYLOAD, is_urgent=True)
+            link.send(goodbye, NO_PAYLOAD, is_urgent=True, is_last=True)
         for link in list(self._outgoing.values()):
             link.wait_until_sent(deadline_s)
         with self._lock:  # interrupt must not write to a descriptor that stop has closed
             io_threads, self._io_threads = self._io_threads, []
         for thread in io_threads:
             thread.stop()
-        for connection in self._connections:
-            connection.close()
+        # Before the first collective ends, a peer may not have claimed its links.
+        self._release_connections(may_keep=finished_collective > 0)
+
+    def _release_connections(self, may_keep: bool) -> None:
+        while self._incoming:
+            incoming = self._incoming.pop()
+            if may_keep and not incoming.is_broken:
+                self._endpoint.keep_incoming_link(incoming.connection, incoming.discard_frames)
+            else:
+                incoming.connection.close()
+        for link_id in self._outgoing.keys() - self._released_ids:
+            outgoing, member = self._outgoing[link_id], self._plan.members[self._get_peer(link_id)]
+            if may_keep and outgoing.is_flushed:
+                self._endpoint.keep_outgoing_link((member.host, member.port), outgoing.connection)
+            else:
+                outgoing.connection.close()
+        self._released_ids = set(self._outgoing)
 
     def _list_link_ids(self, peer: int) -> range:
         """One connection encrypts on one thread at a time, so many threads need several."""
@@ -135,13 +161,13 @@ class Links:
                 connection.close()
                 return
             self._missing_sources.remove(link_id)
-            self._connections.append(connection)
             link = IncomingLink(
                 source,
                 connection,
                 lambda buffer: decode_header(self._key, source, buffer),
                 self._sink,
             )
+            self._incoming.append(link)
             self._io_threads[len(self._missing_sources) % len(self._io_threads)].add_incoming(link)
 
     def _register_dial(self, connection: Connection) -> None:
@@ -150,17 +176,29 @@ class Links:
                 raise ConnectionAbortedError("the generation has ended")
             self._dialing.add(connection)
 
+    def _reopen_link(self, member: RingMember, own_link_id: int) -> Connection | None:
+        """Return the kept connection to member, if there is one and member still answers on it."""
+        if connection := self._endpoint.take_outgoing_link((member.host, member.port)):
+            try:
+                self._register_dial(connection)
+                timeout_s = _REOPEN_TIMEOUT * self._plan.link_timeout_s
+                reopen_link(connection, timeout_s, self._key, own_link_id)
+            except OSError:
+                connection.close()
+                return None
+        return connection
+
     def _dial_link(self, link_id: int) -> None:
         target = self._get_peer(link_id)
-        member = self._plan.members[target]
+        member, own_link_id = self._plan.members[target], link_id - target + self._rank
         try:
-            connection = open_link(
+            connection = self._reopen_link(member, own_link_id) or open_link(
                 member.host,
                 member.port,
                 self._endpoint.tls,
                 self._plan.link_timeout_s,
                 key=self._key,
-                link_id=link_id - target + self._rank,
+                link_id=own_link_id,
                 is_local=self._is_local(target),
                 register=self._register_dial,
             )
@@ -172,7 +210,6 @@ class Links:
                 connection.close()
                 return
             self._dialing.remove(connection)
-            self._connections.append(connection)
             if not self._is_local(target):
                 # Bulk data waits in our queue, where urgent frames can pass it.
                 connection.socket.setsockopt(

@@ -3,6 +3,9 @@
 With credentials, every connection starts with a mutual TLS handshake. A ring link inside one
 machine continues in plaintext after it, since its bytes never leave the host. Without
 credentials, only processes of the same user may connect.
+
+A link's connection outlives its generation. After the goodbye frame, the dialer may send another
+hello on it, which opens a link of a later generation without a TCP or TLS handshake.
 """
 
 import contextlib
@@ -21,9 +24,10 @@ from exactring.transport.sockets import check_peer_user, choose_address_family, 
 
 _MAGIC = b"EXRING\x00\x02"  # ends with the format version
 _HELLO = struct.Struct("<8sB8sQI")  # magic, purpose, run digest, generation, link id
-_REQUEST, _REMOTE_LINK, _LOCAL_LINK = range(3)
+_REQUEST, _REMOTE_LINK, _LOCAL_LINK, _REOPENED_LINK = range(4)
 _KEEP_TLS, _DROP_TLS = b"\x00", b"\x01"
 _HANDSHAKE_TIMEOUT_S = 30.0
+_IDLE_LINK_TIMEOUT_S = 120.0
 _ACCEPT_RETRY_INTERVAL_S = 0.05
 _MAX_HANDSHAKE_COUNT = 256
 _MAX_UNCLAIMED_GENERATIONS = 4
@@ -68,6 +72,16 @@ def open_link(
     """Open a one-way ring link. register gets the connection before anything can block on it."""
     hello = _HELLO.pack(_MAGIC, _LOCAL_LINK if is_local else _REMOTE_LINK, *key, link_id)
     return _dial(host, port, tls, timeout_s, hello, register)
+
+
+def reopen_link(connection: Connection, timeout_s: float, key: GenerationKey, link_id: int) -> None:
+    """Open a link on a connection whose last frame was a goodbye.
+
+    Raises OSError unless the peer confirms within timeout_s: it may have restarted meanwhile.
+    """
+    connection.socket.settimeout(timeout_s)
+    connection.send_frame(_HELLO.pack(_MAGIC, _REOPENED_LINK, *key, link_id))
+    connection.receive_frame(len(_KEEP_TLS))
 
 
 def _dial(
@@ -118,6 +132,8 @@ class Endpoint:
         self._is_closed = False
         self._handshakes: dict[Connection, None] = {}  # oldest first
         self._requests: set[Connection] = set()
+        self._idle_incoming: set[Connection] = set()
+        self._idle_outgoing: dict[tuple[str, int], list[Connection]] = {}  # by peer address
         self._unclaimed_links: dict[GenerationKey, dict[int, Connection]] = {}
         self._link_handlers: dict[GenerationKey, Callable[[int, Connection], None]] = {}
         self._thread = threading.Thread(target=self._accept_connections, name="accept", daemon=True)
@@ -135,16 +151,50 @@ class Endpoint:
         with self._lock:
             self._link_handlers.pop(key, None)
 
+    def keep_outgoing_link(self, address: tuple[str, int], connection: Connection) -> None:
+        """Keep a connection to address, whose last frame was a goodbye, for take_outgoing_link."""
+        with self._lock:
+            if not self._is_closed:
+                self._idle_outgoing.setdefault(address, []).append(connection)
+                return
+        connection.close()
+
+    def take_outgoing_link(self, address: tuple[str, int]) -> Connection | None:
+        with self._lock:
+            connections = self._idle_outgoing.get(address)
+            return connections.pop() if connections else None
+
+    def close_outgoing_links(self) -> None:
+        """Close the kept connections that nobody has taken."""
+        with self._lock:
+            idle_outgoing, self._idle_outgoing = self._idle_outgoing, {}
+        for connections in idle_outgoing.values():
+            for connection in connections:
+                connection.close()
+
+    def keep_incoming_link(self, connection: Connection, drain: Callable[[], None]) -> None:
+        """Wait in the background for the dialer to reopen the link.
+
+        drain reads up to and including the goodbye frame, or raises OSError or ValueError.
+        """
+        with self._lock:
+            self._idle_incoming.add(connection)
+        arguments = connection, drain
+        threading.Thread(
+            target=self._serve_idle_link, args=arguments, name="idle-link", daemon=True
+        ).start()
+
     def close(self) -> None:
         with self._lock:
             self._is_closed = True
-            connections = [*self._handshakes, *self._requests]
+            connections = [*self._handshakes, *self._requests, *self._idle_incoming]
             while self._unclaimed_links:
                 connections += self._unclaimed_links.popitem()[1].values()
         with contextlib.suppress(OSError):
             self._listener.shutdown(socket.SHUT_RDWR)
         self._thread.join()
         self._listener.close()
+        self.close_outgoing_links()
         for connection in connections:
             connection.close()
 
@@ -188,10 +238,29 @@ class Endpoint:
             connection.start_tls(self.tls.server, None)
         else:
             check_peer_user(connection.socket)
+        return self._answer_hello(connection, (_REQUEST, _REMOTE_LINK, _LOCAL_LINK))
+
+    def _serve_idle_link(self, connection: Connection, drain: Callable[[], None]) -> None:
+        try:
+            connection.socket.settimeout(_IDLE_LINK_TIMEOUT_S)
+            drain()
+            _, key, link_id = self._answer_hello(connection, (_REOPENED_LINK,))
+        except (OSError, ValueError, struct.error) as error:
+            _logger.debug("an idle link ended: %s", error)
+            connection.close()
+            return
+        finally:
+            with self._lock:
+                self._idle_incoming.discard(connection)
+        self._deliver_link(key, link_id, connection)
+
+    def _answer_hello(
+        self, connection: Connection, purposes: tuple[int, ...]
+    ) -> tuple[int, GenerationKey, int]:
         hello = connection.receive_frame(_HELLO.size)
         magic, purpose, run_digest, generation, link_id = _HELLO.unpack(hello)
-        if magic != _MAGIC or purpose > _LOCAL_LINK:
-            raise ValueError(f"unknown magic {magic!r} or purpose {purpose}")
+        if magic != _MAGIC or purpose not in purposes:
+            raise ValueError(f"magic {magic!r} is unknown, or purpose {purpose} not in {purposes}")
         drops_tls = self.tls is not None and purpose == _LOCAL_LINK and connection.is_within_host()
         connection.send_frame(_DROP_TLS if drops_tls else _KEEP_TLS)
         if drops_tls:

@@ -65,6 +65,14 @@ class IncomingLink:
         self._header_buffer = memoryview(bytearray(HEADER.size))
         self._unfilled = self._header_buffer
         self._frame: Frame | None = None
+        self._has_goodbye = self._is_discarding = False
+        self.is_broken = False  # the position of the next frame is unknown
+
+    def discard_frames(self) -> None:
+        """Read from the now blocking socket up to the goodbye, and deliver nothing."""
+        self._is_discarding = True
+        while not self._has_goodbye:
+            self.read_frames()
 
     def read_frames(self) -> bool:
         """Read the rest of a frame, or what has arrived. Return false after the peer's goodbye."""
@@ -80,7 +88,8 @@ class IncomingLink:
                     raise ConnectionResetError("the peer closed the connection")
                 self._unfilled = self._unfilled[byte_count:]
             if self._frame is not None:
-                self._sink.deliver(self._frame)
+                if not self._is_discarding:
+                    self._sink.deliver(self._frame)
                 self._frame, self._unfilled = None, self._header_buffer
                 # The poller reports further bytes, unless TLS has already decrypted them.
                 if not (isinstance(stream, ssl.SSLSocket) and stream.pending()):
@@ -98,6 +107,7 @@ class IncomingLink:
             raise MalformedFrame(f"a frame of kind {header.key.kind} has a payload")
         self._unfilled = self._header_buffer
         if header.key.kind == Kind.GOODBYE:
+            self._has_goodbye = True
             error = RingAborted(f"rank {self.peer} left the generation")
             self._sink.fail_after(header.collective, error)
         return header.key.kind == Kind.PING
@@ -115,11 +125,12 @@ class OutgoingLink:
         self._bulk: deque[list[memoryview]] = deque()
         self._current: list[memoryview] = []
         self._backlog_bytes = 0
-        self._is_broken = self._is_discarding = self._is_corked = False
+        self._is_broken = self._is_discarding = self._is_corked = self._has_last_frame = False
         # The one thread that sets this writes until the queues are empty or the socket is full.
         self._has_writer = False
 
-    def send(self, header: bytes, payload: Bytes, is_urgent: bool) -> None:
+    def send(self, header: bytes, payload: Bytes, is_urgent: bool, is_last: bool = False) -> None:
+        """Queue a frame. After one that is_last, all others are dropped, pings included."""
         if len(payload) <= _MAX_JOINED_BYTES:
             buffers = [memoryview(header + payload.data)]
         else:
@@ -128,8 +139,9 @@ class OutgoingLink:
             while not is_urgent and self._backlog_bytes > _MAX_BACKLOG_BYTES:
                 self._io_thread.resume_serving()
                 self._changed.wait()
-            if self._is_broken or (self._is_discarding and not is_urgent):
+            if self._is_broken or self._has_last_frame or (self._is_discarding and not is_urgent):
                 return
+            self._has_last_frame = is_last
             (self._urgent if is_urgent else self._bulk).append(buffers)
             self._backlog_bytes += len(header) + len(payload)
             self.sent_byte_count += len(header) + len(payload)
@@ -153,6 +165,11 @@ class OutgoingLink:
             self._changed.wait_for(
                 lambda: self._is_broken or not self._has_writer, deadline_s - time.monotonic()
             )
+
+    @property
+    def is_flushed(self) -> bool:
+        """Every frame that was queued and not discarded is in the socket."""
+        return not (self._is_broken or self._has_writer)
 
     def discard_bulk_frames(self) -> None:
         """Drop them from now on. Urgent frames, such as the goodbye, still go out."""
@@ -296,6 +313,7 @@ class IoThread:
             if link.read_frames():
                 return
         except (OSError, MalformedFrame) as error:
+            link.is_broken = True
             self._sink.fail(LinkError(link.peer, str(error)))
         self._poller.unregister(descriptor)
         del self._incoming[descriptor]
