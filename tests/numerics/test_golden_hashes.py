@@ -68,7 +68,7 @@ def compute_run_hashes(name, thread_count):
     trainer, _ = build_trainer(job, max_weight, thread_count)
     history = hashlib.sha256()
     for _ in range(job.steps):
-        loss, bound_counts, _ = trainer.run_step()
+        loss, bound_counts, *_ = trainer.run_step()
         weights_hash = trainer.compute_weights_digest().weights_hash
         history.update(f"{weights_hash} {loss.hex()} {sorted(bound_counts.items())}\n".encode())
     return history.hexdigest(), weights_hash

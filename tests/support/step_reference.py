@@ -61,6 +61,17 @@ def scramble_word(word):
     return (word ^ word >> 15) * 0x735A2D97 % 2**32
 
 
+def compute_threshold(job):
+    data = job.data
+    count = data.record_count - sum(stop - start for start, stop in data.excluded_ranges)
+    class_counts = count - data.positive_count, data.positive_count
+    weight = 1 if data.has_weights else 256
+    if data.weight_sums:
+        weight = min(s // max(n, 1) for s, n in zip(data.weight_sums, class_counts, strict=True))
+    unit_threshold = math.isqrt(2**14 * job.global_batch_size * min(class_counts) // count)
+    return min(unit_threshold, 2**12) * weight // 256
+
+
 def multiply_vectors(left, right):
     return sum(map(mul, left, right))
 
@@ -91,6 +102,7 @@ class ReferenceStep:
         self.totals = [[0] * (t.row_count * t.column_count) for t in state.tensors]
         self.loss_sum = 0
         self.bound_counts = Counter()
+        self.kept_positions = []
 
     def add_sample(self, position, levels, categories, label, sample_weight):
         inputs = [[0 if level == -128 else level for level in levels]]
@@ -100,6 +112,11 @@ class ReferenceStep:
         for index in range(self.hidden_count):
             inputs.append(self._run_hidden_layer(index, position, inputs[-1]))
         error = self._compute_error(inputs[-1], label, sample_weight)
+        if self.job.optimizer.backward_sampling:
+            error = self._sample_error(position, error)
+            if error == 0:
+                return
+            self.kept_positions.append(position)
         self._add_layer_gradients(self.hidden_count, [error], inputs[-1])
 
         output = self.layers[-1]
@@ -152,6 +169,12 @@ class ReferenceStep:
         self.loss_sum += rescale(compute_softplus(-logit if label else logit) * sample_weight, 8)
         return rescale((compute_sigmoid(logit) - (label << 14)) * sample_weight, 8)
 
+    def _sample_error(self, position, error):
+        threshold = compute_threshold(self.job)
+        shift = max(0, (threshold // abs(error)).bit_length() - 1) if error else 0
+        bits = draw_bits(derive_key(self.job.seed, 3, self.step), position)
+        return error << shift if bits < 2 ** (64 - shift) else 0
+
     def _round_deltas(self, key_index, position, totals, extra_bits):
         shift, peak = max(extra_bits, 1), max(map(abs, totals))
         while peak > 127 << shift:
@@ -189,5 +212,6 @@ class ReferenceTrainer:
         sums = ReferenceStep(self.job, self.state, self.step)
         for position, sample in enumerate(zip(*(array.tolist() for array in batch), strict=True)):
             sums.add_sample(position, *sample)
+        self.kept_positions = sums.kept_positions
         sums.bound_counts["weight_constraint"] = self.state.apply_totals(self.step, sums.totals)
         return sums.loss_sum / (self.job.global_batch_size << 20), dict(sums.bound_counts)

@@ -17,6 +17,7 @@ class Stream(IntEnum):
 
     INITIAL_WEIGHTS = 1
     DELTA_ROUNDING = 2
+    BACKWARD_SAMPLING = 3
     DROPOUT = 4
     SHUFFLE = 5
     SYNTHETIC_DATA = 6
@@ -49,3 +50,8 @@ def derive_key(*counters: int) -> np.uint64:
         key = (key ^ (key >> 27)) * _SECOND_MULTIPLIER & MASK_64
         key ^= key >> 31
     return np.uint64(key)
+
+
+def derive_signed_key(*counters: int) -> int:
+    """Return derive_key(*counters) as a signed number, for a kernel's int64 argument."""
+    return int(derive_key(*counters).view(np.int64))

@@ -15,6 +15,8 @@ def describe_mismatch(
         cause = "the job differs" if actual.step == 0 else "the job's exclusions differ"
     elif (expected.samples_hash, expected.data_cursor) != (actual.samples_hash, actual.data_cursor):
         cause = "the samples differ"
+    elif expected.backward_digest != actual.backward_digest:
+        cause = "the samples that ran backward differ"
     elif differing_tensors:
         cause = f"tensors {', '.join(differing_tensors)} differ"
     elif expected.weights_hash != actual.weights_hash:

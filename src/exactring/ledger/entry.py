@@ -5,6 +5,7 @@ import json
 from collections.abc import Iterable
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from exactring.job.spec import Job, hash_job_settings, hash_json
 
@@ -21,6 +22,9 @@ class LedgerEntry(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     data_cursor: int = 0
     loss: float = 0.0
     bound_counts: dict[str, int] = msgspec.field(default_factory=dict)
+    # The samples that ran backward. Without backward sampling, and at step 0, both are omitted.
+    backward_count: int | UnsetType = UNSET
+    backward_digest: str | UnsetType = UNSET
     tensor_hashes: tuple[str, ...]
     job_input_hash: str = ""  # see hash_job_input
     chain_hash: str = ""
@@ -37,8 +41,13 @@ def hash_job_input(job: Job, step: int) -> str:
     return hash_json(ranges) if ranges else ""
 
 
-def compute_chain_hash(previous_chain_hash: str, entry: LedgerEntry) -> str:
+def _get_fields(entry: LedgerEntry) -> dict[str, object]:
     fields = msgspec.structs.asdict(entry)
+    return {name: value for name, value in fields.items() if value is not UNSET}
+
+
+def compute_chain_hash(previous_chain_hash: str, entry: LedgerEntry) -> str:
+    fields = _get_fields(entry)
     fields["chain_hash"] = previous_chain_hash
     # The standard library's float format is stable across versions, and auditors have it.
     text = json.dumps(fields, sort_keys=True, separators=(",", ":"))
@@ -68,7 +77,7 @@ def find_broken_link(previous: LedgerEntry | None, entries: Iterable[LedgerEntry
 
 def encode_entries(entries: Iterable[LedgerEntry]) -> bytes:
     """Return entries as JSON Lines."""
-    lines = (json.dumps(msgspec.structs.asdict(entry), separators=(",", ":")) for entry in entries)
+    lines = (json.dumps(_get_fields(entry), separators=(",", ":")) for entry in entries)
     return "".join(f"{line}\n" for line in lines).encode()
 
 

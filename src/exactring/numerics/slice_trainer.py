@@ -1,26 +1,34 @@
 """One worker's slice of a step: forward, backward, and gradient sums on demand."""
 
 import threading
+from collections.abc import Callable
 
 import numpy as np
 
-from exactring.job.arrays import Int64Array, SparseRows
+from exactring.job.arrays import Batch, Int64Array, SparseRows
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.buffers import allocate_arrays
 from exactring.kernels.threads import ThreadPool
+from exactring.numerics.model.backward_sampler import BackwardSampler, KeptRows
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.embedding_gradients import NO_ROWS, EmbeddingGradients, merge_row_sums
-from exactring.numerics.model.micro_batch import MicroBatch, ReadBatch
+from exactring.numerics.model.formats import describe_dropout
+from exactring.numerics.model.micro_batch import ForwardRows, MicroBatch
+from exactring.numerics.model.network import describe_network
 from exactring.numerics.model.statistics import get_statistic_count
 from exactring.numerics.model.weight_gradients import (
     GradientInputs,
+    PackedOperands,
     compute_gradients,
     store_all_gradients,
 )
 
+ReadBatch = Callable[[int, int], Batch]
+
 _MICRO_BATCH_BYTES = 128 << 20  # of packed operands, per thread
 _MICRO_BATCH_SIZE_RANGE = (256, 65_536)
+_FULL_MICRO_BATCH_SHARE = 0.5  # of kept rows; any further forward pass would be a small one
 _MICRO_BATCHES_PER_EMBEDDING_SUM = 16
 _EMBEDDING_DELTA_BYTES = 256 << 20
 # A layer with this many products per thread runs for about 15 ms, which repays a barrier.
@@ -47,10 +55,17 @@ class SliceTrainer:
         layers' gradients can travel while the lower ones are computed.
         """
         self._layout, self._pool, self._is_layered = layout, pool, is_layered
-        self._micro_batch = MicroBatch(job, layout, weights, pool)
+        self.job = job
+        # If set, a slice is one micro-batch, so that all its backward rows stay in operands.
+        self.keeps_factors = False
+        network = describe_network(job, layout, weights, describe_dropout(job))
+        self._micro_batch = MicroBatch(job, layout, network, pool)
+        self._sampler = None
+        if job.optimizer.backward_sampling:
+            self._sampler = BackwardSampler(job, layout, network, pool)
         smallest, largest = _MICRO_BATCH_SIZE_RANGE
         row_count = _MICRO_BATCH_BYTES * pool.thread_count // self._micro_batch.packed_bytes_per_row
-        self._micro_batch_size = micro_batch_size or min(max(row_count, smallest), largest)
+        self._max_micro_batch_size = micro_batch_size or min(max(row_count, smallest), largest)
         self._dense_sums = _NO_SUMS  # of all micro-batches but the last
         self._embeddings = EmbeddingGradients(layout, pool, 0)
         self._embedding_lock = threading.Lock()
@@ -60,18 +75,22 @@ class SliceTrainer:
     def lowest_finished_layer(self) -> int:
         return self._micro_batch.lowest_layer
 
+    @property
+    def operands(self) -> PackedOperands:
+        """The factors of the last micro-batch's finished layers, until the next slice."""
+        return self._micro_batch.operands
+
     def start_slice(self, step: int, start: int, stop: int, read_batch: ReadBatch) -> None:
         """Start the positions start to stop of a step's batch."""
         self._reset(stop - start)
+        if self._sampler is not None:
+            self._start_sampled_slice(self._sampler, step, range(start, stop), read_batch)
+            return
         count = -(-(stop - start) // self._micro_batch_size)
         for index in range(count):
-            if index:
-                self._accumulate_micro_batch()
             positions = range(*(start + (stop - start) * i // count for i in (index, index + 1)))
-            first_sample = self._reserve_embedding_deltas(len(positions))
-            is_layered = index == count - 1 and self._should_run_layered(len(positions))
-            deltas = self._embeddings.deltas
-            self._micro_batch.start(step, positions, read_batch, deltas, first_sample, is_layered)
+            rows = ForwardRows(positions, read_batch(positions.start, positions.stop))
+            self._start_micro_batch(step, rows, is_last=index == count - 1)
 
     def run_layers(self, layer_index: int) -> None:
         """Finish the layers from layer_index up; this step reads their weights no more."""
@@ -113,13 +132,40 @@ class SliceTrainer:
         return self._statistics + self._micro_batch.get_statistics()
 
     def _reset(self, sample_count: int) -> None:
-        self._sample_count = sample_count
+        self._sample_count, self._micro_batch_size = sample_count, self._max_micro_batch_size
+        if self.keeps_factors:
+            self._micro_batch_size = max(self._micro_batch_size, sample_count)
         if not sample_count:
             self._micro_batch.clear_gradients()
         self._has_dense_sums = False
         self._statistics = np.zeros(get_statistic_count(self._layout), np.int64)
         self._embedding_sums = NO_ROWS
         self._unsummed_count = 0  # samples whose embedding deltas are not in _embedding_sums
+
+    def _start_sampled_slice(
+        self, sampler: BackwardSampler, step: int, positions: range, read_batch: ReadBatch
+    ) -> None:
+        """Run forward until the kept rows fill most of a micro-batch, and then backward."""
+        capacity = min(len(positions), self._micro_batch_size)
+        while positions:
+            sampler.clear_rows(capacity)
+            while positions and sampler.row_count <= capacity * _FULL_MICRO_BATCH_SHARE:
+                part_count = -(-len(positions) // (capacity - sampler.row_count))
+                part = positions[: -(-len(positions) // part_count)]
+                sampler.run_forward(step, part, read_batch(part.start, part.stop))
+                positions = positions[len(part) :]
+            self._statistics += sampler.get_statistics()
+            if sampler.row_count:
+                self._start_micro_batch(step, sampler.get_rows(), is_last=not positions)
+            else:
+                self._micro_batch.clear_gradients()
+
+    def _start_micro_batch(self, step: int, rows: ForwardRows | KeptRows, is_last: bool) -> None:
+        first_sample = self._reserve_embedding_deltas(len(rows.positions))
+        is_layered = is_last and self._should_run_layered(len(rows.positions))
+        self._micro_batch.start(step, rows, self._embeddings.deltas, first_sample, is_layered)
+        if not is_last:
+            self._accumulate_micro_batch()
 
     def _should_run_layered(self, sample_count: int) -> bool:
         if self._is_layered is not None:

@@ -2,10 +2,12 @@
 
 from typing import NamedTuple
 
+from msgspec import UNSET, UnsetType
+
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout, Tensor
 from exactring.job.spec import Job
-from exactring.numerics.model.statistics import summarize_statistics
+from exactring.numerics.model.statistics import summarize_backward_samples, summarize_statistics
 from exactring.numerics.optimizer.coefficients import get_total_limit
 
 
@@ -13,6 +15,8 @@ class StepSummary(NamedTuple):
     loss: float
     bound_counts: dict[str, int]
     overflow: str | None  # if set, the step must not be applied
+    backward_count: int | UnsetType = UNSET  # these two as in a ledger entry
+    backward_digest: str | UnsetType = UNSET
 
 
 def summarize_step(
@@ -28,6 +32,7 @@ def summarize_step(
         loss,
         {**bound_counts, "weight_constraint": sum(constrained_counts)},
         None if overflow is None else f"overflow at step {step}: {overflow}",
+        *(summarize_backward_samples(statistics) if job.optimizer.backward_sampling else ()),
     )
 
 

@@ -5,13 +5,14 @@ from typing import NamedTuple
 import numpy as np
 from numba import types
 
-from exactring.job.arrays import Bytes, Int32Array
+from exactring.job.arrays import Int8Array, Int32Array
 from exactring.job.layout import DELTA_FRACTION, ERROR_FRACTION
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.random import draw_bits
 from exactring.kernels.signatures import (
     Bytes3D,
     Int8s3D,
+    Int32s1D,
     Int32s2D,
     Int64s1D,
     Integer,
@@ -29,10 +30,8 @@ from exactring.numerics.model.embedding_gradients import EmbeddingDeltas, record
 from exactring.numerics.model.formats import OUTPUT_PRODUCT_SHIFT, UNIT_DROPOUT_SCALE
 from exactring.numerics.model.network import NETWORK_TYPE, Network
 from exactring.numerics.model.statistics import (
-    CLIPPED_LOGITS_INDEX,
     FIRST_OVERFLOW_INDEX,
     LAYER_STRIDE,
-    LOSS_INDEX,
 )
 from exactring.numerics.model.weight_gradients import PackedOperands, pack_operands
 
@@ -40,7 +39,7 @@ from exactring.numerics.model.weight_gradients import PackedOperands, pack_opera
 class Workspace(NamedTuple):
     """The state of one block between layers. Layer i has its deltas at index i % 2."""
 
-    activations: Bytes3D  # [layer, row, column]: the layer's input
+    activations: Bytes3D  # [layer, row, column]: the layer's input; the last row is zero
     mantissas: Int8s3D
     exponents: Int32s2D
     mantissa_sums: Int32s2D
@@ -50,7 +49,9 @@ class Workspace(NamedTuple):
 
 
 class Block(NamedTuple):
-    first_position: Integer
+    positions: Int64s1D  # of each row in the step's batch
+    errors: Int32s1D
+    first_row: Integer  # in Workspace.activations
     first_sample: Integer  # its first row in EmbeddingDeltas
     rounding_key: Integer  # the step's key, as a signed number
     top_layer: Integer  # the call runs top_layer down to bottom_layer, both included
@@ -74,10 +75,10 @@ def _round_lower_deltas(
     embeddings: EmbeddingDeltas,
     block: Block,
     layer_index: int,
-    row_count: int,
     totals: Int32Array,
 ) -> None:
     """Turn the totals of layer_index into the deltas of its inputs."""
+    row_count = len(block.positions)
     if layer_index == len(network.layers):
         product_fraction = ERROR_FRACTION + network.output_fraction - OUTPUT_PRODUCT_SHIFT
         width, extra_fraction = len(network.output_weights), product_fraction - DELTA_FRACTION
@@ -87,7 +88,8 @@ def _round_lower_deltas(
         width, extra_fraction = layer.fan_in, layer.weight_fraction
         is_residual = layer.is_residual != 0
     deltas = _select_deltas(workspace, layer_index - 1, row_count)
-    gates, scale, first_unit = workspace.activations[layer_index], network.dropout_scale, 0
+    gates = workspace.activations[layer_index, block.first_row :]
+    scale, first_unit = network.dropout_scale, 0
     if layer_index == 0:
         samples = slice(block.first_sample, block.first_sample + row_count)
         mantissas, exponents = embeddings.mantissas[samples], embeddings.exponents[samples]
@@ -100,7 +102,7 @@ def _round_lower_deltas(
         is_residual,
         scale,
         key,
-        block.first_position,
+        block.positions,
         first_unit,
     )
     upper, column_sums = _select_deltas(workspace, layer_index, row_count), totals[-1]
@@ -120,9 +122,7 @@ def _round_lower_deltas(
         describe_tuple(PackedOperands),
         describe_tuple(EmbeddingDeltas),
         describe_tuple(Block),
-        types.int32[::1],
-        describe_input(types.uint8, 1),
-        describe_input(types.int32, 1),
+        describe_input(types.int8, 2),
         describe_input(types.int32, 2),
         types.int32[:, ::1],
     )
@@ -134,22 +134,22 @@ def run_backward_block(
     operands: PackedOperands,
     embeddings: EmbeddingDeltas,
     block: Block,
-    logits: Int32Array,
-    labels: Bytes,
-    sample_weights: Int32Array,
+    levels: Int8Array,
     categories: Int32Array,
     totals: Int32Array,
 ) -> None:
-    """totals is scratch memory with one row more than the block's whole tiles."""
-    row_count = len(logits)
+    """Run the block's layers. levels and categories are those of its rows.
+
+    totals is scratch memory with one row more than the block's whole tiles.
+    """
+    row_count = len(levels)
     for index in range(block.top_layer, block.bottom_layer - 1, -1):
-        deltas, inputs = _select_deltas(workspace, index, row_count), workspace.activations[index]
+        deltas = _select_deltas(workspace, index, row_count)
+        inputs = workspace.activations[index, block.first_row :]
         if index == len(network.layers):
-            weights, statistics = network.output_weights, workspace.statistics
+            weights = network.output_weights
             sums = workspace.vector_sums[-len(weights) - 1 :]
-            counts = propagate_errors(logits, labels, sample_weights, inputs, weights, sums, totals)
-            statistics[LOSS_INDEX] += counts[0]
-            statistics[CLIPPED_LOGITS_INDEX] += counts[1]
+            propagate_errors(block.errors, inputs, weights, sums, totals)
             deltas.exponents[:] = 0  # errors have no exponent,
             deltas.mantissa_sums[:] = 0  # and output weights no offset
         else:
@@ -162,4 +162,4 @@ def run_backward_block(
                 record_keys(embeddings.keys, block.first_sample, categories, row_starts)
             first_column = 0 if index else embeddings.first_column
             multiply_deltas(context, network.backend, layer, deltas.mantissas, first_column, totals)
-        _round_lower_deltas(network, workspace, embeddings, block, index, row_count, totals)
+        _round_lower_deltas(network, workspace, embeddings, block, index, totals)

@@ -22,6 +22,7 @@ from exactring.job.layout import (
 from exactring.job.spec import Job
 from exactring.numerics.model import formats
 from exactring.numerics.model.formats import ACTIVATION_LIMIT, MANTISSA_LIMIT
+from exactring.numerics.model.keep_probability import compute_threshold
 
 _INT64_LIMIT = 2**63 - 1
 _BACKWARD_LIMIT = MANTISSA_LIMIT << formats.MAX_ROUNDING_SHIFT
@@ -49,7 +50,10 @@ def prove_bounds(job: Job, layout: Layout) -> dict[str, float]:
 
 
 def _compute_largest_error(job: Job) -> int:
-    return (_get_largest_sample_weight(job) << ERROR_FRACTION) // UNIT_SAMPLE_WEIGHT
+    largest_error = (_get_largest_sample_weight(job) << ERROR_FRACTION) // UNIT_SAMPLE_WEIGHT
+    if job.optimizer.backward_sampling:  # it multiplies an error up to its threshold
+        return max(largest_error, compute_threshold(job))
+    return largest_error
 
 
 def _get_largest_sample_weight(job: Job) -> int:

@@ -42,6 +42,7 @@ from exactring.numerics.model.formats import (
 from exactring.numerics.model.forward import draw_unit_words
 from exactring.numerics.model.loss import SIGMOID_TABLE, SOFTPLUS_TABLE
 from exactring.numerics.model.network import Layer, choose_task_width
+from exactring.numerics.model.statistics import CLIPPED_LOGITS_INDEX, LOSS_INDEX
 
 
 class Deltas(NamedTuple):
@@ -58,19 +59,14 @@ def _apply_sample_weight(value: int, sample_weight: int) -> int:
 
 
 @helper_kernel
-def propagate_errors(
+def compute_errors(
     logits: Int32Array,
     labels: Bytes,
     sample_weights: Int32Array,
-    inputs: Bytes,
-    weights: NDArray[np.int16],
-    gradient_sums: Int64Array,
-    totals: Int32Array,
-) -> tuple[int, int]:
-    """Run the output layer backward into totals; return (loss sum, count of clipped logits).
-
-    Adds to gradient_sums: the sums of the padded weights, and then that of the bias.
-    """
+    errors: Int32Array,
+    statistics: Int64Array,
+) -> None:
+    """Write the weighted error of each logit; add the loss and the clipped logits to statistics."""
     loss_sum = clipped_count = 0
     for row in range(len(logits)):
         logit = min(max(logits[row], -LOGIT_LIMIT), LOGIT_LIMIT)
@@ -78,14 +74,31 @@ def propagate_errors(
         loss = SOFTPLUS_TABLE[LOGIT_LIMIT + (-logit if labels[row] else logit)]
         loss_sum += _apply_sample_weight(loss, sample_weights[row])
         error = SIGMOID_TABLE[LOGIT_LIMIT + logit] - (1 << ERROR_FRACTION if labels[row] else 0)
-        error = _apply_sample_weight(error, sample_weights[row])
+        errors[row] = _apply_sample_weight(error, sample_weights[row])
+    statistics[LOSS_INDEX] += loss_sum
+    statistics[CLIPPED_LOGITS_INDEX] += clipped_count
+
+
+@helper_kernel
+def propagate_errors(
+    errors: Int32Array,
+    inputs: Bytes,
+    weights: NDArray[np.int16],
+    gradient_sums: Int64Array,
+    totals: Int32Array,
+) -> None:
+    """Run the output layer backward into totals.
+
+    Adds to gradient_sums: the sums of the padded weights, and then that of the bias.
+    """
+    for row in range(len(errors)):
+        error = errors[row]
         gradient_sums[len(weights)] += error
         for column in range(len(weights)):
             gradient_sums[column] += np.int32(error) * np.int32(inputs[row, column])
         for column in range(0, len(weights), LANE_COUNT):
             products = scale_lanes(load_lanes(weights, column), error, OUTPUT_PRODUCT_SHIFT)
             store_lanes(totals, (row, column), products)
-    return loss_sum, clipped_count
 
 
 @inline_kernel
@@ -140,7 +153,7 @@ class Rounding(NamedTuple):
     is_residual: bool
     dropout_scale: int
     key: np.uint64
-    first_position: int
+    positions: Int64Array  # of each row in the step's batch
     first_unit: int
 
 
@@ -157,7 +170,7 @@ def round_deltas(
 
     A single row of activations gates every row. column_sums receives the sums of the deltas.
     """
-    width, extra_fraction, is_residual, dropout_scale, key, first_position, first_unit = rounding
+    width, extra_fraction, is_residual, dropout_scale, key, positions, first_unit = rounding
     upper_mantissas, upper_exponents, upper_mantissa_sums = upper
     mantissas, exponents, mantissa_sums = deltas
     overflow_count = 0
@@ -188,7 +201,7 @@ def round_deltas(
             totals[row] = 0
             exponent = 0
 
-        sample_bits = draw_bits(key, first_position + row)
+        sample_bits = draw_bits(key, positions[row])
         sums = broadcast_lanes(0)
         for column in range(0, width, LANE_COUNT):
             noise = shift_right_logical(

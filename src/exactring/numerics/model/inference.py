@@ -17,7 +17,7 @@ from exactring.numerics.model.forward import (
     run_forward_block,
 )
 from exactring.numerics.model.loss import compute_probabilities
-from exactring.numerics.model.network import describe_network, split_rows
+from exactring.numerics.model.network import describe_network, find_block_starts
 from exactring.numerics.model.statistics import get_statistic_count
 
 __all__ = ["compute_logits", "compute_probabilities"]
@@ -30,7 +30,8 @@ def compute_logits(
     network = describe_network(job, layout, weights, NO_DROPOUT)
     logits = np.empty(len(batch.levels), np.int32)
     check_batch_shapes(network, batch, len(logits))
-    blocks = split_rows(network, len(logits), pool.thread_count)
+    starts = find_block_starts(network, len(logits), pool.thread_count).tolist()
+    blocks = list(map(range, starts, starts[1:]))
 
     def run_thread(thread_index: int) -> None:
         shape = layout.layer_count, round_up(max(map(len, blocks)), TILE_ROWS), network.row_stride

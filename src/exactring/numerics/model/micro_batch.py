@@ -1,6 +1,6 @@
 """Forward, backward and dense gradients of as many samples as fit one set of buffers."""
 
-from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 
@@ -9,70 +9,80 @@ from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.buffers import allocate_arrays, compute_row_stride, round_up
 from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS
-from exactring.kernels.random import Stream, derive_key
+from exactring.kernels.random import Stream, derive_signed_key
 from exactring.kernels.threads import ThreadPool
-from exactring.numerics.model import formats, weight_gradients
-from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.model import weight_gradients
+from exactring.numerics.model.backward_sampler import KeptRows
 from exactring.numerics.model.embedding_gradients import EmbeddingDeltas
 from exactring.numerics.model.forward import build_category_error, check_batch_shapes
-from exactring.numerics.model.network import describe_network, split_rows
+from exactring.numerics.model.network import Network, find_block_starts
 from exactring.numerics.model.row_blocks import LayerRun, Workspaces, run_blocks
 from exactring.numerics.model.statistics import get_statistic_count
 
-ReadBatch = Callable[[int, int], Batch]
+_NO_ACTIVATIONS = np.empty((0, 0, 0), np.uint8)
+_NO_TARGETS = np.empty(0, np.uint8), np.empty(0, np.int32)  # labels and sample weights
+
+
+class ForwardRows(NamedTuple):
+    positions: range
+    batch: Batch
 
 
 class MicroBatch:
     """Threads take blocks of rows. Blocks are independent, so no layer needs a barrier."""
 
-    def __init__(self, job: Job, layout: Layout, weights: ComputeWeights, pool: ThreadPool) -> None:
+    def __init__(self, job: Job, layout: Layout, network: Network, pool: ThreadPool) -> None:
         self._seed, self._layout, self._pool = job.seed, layout, pool
-        self._network = describe_network(job, layout, weights, formats.describe_dropout(job))
+        self._network = network
         top = self._network.layers[-1]
         self._unit_count = int(top["first_unit"]) + round_up(int(top["fan_out"]), PANEL_WIDTH)
         self._input_count = int(top["first_input"]) + round_up(int(top["fan_in"]), PANEL_WIDTH)
         self.packed_bytes_per_row = self._unit_count + self._input_count
         self.workspace_bytes_per_row = (layout.layer_count + 2) * self._network.row_stride
+        self._is_sampled = bool(job.optimizer.backward_sampling)
         self.lowest_layer = 0  # the layers from this one up are finished
         self._active_count = 0  # of workspaces
-        self._vector_sums = np.zeros(self._unit_count + len(weights.output_weights) + 1, np.int64)
+        self._vector_sums = np.zeros(self._unit_count + len(network.output_weights) + 1, np.int64)
         self._allocate_operands(0)
         self._allocate_workspaces(0, 0)
 
     def start(
         self,
         step: int,
-        positions: range,
-        read_batch: ReadBatch,
+        rows: ForwardRows | KeptRows,
         embeddings: EmbeddingDeltas,
         first_sample: int,
         is_layered: bool,
     ) -> None:
-        """Run a non-empty range of positions forward, and then backward.
+        """Run at least one row backward; ForwardRows run forward first.
 
         If is_layered, the hidden layers wait for run_layers, and every block keeps a workspace.
         Otherwise each thread reuses one workspace, which stays in its cache.
         """
-        blocks = split_rows(self._network, len(positions), self._pool.thread_count)
-        self._reserve_buffers(blocks, is_layered)
-        self._batch, self._embeddings = read_batch(positions.start, positions.stop), embeddings
-        check_batch_shapes(self._network, self._batch, len(positions))
-        rounding_key, dropout_key = (
-            int(derive_key(self._seed, stream, step).view(np.int64))
-            for stream in (Stream.DELTA_ROUNDING, Stream.DROPOUT)
-        )
-        self.lowest_layer = self._layout.layer_count
+        assert isinstance(rows, KeptRows) == self._is_sampled
+        if isinstance(rows, KeptRows):
+            positions, errors, levels, categories, kept_activations = rows
+            self._batch = Batch(levels, categories, *_NO_TARGETS)
+        else:
+            check_batch_shapes(self._network, rows.batch, len(rows.positions))
+            positions = np.arange(rows.positions.start, rows.positions.stop)
+            errors, kept_activations = np.empty(len(positions), np.int32), _NO_ACTIVATIONS
+            self._batch = rows.batch
+        block_starts = find_block_starts(self._network, len(positions), self._pool.thread_count)
+        self._reserve_buffers(np.diff(block_starts).tolist(), is_layered)
+        self._embeddings, self.lowest_layer = embeddings, self._layout.layer_count
         self._run = LayerRun(
-            first_position=positions.start,
+            positions=positions,
+            errors=errors,
+            kept_activations=kept_activations,
             first_sample=first_sample,
-            rounding_key=rounding_key,
-            dropout_key=dropout_key,
+            rounding_key=derive_signed_key(self._seed, Stream.DELTA_ROUNDING, step),
+            dropout_key=derive_signed_key(self._seed, Stream.DROPOUT, step),
             top_layer=self.lowest_layer,
             bottom_layer=self.lowest_layer,
             workspace_count=self._active_count,
             thread_count=self._pool.thread_count,
-            block_starts=np.array([0, *(rows.stop for rows in blocks)], np.int64),
-            logits=np.empty(len(positions), np.int32),
+            block_starts=block_starts,
             vector_sums=self._vector_sums,
         )
         self.run_layers(self.lowest_layer - 1 if is_layered else 0)
@@ -82,7 +92,7 @@ class MicroBatch:
         if layer_index >= self.lowest_layer:
             return
         run = self._run._replace(top_layer=self.lowest_layer - 1, bottom_layer=layer_index)
-        inputs = self._network, self._workspaces, self._operands, self._embeddings, run
+        inputs = self._network, self._workspaces, self.operands, self._embeddings, run
         levels, categories, labels, weights = self._batch
         if not run_blocks(self._pool.get_context(), *inputs, levels, categories, labels, weights):
             raise build_category_error(self._network)
@@ -90,7 +100,7 @@ class MicroBatch:
 
     def describe_gradients(self, earlier_sums: Int64Array) -> weight_gradients.GradientInputs:
         """Return what compute_gradients needs for the finished layers, until the next start."""
-        operands = self._operands
+        operands = self.operands
         plans = operands.segments, operands.passes, operands.pass_counts
         return weight_gradients.GradientInputs(
             self._network.backend, self._chunks, *plans, self._vector_sums, earlier_sums
@@ -98,7 +108,8 @@ class MicroBatch:
 
     def clear_gradients(self) -> None:
         """Become a finished micro-batch without samples."""
-        self._operands.pass_counts.fill(0)
+        self.operands.quad_counts.fill(0)
+        self.operands.pass_counts.fill(0)
         self._vector_sums.fill(0)
         self._active_count = self.lowest_layer = 0
 
@@ -106,16 +117,16 @@ class MicroBatch:
         totals: Int64Array = self._workspaces.statistics[: self._active_count].sum(axis=0)
         return totals
 
-    def _reserve_buffers(self, blocks: list[range], is_layered: bool) -> None:
+    def _reserve_buffers(self, block_sizes: list[int], is_layered: bool) -> None:
         padding_count = weight_gradients.EXPONENT_COUNT  # each exponent fills whole quads
-        quad_count = sum(min(len(rows), len(rows) // 4 + padding_count) for rows in blocks)
-        if quad_count > (capacity := self._operands.quad_exponents.shape[1]):
+        quad_count = sum(min(size, size // 4 + padding_count) for size in block_sizes)
+        if quad_count > (capacity := self.operands.quad_exponents.shape[1]):
             # A slice that has grown once follows measured speeds, and will grow again.
             self._allocate_operands(quad_count + (quad_count // 8 if capacity else 0))
         self._active_count = (
-            len(blocks) if is_layered else min(len(blocks), self._pool.thread_count)
+            len(block_sizes) if is_layered else min(len(block_sizes), self._pool.thread_count)
         )
-        row_count = round_up(max(map(len, blocks)), TILE_ROWS)
+        row_count = round_up(max(block_sizes), TILE_ROWS)
         workspace_count = len(self._workspaces.statistics)
         if self._active_count > workspace_count or row_count > self._workspace_rows:
             self._allocate_workspaces(
@@ -125,7 +136,7 @@ class MicroBatch:
     def _allocate_operands(self, quad_count: int) -> None:
         layer_count = len(self._network.layers)
         quad_count += quad_count and 1 - quad_count % 2  # odd, so the panels use all cache sets
-        self._operands = weight_gradients.PackedOperands._make(
+        self.operands = weight_gradients.PackedOperands._make(
             allocate_arrays(
                 [
                     ((self._unit_count // PANEL_WIDTH, quad_count, PANEL_WIDTH), np.int32),
@@ -138,17 +149,18 @@ class MicroBatch:
                 ]
             )
         )
-        self._chunks = weight_gradients.describe_chunks(self._layout, self._network, self._operands)
+        self._chunks = weight_gradients.describe_chunks(self._layout, self._network, self.operands)
 
     def _allocate_workspaces(self, count: int, row_count: int) -> None:
         self._workspace_rows = row_count
         row_count += 1  # a zero row pads quads, and a row of totals holds the column sums
         row_stride = self._network.row_stride
+        layer_count = 0 if self._is_sampled else self._layout.layer_count  # see KeptRows
         totals_shape = row_count, compute_row_stride(4 * row_stride) // 4
         self._workspaces = Workspaces._make(
             allocate_arrays(
                 [
-                    ((count, self._layout.layer_count, row_count, row_stride), np.uint8),
+                    ((count, layer_count, row_count, row_stride), np.uint8),
                     ((count, 2, row_count, row_stride), np.int8),
                     *[((count, 2, row_count), np.int32)] * 2,
                     ((count, get_statistic_count(self._layout)), np.int64),

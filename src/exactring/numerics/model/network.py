@@ -5,6 +5,7 @@ from typing import Annotated, Any, NamedTuple, TypeAlias
 import numpy as np
 from numba import from_dtype
 
+from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.backend import get_backend_index
@@ -95,14 +96,17 @@ def describe_network(
     )
 
 
-def split_rows(network: Network, row_count: int, thread_count: int) -> list[range]:
-    """Cut rows into blocks of whole tiles: the same number for each thread, if rows suffice."""
+def find_block_starts(network: Network, row_count: int, thread_count: int) -> Int64Array:
+    """Cut rows into blocks of whole tiles: the same number for each thread, if rows suffice.
+
+    Return each block's first row, and then row_count.
+    """
     tile_count, block_count = -(-row_count // TILE_ROWS), -(-row_count // network.max_block_rows)
     block_count = max(
         block_count, min(round_up(block_count, thread_count), row_count // _MIN_BLOCK_ROWS)
     )
     starts = [tile_count * index // block_count * TILE_ROWS for index in range(block_count)]
-    return list(map(range, starts, [*starts[1:], row_count]))
+    return np.array([*starts, row_count], np.int64)
 
 
 @inline_kernel

@@ -11,6 +11,8 @@ from exactring.kernels.jit import compile_kernel
 from exactring.kernels.memory import fetch_and_add
 from exactring.kernels.parallel import parallel_kernel
 from exactring.kernels.signatures import (
+    Bytes3D,
+    Bytes4D,
     Int32s1D,
     Int32s3D,
     Int64s1D,
@@ -20,6 +22,7 @@ from exactring.kernels.signatures import (
     describe_tuple,
 )
 from exactring.numerics.model.backward import Block, Workspace, run_backward_block
+from exactring.numerics.model.deltas import compute_errors
 from exactring.numerics.model.embedding_gradients import EmbeddingDeltas
 from exactring.numerics.model.forward import run_forward_block
 from exactring.numerics.model.network import NETWORK_TYPE, Network
@@ -31,7 +34,7 @@ _NEXT_BLOCK, _FAILURE_COUNT = range(2)
 class Workspaces(NamedTuple):
     """The fields of Workspace with a leading index, and scratch memory for each running block."""
 
-    activations: Annotated[Bytes, types.uint8[:, :, :, ::1]]
+    activations: Bytes4D
     mantissas: Annotated[NDArray[np.int8], types.int8[:, :, :, ::1]]
     exponents: Int32s3D
     mantissa_sums: Int32s3D
@@ -41,9 +44,13 @@ class Workspaces(NamedTuple):
 
 
 class LayerRun(NamedTuple):
-    """One call's work. A run that starts at the output layer goes forward first."""
+    """One call's work. A run that starts at the output layer goes forward first, unless it has
+    kept activations.
+    """
 
-    first_position: Integer
+    positions: Int64s1D  # of each row in the step's batch; consecutive if it goes forward
+    errors: Int32s1D  # the forward pass writes them
+    kept_activations: Bytes3D  # those of KeptRows; empty if it goes forward
     first_sample: Integer  # the first row in EmbeddingDeltas
     rounding_key: Integer  # the step's keys, as signed numbers
     dropout_key: Integer
@@ -52,7 +59,6 @@ class LayerRun(NamedTuple):
     workspace_count: Integer  # one per block, or else one per thread
     thread_count: Integer
     block_starts: Int64s1D  # and the last stop
-    logits: Int32s1D
     vector_sums: Int64s1D  # receives the sum over the workspaces, for the finished layers
 
 
@@ -75,42 +81,35 @@ def _run_thread(
         if block_index >= block_count:
             return
         index = block_index if run.workspace_count == block_count else thread_index
+        start, stop = run.block_starts[block_index], run.block_starts[block_index + 1]
+        is_sampled = len(run.kept_activations) > 0
         workspace = Workspace(
-            workspaces.activations[index],
+            run.kept_activations if is_sampled else workspaces.activations[index],
             workspaces.mantissas[index],
             workspaces.exponents[index],
             workspaces.mantissa_sums[index],
             workspaces.statistics[index],
             workspaces.vector_sums[index],
         )
-        start, stop = run.block_starts[block_index], run.block_starts[block_index + 1]
-        position, logits = run.first_position + start, run.logits[start:stop]
-        if run.top_layer == len(network.layers) and not run_forward_block(
-            context,
-            network,
-            levels[start:stop],
-            categories[start:stop],
-            np.uint64(run.dropout_key),
-            position,
-            workspace.activations,
-            logits,
-            workspace.statistics,
-        ):
-            fetch_and_add(counters, _FAILURE_COUNT, 1)
-            return
-        layers = run.top_layer, run.bottom_layer
+        positions, errors = run.positions[start:stop], run.errors[start:stop]
+        inputs = levels[start:stop], categories[start:stop]
+        if run.top_layer == len(network.layers) and not is_sampled:
+            logits, key = np.empty(stop - start, np.int32), np.uint64(run.dropout_key)
+            activations, statistics = workspace.activations, workspace.statistics
+            if not run_forward_block(
+                context, network, *inputs, key, positions[0], activations, logits, statistics
+            ):
+                fetch_and_add(counters, _FAILURE_COUNT, 1)
+                return
+            targets = labels[start:], sample_weights[start:]
+            compute_errors(logits, *targets, errors, statistics)
+        first_rows = start if is_sampled else 0, run.first_sample + start
+        block = Block(
+            positions, errors, *first_rows, run.rounding_key, run.top_layer, run.bottom_layer
+        )
+        totals = workspaces.totals[thread_index]
         run_backward_block(
-            context,
-            network,
-            workspace,
-            operands,
-            embeddings,
-            Block(position, run.first_sample + start, run.rounding_key, *layers),
-            logits,
-            labels[start:stop],
-            sample_weights[start:stop],
-            categories[start:stop],
-            workspaces.totals[thread_index],
+            context, network, workspace, operands, embeddings, block, *inputs, totals
         )
 
 

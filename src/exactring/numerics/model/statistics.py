@@ -9,9 +9,11 @@ from exactring.numerics.model.formats import LOSS_FRACTION, MANTISSA_LIMIT, MAX_
 
 LOSS_INDEX = 0
 CLIPPED_LOGITS_INDEX = 1
+# The kept samples under backward sampling, and the digest of their positions modulo 2**64.
+BACKWARD_COUNT_INDEX, BACKWARD_DIGEST_INDEX = 2, 3
 # Hidden layer i has these two counts at an offset of i * LAYER_STRIDE.
-FIRST_SATURATION_INDEX = 3  # activations at their upper bound
-FIRST_OVERFLOW_INDEX = 4  # samples whose deltas overflow
+FIRST_SATURATION_INDEX = 5  # activations at their upper bound
+FIRST_OVERFLOW_INDEX = 6  # samples whose deltas overflow
 LAYER_STRIDE = 2
 EMBEDDING_LAYER = -1  # the layer index of the overflow count of the embedding deltas
 
@@ -36,6 +38,12 @@ def summarize_statistics(job: Job, layout: Layout, totals: Int64Array) -> StepSt
     bound_counts["output.logit"] = counts[CLIPPED_LOGITS_INDEX]
     loss = counts[LOSS_INDEX] / (job.global_batch_size << LOSS_FRACTION)
     return StepStatistics(loss, bound_counts, _describe_overflow(job, layout, counts))
+
+
+def summarize_backward_samples(totals: Int64Array) -> tuple[int, str]:
+    """Return the count of the samples that backward sampling kept, and their positions' digest."""
+    count, digest = totals[[BACKWARD_COUNT_INDEX, BACKWARD_DIGEST_INDEX]].tolist()
+    return count, f"{digest % 2**64:016x}"
 
 
 def _describe_overflow(job: Job, layout: Layout, counts: list[int]) -> str | None:

@@ -42,6 +42,7 @@ from exactring.numerics.model.network import Layer, Network
 EXPONENT_COUNT = MAX_EXPONENT + 1
 _WINDOW_QUAD_COUNT = 288  # both operands of a chunk's pass and its int64 sums fit L2
 _PASS_PRODUCT_COUNT = INT32_LIMIT // (ACTIVATION_LIMIT * MANTISSA_LIMIT)
+_PADDING_ROW = -1
 
 SEGMENT_FIELD_COUNT = 3  # see multiply_packed_tile
 _CHUNK_FIELD_COUNT = 8
@@ -78,7 +79,8 @@ GRADIENT_INPUTS_TYPE = describe_tuple(GradientInputs)
 def _pack_rows(
     matrix: Bytes, sign_bits: int, order: Int64Array, panels: Int32Array, first_quad: int
 ) -> None:
-    quad_count = len(order) // 4
+    """Pack the rows of matrix in order. The index _PADDING_ROW selects its last row."""
+    quad_count, order = len(order) // 4, np.where(order == _PADDING_ROW, len(matrix) - 1, order)
     for panel in range(len(panels)):
         for quad in range(quad_count):
             rows = order[4 * quad], order[4 * quad + 1], order[4 * quad + 2], order[4 * quad + 3]
@@ -97,7 +99,7 @@ def pack_operands(
     exponents: Int32Array,
     inputs: Bytes,
 ) -> None:
-    """Append a block's rows. The last row of mantissas is zero, and pads each exponent's quads."""
+    """Append a block's rows. The last rows of mantissas and inputs are zero, and pad the quads."""
     counts = np.zeros(EXPONENT_COUNT, np.int64)
     for exponent in exponents:
         counts[exponent] += 1
@@ -109,7 +111,7 @@ def pack_operands(
     # Blocks append in any order: the sums are exact.
     first_quad = fetch_and_add(operands.quad_counts, layer_index, quad_count)
     order = np.empty(4 * quad_count, np.int64)
-    order[:] = len(mantissas) - 1
+    order[:] = _PADDING_ROW
     for row, exponent in enumerate(exponents):
         order[next_indices[exponent]] = row
         operands.quad_exponents[layer_index, first_quad + next_indices[exponent] // 4] = exponent
