@@ -103,7 +103,11 @@ def ignore_min_workers():
 
 
 def flip_bit_in_memory():
-    """A hardware fault rather than a bug: once per process, one moment of one holder changes."""
+    """A hardware fault rather than a bug: once per process, one moment of one holder changes.
+
+    The bit is in the second moment's exponent, so it changes the weight in the next steps. Rounding
+    erases a flip of the mantissa's lowest bit in 4% of all steps (journal/bit-flip-test.md).
+    """
     from exactring.numerics.held_state import HeldState
 
     real_commit, commit_counts = HeldState.commit, itertools.count()
@@ -112,10 +116,32 @@ def flip_bit_in_memory():
         real_commit(self)
         if next(commit_counts) == FAULTY_STEP:
             state = self.export_chunk(self.chunk_indices[0])
-            state[-2] ^= 1
+            state[-1] ^= 4
             self.load_chunk(self.chunk_indices[0], state)
 
     HeldState.commit = commit
+
+
+def flip_bit_in_snapshot():
+    """The smallest fault: the lowest bit of one moment differs in one holder's save, no weight."""
+    from exactring.numerics.held_state import HeldState
+
+    real_commit, real_export = HeldState.commit, HeldState.export_chunk
+    commit_counts, pending_chunks = itertools.count(), set()
+
+    def commit(self):
+        real_commit(self)
+        if next(commit_counts) == FAULTY_STEP:
+            pending_chunks.add(self.chunk_indices[0])
+
+    def export_chunk(self, chunk_index):
+        state = real_export(self, chunk_index)
+        if chunk_index in pending_chunks:
+            pending_chunks.clear()
+            state[-2] ^= 1
+        return state
+
+    HeldState.commit, HeldState.export_chunk = commit, export_chunk
 
 
 def build_command(bug):
@@ -124,6 +150,7 @@ def build_command(bug):
 
 BUGS = {
     "bit-flip": flip_bit_in_memory,
+    "bit-flip-in-snapshot": flip_bit_in_snapshot,
     "chunks-not-synced": lambda: skip_fsync(".chunks"),
     "commit-record-not-synced": lambda: skip_fsync("state.json"),
     "one-copy-only": keep_one_copy,

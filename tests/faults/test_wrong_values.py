@@ -41,9 +41,10 @@ def test_machine_with_altered_data_is_left_out(start_cluster, tmp_path):
     cluster.finish()
 
 
-def test_bit_flip_in_one_holder_is_never_published(start_cluster):
+@pytest.mark.parametrize("fault", ["bit-flip", "bit-flip-in-snapshot"])
+def test_bit_flip_in_one_holder_is_never_published(start_cluster, fault):
     cluster = start_cluster(machine_count=3)
-    cluster.product_command = build_command("bit-flip")
+    cluster.product_command = build_command(fault)
     cluster.start_hosts("machine-3")
     cluster.wait_for_all_machines()
     cluster.wait_for_step(cluster.find_highest_step() + FAULTY_STEP)

@@ -27,7 +27,7 @@ from exactring.locks import wait_for_lock
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 _PACKAGE_ROOT = Path(__file__).parent.parent
-_OPTIONS = {"nogil": True, "error_model": "numpy"}
+_OPTIONS = {"nogil": True, "error_model": "numpy", "no_cfunc_wrapper": True}
 _IMPORT_PATTERN = re.compile(rb"^from exactring([\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
 _pending_kernels: "list[PendingKernel] | None" = None
 
@@ -39,8 +39,7 @@ class PendingKernel:
         self._function = function
         self._signatures = signature if isinstance(signature, list) else [signature]
         directory = _find_cache_directory(Path(function.__code__.co_filename))
-        closure_values = [cell.cell_contents for cell in function.__closure__ or ()]
-        assert not closure_values, f"the cache key of {function} omits {closure_values}"
+        assert function.__closure__ is None, f"the cache key of {function} omits its closure"
         name = f"{function.__name__}-{function.__code__.co_firstlineno}"
         self._paths = [directory / f"{name}-{i}.kernel" for i in range(len(self._signatures))]
         self.lock_path = directory / f"{name}.lock"

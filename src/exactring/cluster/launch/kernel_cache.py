@@ -5,6 +5,7 @@ compiling, and forks children that compile the missing kernels that no other chi
 cache is only an optimization: whatever a child leaves out, the real import compiles.
 """
 
+import gc
 import hashlib
 import importlib
 import os
@@ -25,7 +26,8 @@ if TYPE_CHECKING:
 
 WORKER_MODULE = "exactring.cluster.worker.process"
 MAX_PROCESS_COUNT = 12  # beyond it, the longest kernel decides
-PROCESS_MEMORY_BYTES = 600 << 20  # of one compiler at its peak, with headroom
+PROCESS_MEMORY_BYTES = 700 << 20  # of one compiler at its peak, with headroom
+GC_THRESHOLD = 200_000  # at Python's default, collections take 8% of the compilation
 
 
 def fill_kernel_cache(module_names: Sequence[str]) -> bool:
@@ -69,6 +71,7 @@ def _compile_missing_kernels(module_names: Sequence[str]) -> bool:
     """Return whether every compiler process succeeded."""
     from exactring.kernels.jit import defer_compilation
 
+    gc.set_threshold(GC_THRESHOLD)
     kernels = defer_compilation()
     for name in module_names:
         importlib.import_module(name)

@@ -17,6 +17,7 @@ MAX_WORKER_COUNT = 4096
 MAX_THREAD_COUNT = 1024
 # At 62 threads a core, a 5 s timeout lost healthy workers (journal/start-up.md).
 NOMINAL_THREADS_PER_CORE = 16
+PROCESS_ADDRESS_SPACE_BYTES = 450 << 20  # libraries and thread stacks; no job starts in less
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -55,7 +56,7 @@ def _check_memory(settings: LocalClusterSettings) -> None:
     # A holder has the state and a save's snapshot of it. A computing machine has int8 weights.
     state_bytes = 2 * copy_count * parameter_count * STATE_BYTES_PER_VALUE
     total_bytes = state_bytes + parameter_count * sum(machine.computes for machine in machines)
-    worker_bytes = state_bytes // holder_count + parameter_count
+    worker_bytes = PROCESS_ADDRESS_SPACE_BYTES + state_bytes // holder_count + parameter_count
     for required_bytes, limit_bytes, scope in (
         (total_bytes, read_available_memory_bytes(), "this host or its cgroup has"),
         (worker_bytes, read_address_space_limit(), "`ulimit -v` allows each worker"),
