@@ -3,7 +3,6 @@
 import contextlib
 import random
 
-import numpy as np
 import pytest
 
 from exactring.data.source import open_source
@@ -44,18 +43,6 @@ def draw_cluster(generator, job):
     return cluster
 
 
-def run_slice(worker, step, slices):
-    samples = worker.schedule.select_samples(step, worker.schedule.find_cursor(step - 1))
-
-    def read_batch(start, stop):
-        return worker.source.read_batch(samples.get_indices(start, stop), worker.pool.get_context())
-
-    worker.trainer.start_slice(step, *slices.get(worker.rank, (0, 0)), read_batch)
-    digest = worker.ring.run_step(step, lambda: np.array([0])).digest
-    worker.held_state.commit()
-    return digest
-
-
 @pytest.mark.parametrize(
     "seed", [*range(3), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(3, 30))]
 )
@@ -68,13 +55,14 @@ def test_a_random_cluster_equals_one_process(seed):
     )
     with contextlib.closing(draw_cluster(generator, job)) as cluster:
         cluster.run_all(lambda worker: worker.initialize_state(cluster.plan))
-        cluster.start_generation(0)
         ranks = [rank for rank, member in enumerate(cluster.plan.members) if member.computes]
         for step in range(1, 5):
             cuts = [generator.choice([0, size, generator.randint(0, size)]) for _ in ranks[1:]]
-            edges = [0, *sorted(cuts), size]
-            slices = {rank: edges[index : index + 2] for index, rank in enumerate(ranks)}
-            digests = cluster.run_all(lambda w, s=step, c=slices: run_slice(w, s, c))
+            for worker in cluster.workers:
+                worker.slice_edges[step] = [0, *sorted(cuts), size]
+        cluster.start_generation(0)
+        for step in range(1, 5):
+            digests = cluster.run_all(lambda worker, step=step: worker.run_step(step).digest)
             reference.run_step()
             assert set(digests) == {reference.compute_weights_digest()}
         assert set(cluster.run_all(lambda w: w.ring.synchronize_weights(4))) == set(digests)

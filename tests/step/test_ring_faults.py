@@ -12,6 +12,7 @@ import pytest
 from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.codec.packing import pack_values, unpack_values
+from exactring.step import sparse_routes
 from exactring.step.frame_coalescer import FrameCoalescer
 from exactring.transport import link_io
 from exactring.transport.endpoint import make_generation_key
@@ -80,7 +81,7 @@ def test_an_abort_at_every_frame_is_recovered(cluster, expected_digest):
     with start_cluster(JOB, MACHINES) as rehearsal:
         intercept_frames(rehearsal.workers[victim.rank], record_key)
         rehearsal.run_all(lambda worker: worker.run_step(1))
-    assert {key.kind for key in keys} >= {Kind.DENSE_PARTIAL, Kind.SPARSE_DIFFERENCES, Kind.SUMMARY}
+    assert {key.kind for key in keys} >= {Kind.DENSE_PARTIAL, Kind.SPARSE_RETURN, Kind.SUMMARY}
     for key in sorted(keys):
 
         def abort_at_key(send, header, payload, key=key):
@@ -198,7 +199,9 @@ def test_no_holder_updates_before_a_holder_only_worker_enters_the_step(cluster, 
     assert cluster.workers[-1].run_step(1).digest == expected_digest
 
 
-def test_one_stale_worker_gets_only_what_it_lacks(cluster, expected_digest):
+def test_one_stale_worker_gets_only_what_it_lacks(cluster, expected_digest, monkeypatch):
+    monkeypatch.setattr(sparse_routes, "MAX_FETCHING_SLICE_SIZE", 0)  # workers copy the tables
+    cluster.start_generation(0)
     worker, byte_counts = cluster.workers[1], cluster.workers[1].layout.chunk_compute_byte_counts
     chunk = next(
         i for i, row in enumerate(cluster.plan.holders) if 1 not in row and byte_counts[i] > 60_000

@@ -7,6 +7,7 @@ import numpy as np
 
 from exactring.collective.plan import RingMember, RingPlan
 from exactring.data.source import open_source
+from exactring.job.arrays import Batch
 from exactring.job.layout import Layout
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState
@@ -14,6 +15,7 @@ from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.step.exchange import Ring
+from exactring.step.row_requests import renumber_categories
 from exactring.transport.endpoint import Endpoint
 
 
@@ -56,7 +58,8 @@ class RingWorker:
         self.held_state = HeldState(job, self.layout)
         self.trainer = SliceTrainer(job, self.layout, self.weights, self.pool)
         self.source, self.schedule = open_source(job, dataset_path), Schedule(job)
-        self.plan = self.ring = None
+        self.plan = self.ring = self.fetched_step = None
+        self.slice_edges = {}  # by step; the other steps are cut evenly
 
     def initialize_state(self, plan):
         held = np.flatnonzero((plan.holders == self.rank).any(axis=1))
@@ -68,18 +71,43 @@ class RingWorker:
             self.ring.close()
         parts = self.layout, self.weights, self.trainer, self.held_state, self.pool
         self.plan, self.ring = plan, Ring(self.endpoint, plan, self.rank, *parts)
+        self.computing_ranks = [rank for rank, member in enumerate(plan.members) if member.computes]
+        self.fetched_step = None
         self.ring.connect()
 
+    def read_slice(self, step):
+        """Return the first position, the records and the row request of this worker's slice."""
+        if self.rank not in self.computing_ranks:
+            return 0, None, None
+        samples = self.schedule.select_samples(step, self.schedule.find_cursor(step - 1))
+        index, count = self.computing_ranks.index(self.rank), len(self.computing_ranks)
+        start, stop = (samples.sample_count * i // count for i in (index, index + 1))
+        if step in self.slice_edges:
+            start, stop = self.slice_edges[step][index : index + 2]
+        batch = self.source.read_batch(samples.get_indices(start, stop), self.pool.get_context())
+        if self.ring.fetches_rows:
+            return start, *renumber_categories(self.layout, batch)
+        return start, batch, None
+
+    def fetch_rows(self, step):
+        if self.fetched_step != step:
+            self.fetched_step, self.slice = step, self.read_slice(step)
+            if self.ring.fetches_rows:
+                self.ring.fetch_rows(step, self.slice[2])
+
     def run_step(self, step):
-        computing = [rank for rank, member in enumerate(self.plan.members) if member.computes]
-        if self.rank in computing:
-            samples = self.schedule.select_samples(step, self.schedule.find_cursor(step - 1))
-            index = computing.index(self.rank)
-            start, stop = (samples.sample_count * i // len(computing) for i in (index, index + 1))
-            self.trainer.start_slice(
-                step, start, stop, lambda *span: self.source.read_batch(samples.get_indices(*span))
-            )
-        outcome = self.ring.run_step(step, lambda: np.array([self.rank, step]))
+        self.fetch_rows(step)
+        first, batch, _ = self.slice
+        if batch is not None:
+
+            def read_batch(start, stop):
+                return Batch._make(array[start - first : stop - first] for array in batch)
+
+            self.trainer.start_slice(step, first, first + len(batch.labels), read_batch)
+        self.fetched_step, self.slice = step + 1, self.read_slice(step + 1)
+        outcome = self.ring.run_step(
+            step, lambda: np.array([self.rank, step]), next_request=self.slice[2]
+        )
         self.held_state.commit()
         return outcome
 
@@ -111,7 +139,9 @@ class RingCluster:
     def start_generation(self, step):
         self.plan = self.plan._replace(generation=self.plan.generation + 1)
         self.run_all(lambda worker: worker.join(self.plan))
-        return self.run_all(lambda worker: worker.ring.synchronize_weights(step))
+        digests = self.run_all(lambda worker: worker.ring.synchronize_weights(step))
+        self.run_all(lambda worker: worker.fetch_rows(step + 1))
+        return digests
 
     def close(self):
         for worker in self.workers:

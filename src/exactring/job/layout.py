@@ -58,6 +58,7 @@ class Layout:
     """Shapes and chunk boundaries. They depend on the job alone, never on the worker count."""
 
     def __init__(self, job: Job) -> None:
+        self.global_batch_size = job.global_batch_size
         self.input_size = 2 * job.data.numeric_column_count + sum(job.model.embedding_sizes)
         self.layer_count = len(job.model.hidden_sizes) + 1
         dense_tensors = list(_describe_layers([self.input_size, *job.model.hidden_sizes]))

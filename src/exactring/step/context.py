@@ -16,6 +16,7 @@ from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.slice_trainer import SliceTrainer
+from exactring.step.sparse_routes import RowDelivery, choose_row_delivery
 from exactring.transport.frames import FrameKey
 
 PEERS_READY = "peers ready"  # the event that permits this worker's first partial sum
@@ -65,6 +66,13 @@ class RingContext:
         self.computes = self.plan.members[self.rank].computes
         self.thread_count = self.plan.members[self.rank].thread_count
         self.reported_chunks: Int64Array = np.flatnonzero(self.routes.is_reporter)
+        layout = self.layout
+        self.row_delivery = choose_row_delivery(self.plan, layout)
+        self.fetches_rows = self.row_delivery is RowDelivery.FETCHED_ROWS
+        # Computing workers have a copy of the compute weights of the chunks below this index.
+        self.copied_chunk_count = (
+            layout.dense_chunk_count if self.fetches_rows else layout.chunk_count
+        )
         self._digests: list[tuple[Int64Array, Bytes]] = []
 
     def hash_chunks(self, chunk_indices: Int64Array) -> None:

@@ -32,6 +32,7 @@ from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.numerics.weights_hash import WeightsDigest
 from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
 from exactring.step.dense_flow import DenseFlow
+from exactring.step.row_requests import RowRequest
 from exactring.step.sparse_flow import SparseFlow
 from exactring.step.summary import Summary, SummaryTree
 from exactring.step.synchronization import Synchronizer
@@ -40,7 +41,7 @@ from exactring.transport.errors import ChecksumError, RingAborted
 from exactring.transport.frames import FrameKey, Header, Kind
 
 _BULK_KINDS = {Kind.DENSE_PARTIAL, Kind.DENSE_TOTAL, Kind.DENSE_DIFFERENCES, Kind.REPAIR}
-_CHECKSUM_COUNT = 5
+_CHECKSUM_COUNT = 6
 _GOODBYE_TIMEOUT_S = 1.0
 
 
@@ -77,6 +78,7 @@ class Ring:
         )
         self._tree = SummaryTree(context)
         self._synchronizer = Synchronizer(context, self._tree)
+        self._sparse = SparseFlow(context)
         self._ready_sources, self._ready_targets = _pair_holder_only_workers(plan, rank)
         self._step_graph = self._build_step_graph()
         dataflow.payload_limits = {
@@ -98,6 +100,11 @@ class Ring:
         return self._links.count_sent_bytes(is_remote_only=True)
 
     @property
+    def fetches_rows(self) -> bool:
+        """Then each slice's embedding rows must be requested first (step/row_requests.py)."""
+        return self._context.fetches_rows
+
+    @property
     def busy_seconds(self) -> float:
         """The time in the backward and gradient kernels in the current or last step."""
         return sum(self._context.records.busy_seconds)
@@ -114,8 +121,8 @@ class Ring:
         targets = list_all_peers([hops for phase in phases for hops in phase.outgoing])
         with self._call_lock:
             self._links.connect(
-                {*sources, *self._tree.peers, *self._ready_sources},
-                {*targets, *self._tree.peers, *self._ready_targets},
+                {*sources, *self._tree.peers, *self._ready_sources, *self._sparse.sources},
+                {*targets, *self._tree.peers, *self._ready_targets, *self._sparse.targets},
             )
             self._dataflow.raise_error()
             self._dataflow.share_sockets(self._links.find_only_io_thread())
@@ -128,21 +135,29 @@ class Ring:
         with self._call_lock:
             return self._synchronizer.synchronize(step)
 
+    def fetch_rows(self, step: int, request: RowRequest | None) -> None:
+        """Fetch the rows of a generation's first step. A holder-only worker has no request."""
+        with self._call_lock:
+            self._sparse.fetch_rows(step, request, self._tree)
+
     def run_step(
         self,
         step: int,
         note: Callable[[], Int64Array],
         start_next: Callable[[], None] | None = None,
+        next_request: RowRequest | None = None,
     ) -> StepOutcome:
         """Finish the step after trainer.start_slice. The update stays pending in held_state.
 
         note is called once, on any thread, when this worker's share is done. After that, and
         while the other workers finish, this thread calls start_next, which may use the trainer.
+        next_request has the embedding rows of this worker's next slice, if fetches_rows.
         """
         context = self._context
         backward_pass = self._list_backward_tasks() if context.computes else []
         with self._call_lock:
             context.records, self._note = StepRecords(), note
+            self._sparse.start_collective(next_request)
             self._dataflow.run(step, self._step_graph, backward_pass, start_next)
         result = self._tree.take_result()
         statistics_stop = _CHECKSUM_COUNT + get_statistic_count(context.layout)
@@ -170,8 +185,7 @@ class Ring:
         keys = [FrameKey(Kind.READY, 0, peer) for peer in self._ready_sources]
         graph.add_task(self._announce_readiness, keys)
         DenseFlow(context).add_tasks(graph)
-        if context.layout.chunk_count > context.layout.dense_chunk_count:
-            SparseFlow(context, graph).add_tasks()
+        self._sparse.add_tasks(graph, updates=True)
         self._tree.add_tasks(graph, self._summarize_step, shares_chunk_values=False)
         return graph
 
@@ -204,7 +218,7 @@ class Ring:
     def _summarize_step(self) -> Summary:
         context, records = self._context, self._context.records
         self._updated_step = self._dataflow.step
-        checksums = records.list_checksums()
+        checksums = *records.list_checksums(), self._sparse.delivery_checksums
         if context.computes:
             statistics = context.trainer.get_statistics()
         else:
@@ -219,13 +233,14 @@ class Ring:
         )
 
     def _verify_checksums(self, step: int, checksums: list[int]) -> None:
-        gradients, totals, replica_totals, differences, applied_differences = checksums
+        gradients, totals, replica_totals, differences, applied_differences, rows = checksums
         plan = self._context.plan
         computing_count = sum(member.computes for member in plan.members)
         for name, actual, expected in (
             ("owners' totals", totals, gradients),
             ("replicas' totals", replica_totals, gradients * (plan.holders.shape[1] - 1)),
             ("applied differences", applied_differences, differences * computing_count),
+            ("delivered embedding rows", rows, 0),
         ):
             if (actual - expected) & MASK_64:
                 raise ChecksumError(

@@ -1,189 +1,328 @@
-"""The tasks that reduce, apply and gather the touched embedding rows in a step.
+"""The tasks that reduce and apply a step's embedding gradients, and deliver the next step's rows.
 
-All rows that cross one link at one stage travel as one frame, so the number of frames grows
-with the number of hops, not with the number of chunks or owners.
+Sums travel up the levels of sparse_routes.py to their owners, and the new rows travel back down.
+A link carries one frame in each direction, whatever the number of rows.
 """
 
 import functools
-from collections.abc import Hashable
-from typing import Any, NamedTuple
+import struct
+from collections.abc import Callable, Hashable, Iterable
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
 from exactring import failpoints
-from exactring.collective.dataflow import Decoded, Graph
-from exactring.collective.routes import NO_PEER, Hops, Mask
-from exactring.job.arrays import Bytes, Int64Array, SparseRows
+from exactring.codec.packing import MalformedFrame
+from exactring.collective.dataflow import Graph
+from exactring.job.arrays import Bytes, SparseRows
+from exactring.kernels.random import MASK_64
+from exactring.numerics.model.embedding_gradients import NO_ROWS
+from exactring.step import row_requests
 from exactring.step.context import PEERS_READY, RingContext, get_layer_event
+from exactring.step.row_requests import RowRequest
+from exactring.step.sparse_routes import Mask, RowDelivery, compute_sparse_routes
 from exactring.step.sparse_rows import RowCodec
+from exactring.step.summary import Summary, SummaryTree
+from exactring.transport.errors import ChecksumError, LinkError
 from exactring.transport.frames import FrameKey, Kind
 
 _FORWARD_PRIORITY, _UPDATE_PRIORITY, _LAST_PRIORITY = (0,), (1,), (3,)
-_GRADIENTS = "embedding gradients"
+_SUMS_SIZE = struct.Struct("<Q")
+
+Value = TypeVar("Value")
 
 
-class _Port(NamedTuple):
-    """An event whose value is _Rows, all inside the embedding chunks of mask."""
+class _Event(NamedTuple):
+    """A task of this flow has finished with a level; the owner is the level after the last."""
 
-    event: Hashable
-    mask: Mask
+    name: str
+    level_index: int
 
 
-class _Rows(NamedTuple):
-    rows: SparseRows
-    payload: Bytes | None = None  # the encoding in which they arrived
+class _Partial(NamedTuple):
+    """What travels up. A request's value is the number of workers that need its row."""
+
+    sums: SparseRows
+    requests: SparseRows
 
 
 class SparseFlow:
-    def __init__(self, context: RingContext, graph: Graph) -> None:
-        self._context, self._graph, self._codec = context, graph, RowCodec(context.layout)
-        self._first_chunk = context.layout.dense_chunk_count
+    def __init__(self, context: RingContext) -> None:
+        self._context, layout = context, context.layout
+        self._first_chunk, self._delivery = layout.dense_chunk_count, context.row_delivery
+        self._routes = routes = compute_sparse_routes(
+            context.plan, context.rank, self._first_chunk, self._delivery
+        )
+        self._levels = routes.levels
+        self.sources = routes.list_level_peers().union(routes.replica_sources)
+        self.targets = routes.list_level_peers().union(routes.replica_targets)
+        self._fetches = context.fetches_rows
+        self._codec, self._request_codec = RowCodec(layout), RowCodec(layout, has_counts=True)
+        self._stored_request = self._request = row_requests.create_empty_request(layout)
+        # By level, and there by peer; this worker's own share is under its rank.
+        self._requests_up: list[dict[int, SparseRows]] = [{} for _ in self._levels]
+        self._requests_down: list[dict[int, SparseRows]] = [{} for _ in self._levels]
+        self._copy_count = sum(member.computes for member in context.plan.members)
+        # Those of the rows served, and minus those received. All workers' add up to zero.
+        self.delivery_checksums: list[int] = []
 
-    def add_tasks(self) -> None:
-        routes = self._context.routes
-        partials = self._add_receivers(Kind.SPARSE_PARTIAL, routes.reduce.incoming)
-        totals = self._add_receivers(Kind.SPARSE_TOTAL, routes.replicate.incoming)
-        if self._context.computes:
-            partials.append(self._add_gradient_source())
-            totals += self._add_root_sum(partials)
-        self._add_senders(Kind.SPARSE_PARTIAL, routes.reduce.outgoing, partials)
-        self._add_senders(Kind.SPARSE_TOTAL, routes.replicate.outgoing, totals)
-        differences = self._add_updates(totals)
-        differences += self._add_receivers(Kind.SPARSE_DIFFERENCES, routes.gather.incoming)
-        self._add_senders(Kind.SPARSE_DIFFERENCES, routes.gather.outgoing, differences)
-        for port in differences if self._context.computes else ():
-            self._graph.add_task(self._apply_differences, [port.event], _LAST_PRIORITY)
+    def start_collective(self, request: RowRequest | None) -> None:
+        """Set the rows to fetch in the next collective, which replace those in the weights."""
+        assert request is None or self._fetches, f"a request with delivery = {self._delivery}"
+        self._request = request or row_requests.create_empty_request(self._context.layout)
+        self.delivery_checksums = []
 
-    def _list_frames(self, kind: Kind, hops_list: list[Hops]) -> list[tuple[FrameKey, Mask]]:
-        frames = []
-        for hops in hops_list:
-            peers, stages = (array[self._first_chunk :] for array in hops)
-            is_used = peers != NO_PEER
-            for stage, peer in set(
-                zip(stages[is_used].tolist(), peers[is_used].tolist(), strict=True)
-            ):
-                frames.append((FrameKey(kind, stage, peer), (stages == stage) & (peers == peer)))
-        return sorted(frames, key=lambda frame: frame[0])
+    def fetch_rows(self, step: int, request: RowRequest | None, tree: SummaryTree) -> None:
+        """Run a collective that only fetches request, from the committed state."""
 
-    def _add_receivers(self, kind: Kind, hops_list: list[Hops]) -> list[_Port]:
-        ports = []
-        for key, mask in self._list_frames(kind, hops_list):
-            ports.append(_Port(Decoded(key), mask))
-            run = functools.partial(self._decode, ports[-1], kind == Kind.SPARSE_DIFFERENCES)
-            self._graph.add_task(
-                run, [key], _FORWARD_PRIORITY, self._codec.compute_payload_limit(mask)
+        def summarize() -> Summary:
+            checksums = np.array([sum(self.delivery_checksums) & MASK_64], np.uint64)
+            return Summary(checksums.view(np.int64), NO_ROWS.values, None)
+
+        graph = Graph()
+        self.start_collective(request)
+        self.add_tasks(graph, updates=False)
+        tree.add_tasks(graph, summarize, shares_chunk_values=False)
+        self._context.dataflow.run(step, graph)
+        if tree.take_result().sums[0]:
+            raise ChecksumError(f"the embedding rows fetched for step {step} are not those served")
+
+    def add_tasks(self, graph: Graph, updates: bool) -> None:
+        """Add a step's tasks or, without updates, only those that fetch rows."""
+        context, routes = self._context, self._routes
+        if self._levels or routes.owned_chunks.any():
+            has_gradients = updates and context.computes
+            inputs = [get_layer_event(0), PEERS_READY] if has_gradients else []
+            graph.add_task(
+                functools.partial(self._start_sums, has_gradients), inputs, _FORWARD_PRIORITY
             )
-        return ports
+            for index in range(len(self._levels)):
+                self._add_level_tasks(graph, index)
+            summed = _Event("summed", len(self._levels))
+            if updates and routes.replica_targets:
+                targets = _group_by_mask(routes.replica_targets)
+                run = functools.partial(self._send_totals, targets)
+                graph.add_task(run, [summed], _FORWARD_PRIORITY)
+            run = functools.partial(self._finish_owned_rows, updates)
+            graph.add_task(run, [summed], _UPDATE_PRIORITY)
+            if updates and routes.owned_chunks.any():
+                graph.add_task(self._hash_owned_chunks, [_Event("updated", 0)], _LAST_PRIORITY)
+        for peer, mask in routes.replica_sources.items() if updates else ():
+            graph.add_task(
+                functools.partial(self._receive_totals, peer, mask),
+                [FrameKey(Kind.SPARSE_TOTAL, 0, peer)],
+                _UPDATE_PRIORITY,
+                self._codec.compute_payload_limit(mask),
+            )
 
-    def _add_gradient_source(self) -> _Port:
-        inputs = [get_layer_event(0), PEERS_READY]
-        self._graph.add_task(self._compute_gradients, inputs, _FORWARD_PRIORITY)
-        return _Port(
-            _GRADIENTS, np.ones(self._context.layout.chunk_count - self._first_chunk, bool)
-        )
+    def _add_level_tasks(self, graph: Graph, index: int) -> None:
+        level, codecs = self._levels[index], (self._codec, self._request_codec)
+        inputs: list[Hashable] = [_Event("kept", index)]
+        inputs += [FrameKey(Kind.SPARSE_PARTIAL, 0, peer) for peer in level.sources]
+        limit = _SUMS_SIZE.size + sum(c.compute_payload_limit(level.kept_chunks) for c in codecs)
+        graph.add_task(functools.partial(self._add_sums, index), inputs, _FORWARD_PRIORITY, limit)
 
-    def _add_root_sum(self, partials: list[_Port]) -> list[_Port]:
-        port = _Port("embedding totals", self._context.routes.is_root[self._first_chunk :])
-        events, filters = _connect_ports(partials, port.mask)
-        if len(events) == 1 and filters[0] is None:  # nothing to add or to select
-            return [_Port(events[0], port.mask)]
-        if events:
-            run = functools.partial(self._sum_total, port, filters)
-            self._graph.add_task(run, events, _FORWARD_PRIORITY)
-        return [port] if events else []
+        inputs = [_Event("returned", index + 1)]
+        inputs += [FrameKey(Kind.SPARSE_RETURN, 0, peer) for peer in level.targets]
+        limit = max(map(self._codec.compute_payload_limit, level.targets.values()), default=0)
+        run = self._merge_fetched_rows if self._fetches else self._merge_broadcast_rows
+        graph.add_task(functools.partial(run, index), inputs, _FORWARD_PRIORITY, limit)
+        if not self._fetches and level.targets:
+            graph.add_task(self._apply_broadcast_rows, [_Event("received", index)], _LAST_PRIORITY)
 
-    def _add_senders(self, kind: Kind, hops_list: list[Hops], ports: list[_Port]) -> None:
-        """Frames with the same chunks share one task, which encodes them once."""
-        groups: dict[bytes, tuple[Mask, list[FrameKey]]] = {}
-        for key, mask in self._list_frames(kind, hops_list):
-            groups.setdefault(mask.tobytes(), (mask, []))[1].append(key)
-        for mask, keys in groups.values():
-            events, filters = _connect_ports(ports, mask)
-            run = functools.partial(self._send, keys, filters)
-            self._graph.add_task(run, events, _FORWARD_PRIORITY)
-
-    def _add_updates(self, totals: list[_Port]) -> list[_Port]:
-        """Apply each total that this worker holds; return the ports of the differences."""
-        routes, ports = self._context.routes, []
-        is_reporter = routes.is_reporter[self._first_chunk :]
-        is_replica = routes.is_holder[self._first_chunk :] & ~is_reporter
-        for total in totals:
-            for reports, role in ((True, is_reporter), (False, is_replica)):
-                port = _Port(("differences", total.event, reports), total.mask & role)
-                if not port.mask.any():
-                    continue
-                events, filters = _connect_ports([total], port.mask)
-                run = functools.partial(self._apply_total, port, filters, reports)
-                self._graph.add_task(run, events, _UPDATE_PRIORITY)
-                ports.append(port)
-                if reports:
-                    run = functools.partial(
-                        self._hash_chunks, np.flatnonzero(port.mask) + self._first_chunk
-                    )
-                    self._graph.add_task(run, [port.event], _LAST_PRIORITY)
-        return ports
-
-    def _decode(self, port: _Port, are_differences: bool, inputs: list[Bytes]) -> None:
-        rows = self._codec.decode(inputs[0], port.mask, are_differences)
-        self._context.dataflow.signal(port.event, _Rows(rows, inputs[0]))
-
-    def _compute_gradients(self, _: list[Any]) -> None:
-        rows = self._context.trainer.get_embedding_gradients()
-        self._context.dataflow.signal(_GRADIENTS, _Rows(rows))
-        self._context.records.gradient_checksums.append(self._codec.compute_checksum(rows))
-
-    def _combine(self, filters: list[Mask | None], inputs: list[_Rows]) -> _Rows:
-        if len(inputs) == 1 and filters[0] is None:
-            return inputs[0]
-        parts = [
-            part.rows if mask is None else self._codec.select(part.rows, mask)
-            for part, mask in zip(inputs, filters, strict=True)
-        ]
-        return _Rows(self._codec.add(parts))
-
-    def _sum_total(self, port: _Port, filters: list[Mask | None], inputs: list[_Rows]) -> None:
-        self._context.dataflow.signal(port.event, self._combine(filters, inputs))
-
-    def _send(self, keys: list[FrameKey], filters: list[Mask | None], inputs: list[_Rows]) -> None:
-        rows, payload = self._combine(filters, inputs)
-        payload = self._codec.encode(rows) if payload is None else payload
-        for key in keys:
+    def _send(self, kind: Kind, peers: Iterable[int], payload: Bytes) -> None:
+        for peer in peers:
             failpoints.hit("ring.sparse")
-            self._context.send(key, payload)
+            self._context.send(FrameKey(kind, 0, peer), payload)
 
-    def _apply_total(
-        self, port: _Port, filters: list[Mask | None], reports: bool, inputs: list[_Rows]
-    ) -> None:
-        context, records, totals = (
-            self._context,
-            self._context.records,
-            self._combine(filters, inputs).rows,
+    # Up the levels.
+
+    def _start_sums(self, has_gradients: bool, _: list[Any]) -> None:
+        context, sums, requests = self._context, NO_ROWS, NO_ROWS
+        if has_gradients:
+            sums = context.trainer.get_embedding_gradients()
+            if self._fetches:
+                sums = row_requests.restore_row_numbers(context.layout, self._stored_request, sums)
+        if self._fetches:
+            requests = SparseRows(self._request.rows, np.ones_like(self._request.rows))
+        self._pass_up(0, _Partial(sums, requests))
+        context.records.gradient_checksums.append(self._codec.compute_checksum(sums))
+
+    def _pass_up(self, index: int, partial: _Partial) -> None:
+        """Send what other parts own at level index, and keep the rest."""
+        context = self._context
+        if index == len(self._levels):
+            context.dataflow.signal(_Event("summed", index), partial)
+            return
+        level, requests = self._levels[index], self._requests_up[index]
+        for peer, mask in level.targets.items():
+            selected = self._select_partial(partial, mask)
+            self._send(Kind.SPARSE_PARTIAL, [peer], self._encode_partial(selected))
+            requests[peer] = selected.requests
+        kept = self._select_partial(partial, level.kept_chunks)
+        context.dataflow.signal(_Event("kept", index), kept)
+
+    def _add_sums(self, index: int, inputs: list[Any]) -> None:
+        level, partials = self._levels[index], {self._context.rank: inputs[0]}
+        for peer, payload in zip(level.sources, inputs[1:], strict=True):
+            partials[peer] = _decode_from(peer, self._decode_partial, payload, level.kept_chunks)
+        self._requests_down[index] = {peer: part.requests for peer, part in partials.items()}
+        sums, requests = (list(parts) for parts in zip(*partials.values(), strict=True))
+        self._pass_up(index + 1, _Partial(self._codec.add(sums), self._request_codec.add(requests)))
+
+    def _select_partial(self, partial: _Partial, mask: Mask) -> _Partial:
+        return _Partial(
+            self._codec.select(partial.sums, mask),
+            self._request_codec.select(partial.requests, mask),
         )
-        checksums = records.reported_total_checksums if reports else records.replica_total_checksums
+
+    def _encode_partial(self, partial: _Partial) -> Bytes:
+        sums = self._codec.encode(partial.sums)
+        if not self._fetches:
+            return sums
+        requests = self._request_codec.encode(partial.requests)
+        parts = _SUMS_SIZE.pack(len(sums)), sums.data, requests.data
+        return np.frombuffer(bytearray().join(parts), np.uint8)
+
+    def _decode_partial(self, payload: Bytes, mask: Mask) -> _Partial:
+        if not self._fetches:
+            return _Partial(self._codec.decode(payload, mask, False), NO_ROWS)
+        if len(payload) < _SUMS_SIZE.size:
+            raise MalformedFrame(f"a payload of {len(payload)} bytes has no size of its sums")
+        stop = _SUMS_SIZE.size + min(_SUMS_SIZE.unpack_from(payload.data)[0], len(payload))
+        return _Partial(
+            self._codec.decode(payload[_SUMS_SIZE.size : stop], mask, False),
+            self._request_codec.decode(payload[stop:], mask, False),
+        )
+
+    # At the holders.
+
+    def _send_totals(self, targets: list[tuple[Mask, list[int]]], inputs: list[_Partial]) -> None:
+        for mask, peers in targets:
+            payload = self._codec.encode(self._codec.select(inputs[0].sums, mask))
+            self._send(Kind.SPARSE_TOTAL, peers, payload)
+
+    def _receive_totals(self, peer: int, mask: Mask, inputs: list[Bytes]) -> None:
+        totals = _decode_from(peer, self._codec.decode, inputs[0], mask, False)
+        self._apply_totals(totals, is_owner=False)
+
+    def _finish_owned_rows(self, updates: bool, inputs: list[_Partial]) -> None:
+        context, (totals, requests), level_count = self._context, inputs[0], len(self._levels)
+        if self._delivery is RowDelivery.TOTALS:
+            self._broadcast_rows(level_count, totals)
+        differences = self._apply_totals(totals, is_owner=True) if updates else NO_ROWS
+        if self._delivery is RowDelivery.DIFFERENCES:
+            self._broadcast_rows(level_count, differences)
+        elif self._fetches:
+            state = context.held_state.describe_arrays(context.dataflow.step)
+            values = row_requests.read_compute_rows(context.layout, state, requests.rows)
+            rows = SparseRows(requests.rows, values)
+            self.delivery_checksums.append(self._codec.compute_checksum(rows, requests.values))
+            self._answer_requests(level_count, rows)
+        context.dataflow.signal(_Event("updated", 0))
+
+    def _apply_totals(self, totals: SparseRows, is_owner: bool) -> SparseRows:
+        """Update the held rows. Return their differences, if anybody copies the tables."""
+        context, records = self._context, self._context.records
+        checksums = (
+            records.reported_total_checksums if is_owner else records.replica_total_checksums
+        )
         checksums.append(self._codec.compute_checksum(totals))
+        for mask in self._routes.missing_replicas if is_owner else ():
+            missing_totals = self._codec.select(totals, mask)
+            records.replica_total_checksums.append(self._codec.compute_checksum(missing_totals))
+        uses_differences = context.computes and self._delivery is RowDelivery.TOTALS
+        uses_differences |= is_owner and not self._fetches
         differences = context.held_state.apply_sparse(
-            context.dataflow.step, totals, context.computes or reports, context.pool.get_context()
+            context.dataflow.step, totals, uses_differences, context.pool.get_context()
         )
         failpoints.hit("ring.update")
-        if differences is not None:
-            differences = self._codec.drop_zero_rows(differences)
-            if reports:
-                records.reported_difference_checksums.append(
-                    self._codec.compute_checksum(differences)
-                )
-            context.dataflow.signal(port.event, _Rows(differences))
+        if differences is None:
+            return NO_ROWS
+        differences = self._codec.drop_zero_rows(differences)
+        checksum = self._add_differences(differences)
+        if is_owner:
+            self.delivery_checksums.append(checksum * self._copy_count)
+        return differences
 
-    def _hash_chunks(self, chunk_indices: Int64Array, _: list[Any]) -> None:
-        self._context.hash_chunks(chunk_indices)
+    def _add_differences(self, differences: SparseRows) -> int:
+        context, checksum = self._context, self._codec.compute_checksum(differences)
+        if context.computes:
+            context.weights.add_embedding_differences(differences)
+            self.delivery_checksums.append(-checksum)
+        return checksum
 
-    def _apply_differences(self, inputs: list[_Rows]) -> None:
-        self._context.weights.add_embedding_differences(inputs[0].rows)
-        checksum = self._codec.compute_checksum(inputs[0].rows)
-        self._context.records.applied_difference_checksums.append(checksum)
+    def _hash_owned_chunks(self, _: list[Any]) -> None:
+        self._context.hash_chunks(np.flatnonzero(self._routes.owned_chunks) + self._first_chunk)
+
+    # Down the levels.
+
+    def _answer_requests(self, index: int, rows: SparseRows) -> None:
+        """rows has all that this worker requested at level index. Serve the level before."""
+        context = self._context
+        if index == 0:
+            self.delivery_checksums.append(-self._codec.compute_checksum(rows))
+            row_requests.store_fetched_rows(
+                context.layout, context.weights, self._request, rows.values
+            )
+            self._stored_request = self._request
+            return
+        requests = self._requests_down[index - 1]
+        for peer in self._levels[index - 1].sources:
+            values = self._codec.look_up(rows, requests[peer].rows).values
+            self._send(Kind.SPARSE_RETURN, [peer], values)
+        kept = self._codec.look_up(rows, requests[context.rank].rows)
+        context.dataflow.signal(_Event("returned", index), kept)
+
+    def _merge_fetched_rows(self, index: int, inputs: list[Any]) -> None:
+        parts = inputs[:1]
+        for peer, values in zip(self._levels[index].targets, inputs[1:], strict=True):
+            rows = self._requests_up[index][peer].rows
+            if len(values) != self._codec.count_values(rows):
+                raise LinkError(peer, f"{len(values)} bytes are not the {len(rows)} requested rows")
+            parts.append(SparseRows(rows, values))
+        self._answer_requests(index, self._codec.add(parts))
+
+    def _broadcast_rows(self, index: int, rows: SparseRows) -> None:
+        """rows has all of this worker's part at the level before index. Send it to the others."""
+        if index == 0:
+            return
+        if sources := self._levels[index - 1].sources:
+            self._send(Kind.SPARSE_RETURN, sources, self._codec.encode(rows))
+        self._context.dataflow.signal(_Event("returned", index), rows)
+
+    def _merge_broadcast_rows(self, index: int, inputs: list[Any]) -> None:
+        targets, are_differences = (
+            self._levels[index].targets,
+            self._delivery is RowDelivery.DIFFERENCES,
+        )
+        parts = [
+            _decode_from(peer, self._codec.decode, payload, mask, are_differences)
+            for (peer, mask), payload in zip(targets.items(), inputs[1:], strict=True)
+        ]
+        if index:
+            self._broadcast_rows(index, self._codec.add([inputs[0], *parts]))
+        self._context.dataflow.signal(_Event("received", index), parts)
+
+    def _apply_broadcast_rows(self, inputs: list[list[SparseRows]]) -> None:
+        for rows in inputs[0]:
+            if self._delivery is RowDelivery.TOTALS:
+                self._apply_totals(rows, is_owner=False)
+            else:
+                self._add_differences(rows)
 
 
-def _connect_ports(ports: list[_Port], mask: Mask) -> tuple[list[Hashable], list[Mask | None]]:
-    """Return the events of the ports that overlap mask, and mask for those that exceed it."""
-    used = [port for port in ports if (port.mask & mask).any()]
-    filters = [mask if (port.mask & ~mask).any() else None for port in used]
-    return [port.event for port in used], filters
+def _decode_from(peer: int, decode: Callable[..., Value], *arguments: Any) -> Value:
+    """Return decode(*arguments). A task has several frames, so name the sender of a bad one."""
+    try:
+        return decode(*arguments)
+    except MalformedFrame as error:
+        raise LinkError(peer, str(error)) from error
+
+
+def _group_by_mask(masks: dict[int, Mask]) -> list[tuple[Mask, list[int]]]:
+    """Return each distinct mask with its peers, so that their frame is encoded once."""
+    groups: dict[bytes, tuple[Mask, list[int]]] = {}
+    for peer, mask in masks.items():
+        groups.setdefault(mask.tobytes(), (mask, []))[1].append(peer)
+    return list(groups.values())

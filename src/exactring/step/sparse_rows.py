@@ -8,35 +8,51 @@ from numpy.typing import NDArray
 
 from exactring.codec import packing
 from exactring.codec.packing import MalformedFrame
-from exactring.collective.routes import Mask
 from exactring.job.arrays import Bytes, Int64Array, SparseRows
 from exactring.job.layout import Layout
 from exactring.kernels.jit import compile_kernel, inline_kernel
 from exactring.kernels.random import draw_bits
+from exactring.step.sparse_routes import Mask
 
 _PREFIX = struct.Struct("<QQ")  # row count, bytes of the packed row gaps
 _VALUE_TYPES = ("int64", "uint8")
 _NO_ROW = np.iinfo(np.int64).max
+_NO_COUNTS = np.empty(0, np.int64)
 
 
 class RowCodec:
-    """Operations on SparseRows of int64 sums or uint8 differences.
+    """Operations on SparseRows of int64 sums or counts, or of uint8 differences or weights.
 
     A mask has one flag per embedding chunk.
     """
 
-    def __init__(self, layout: Layout) -> None:
+    def __init__(self, layout: Layout, has_counts: bool = False) -> None:
+        """If has_counts, each row has one value instead of one per column of its table."""
         first = layout.dense_chunk_count
         self._chunk_starts = layout.embedding_chunk_row_starts.astype(np.int64)
         self._chunk_widths = np.ascontiguousarray(layout.chunk_table[first:, 4])
-        self._chunk_value_counts = layout.chunk_value_counts[first:]
         self._table_starts = layout.embedding_row_starts.astype(np.int64)
         self._table_widths = layout.embedding_widths
+        if has_counts:
+            self._chunk_widths = np.ones_like(self._chunk_widths)
+            self._table_widths = np.ones_like(self._table_widths)
+        self._chunk_value_counts = np.diff(self._chunk_starts) * self._chunk_widths
         column_count = int(self._table_widths.max(initial=0))
         self._column_keys = _draw_column_keys(column_count)
 
     def select(self, rows: SparseRows, mask: Mask) -> SparseRows:
+        if not len(rows.rows):
+            return rows
         return SparseRows(*_select_rows(*rows, mask, self._chunk_starts, self._chunk_widths))
+
+    def look_up(self, known: SparseRows, rows: Int64Array) -> SparseRows:
+        """Return the uint8 values of rows, which are a sorted subset of known.rows."""
+        if len(rows) == len(known.rows):
+            return known
+        return SparseRows(rows, _look_up_rows(*known, rows, self._table_starts, self._table_widths))
+
+    def count_values(self, rows: Int64Array) -> int:
+        return _count_values(rows, self._table_starts, self._table_widths)
 
     def add(self, parts: list[SparseRows]) -> SparseRows:
         filled = [part for part in parts if len(part.rows)]
@@ -49,9 +65,13 @@ class RowCodec:
     def drop_zero_rows(self, differences: SparseRows) -> SparseRows:
         return SparseRows(*_drop_zero_rows(*differences, self._table_starts, self._table_widths))
 
-    def compute_checksum(self, rows: SparseRows) -> int:
-        """Return a checksum that is linear in the values, however the rows are grouped."""
-        return _checksum_rows(*rows, self._table_starts, self._table_widths, self._column_keys)
+    def compute_checksum(self, rows: SparseRows, counts: Int64Array = _NO_COUNTS) -> int:
+        """Return a checksum that is linear in the values, however the rows are grouped.
+
+        counts, if given, multiplies each row.
+        """
+        tables = self._table_starts, self._table_widths
+        return _checksum_rows(*rows, counts, *tables, self._column_keys)
 
     def compute_payload_limit(self, mask: Mask) -> int:
         value_count = int(self._chunk_value_counts[mask].sum())
@@ -205,25 +225,60 @@ def _add_rows(
 
 
 @compile_kernel(
-    [f"uint64(int64[::1], {t}[::1], int64[::1], int64[::1], uint64[::1])" for t in _VALUE_TYPES]
+    [f"u8(i8[::1], {t}[::1], i8[::1], i8[::1], i8[::1], u8[::1])" for t in _VALUE_TYPES]
 )
 def _checksum_rows(
     rows: Int64Array,
     values: NDArray[Any],
+    counts: Int64Array,
     table_starts: Int64Array,
     table_widths: Int64Array,
     column_keys: NDArray[np.uint64],
 ) -> int:
     checksum, table, start = np.uint64(0), 0, 0
-    for row in rows:
+    for index, row in enumerate(rows):
         while table_starts[table + 1] <= row:
             table += 1
         row_sum = np.uint64(0)
         for column in range(table_widths[table]):
             row_sum += np.uint64(values[np.uint64(start + column)]) * column_keys[column]
+        row_sum *= np.uint64(counts[index] if len(counts) else 1)
         checksum += row_sum * (draw_bits(np.uint64(2), row) | np.uint64(1))
         start += table_widths[table]
     return checksum  # type: ignore[return-value]
+
+
+@compile_kernel("int64(int64[::1], int64[::1], int64[::1])")
+def _count_values(rows: Int64Array, table_starts: Int64Array, table_widths: Int64Array) -> int:
+    value_count = start = 0
+    for table, width in enumerate(table_widths):
+        stop = _find_row(rows, start, len(rows), table_starts[table + 1])
+        value_count, start = value_count + (stop - start) * width, stop
+    return value_count
+
+
+@compile_kernel("uint8[::1](int64[::1], uint8[::1], int64[::1], int64[::1], int64[::1])")
+def _look_up_rows(
+    known_rows: Int64Array,
+    known_values: Bytes,
+    rows: Int64Array,
+    table_starts: Int64Array,
+    table_widths: Int64Array,
+) -> Bytes:
+    values = np.empty(_count_values(rows, table_starts, table_widths), np.uint8)
+    index = start = known_start = table = 0
+    for row in known_rows:
+        if index == len(rows):
+            break
+        while table_starts[table + 1] <= row:
+            table += 1
+        width = table_widths[table]
+        if row == rows[index]:
+            _copy(values, start, known_values, known_start, width)
+            index, start = index + 1, start + width
+        known_start += width
+    assert index == len(rows), "rows is not a subset of known_rows"
+    return values
 
 
 @compile_kernel("(int64[::1], uint8[::1], int64[::1], int64[::1])")

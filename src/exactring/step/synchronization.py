@@ -27,9 +27,8 @@ class Synchronizer:
     def __init__(self, context: RingContext, tree: SummaryTree) -> None:
         self._context, self._tree = context, tree
         layout = context.layout
-        self._segments = cut_segments(
-            context.plan, layout.chunk_compute_byte_counts, _SEGMENT_BYTES
-        )
+        byte_counts = layout.chunk_compute_byte_counts[: context.copied_chunk_count]
+        self._segments = cut_segments(context.plan, byte_counts, _SEGMENT_BYTES)
         self.payload_limits: dict[tuple[int, int], int] = {
             (Kind.REPAIR, segment.item): _SEGMENT_BYTES for segment in self._segments
         }
@@ -59,7 +58,7 @@ class Synchronizer:
 
     def _compare_checksums(self, step: int) -> Result:
         context, graph = self._context, Graph()
-        own_chunks = np.arange(context.layout.chunk_count if context.computes else 0)
+        own_chunks = np.arange(context.copied_chunk_count if context.computes else 0)
         for run, indices in (
             (self._inspect_state, context.reported_chunks),
             (self._inspect_weights, own_chunks),
@@ -82,8 +81,9 @@ class Synchronizer:
         )
 
     def _inspect_state(self, chunk_indices: Int64Array, _: list[Any]) -> None:
-        compute_bytes = self._context.held_state.get_compute_bytes(chunk_indices)
-        self._state_checksums[chunk_indices] = self._compute_checksums(chunk_indices, compute_bytes)
+        copied = chunk_indices[chunk_indices < self._context.copied_chunk_count]
+        compute_bytes = self._context.held_state.get_compute_bytes(copied)
+        self._state_checksums[copied] = self._compute_checksums(copied, compute_bytes)
         self._context.hash_chunks(chunk_indices)
 
     def _inspect_weights(self, chunk_indices: Int64Array, _: list[Any]) -> None:

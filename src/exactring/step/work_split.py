@@ -27,11 +27,14 @@ class WorkSplit:
         total, count = int(self._shares.sum()), self._sample_count
         return before * count // total, (before + share) * count // total
 
-    def record_times(self, compute_times_us: Int64Array, busy_times_us: Int64Array) -> None:
+    def record_times(
+        self, sample_counts: Int64Array, compute_times_us: Int64Array, busy_times_us: Int64Array
+    ) -> None:
         """Move the shares toward equal busy times: quickly at first, then slowly, to ignore noise.
 
         A busy time also has the work that does not shrink with a slice, such as packing, TLS and
         updates. A compute time has only the work on samples, so it tells a worker's speed.
+        sample_counts are those of the measured step, whose slices were cut up to three steps ago.
         """
         self._step_count += 1
         if not self._adapts or self._step_count == 1:  # the first step faults its memory in
@@ -39,9 +42,13 @@ class WorkSplit:
         times = np.maximum(busy_times_us[self._computes], 1)
         shares, threads = self._shares[self._computes], self._thread_counts[self._computes]
         damping = min(1 + self._step_count // 3, _MAX_DAMPING)
-        speeds = shares / threads / np.maximum(compute_times_us[self._computes], 1)
+        measured_shares = (
+            np.maximum(sample_counts[self._computes], 1) * shares.sum() // self._sample_count
+        )
+        speeds = measured_shares / threads / np.maximum(compute_times_us[self._computes], 1)
         self._speeds += (speeds / np.median(speeds) - self._speeds) / damping
-        targets = np.clip(shares * (times.sum() // len(times)) // times, shares // 2, shares * 2)
+        targets = measured_shares * (times.sum() // len(times)) // times
+        targets = np.clip(targets, measured_shares // 2, measured_shares * 2)
         shares = shares + (targets - shares) // damping
         shares = shares * (threads.sum() * _UNIT) // shares.sum()
         self._shares[self._computes] = np.clip(shares, threads * _UNIT // 8, threads * _UNIT * 4)

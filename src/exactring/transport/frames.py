@@ -24,7 +24,7 @@ class Kind(IntEnum):
     DENSE_DIFFERENCES = 5
     SPARSE_PARTIAL = 6
     SPARSE_TOTAL = 7
-    SPARSE_DIFFERENCES = 8
+    SPARSE_RETURN = 8
     SUMMARY = 9
     RESULT = 10
     REPAIR = 11

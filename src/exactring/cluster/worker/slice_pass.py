@@ -1,13 +1,16 @@
-"""Running a worker's slice of one step forward, and accounting for the records that it read."""
+"""Reading a worker's slices ahead, running one forward, and accounting for its records."""
 
 import time
+from concurrent.futures import Future
 
 import numpy as np
 
 from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.resources import Resources
 from exactring.job.arrays import Batch, Int64Array
+from exactring.job.layout import Layout
 from exactring.numerics.sampling.schedule import compute_index_digest
+from exactring.step.row_requests import RowRequest, renumber_categories
 
 # A slow disk is not a stuck one, so the watchdog sees progress at least this often.
 _RECORDS_PER_READ_AND_THREAD = 256
@@ -26,14 +29,23 @@ class SlicePass:
         self._prefetched: Batch | None = None
         self._read_indices = [self._indices[:0]]
         self.forward_time_s = 0.0
+        self.is_started = False
+        self.row_request: RowRequest | None = None
 
     def prefetch_records(self) -> None:
         """Read the first records, on any thread. It does not use the trainer."""
         if self._positions:
             self._prefetched = self._read_records(self._positions[:_MAX_PREFETCHED_COUNT])
 
+    def build_row_request(self, layout: Layout) -> None:
+        """Like prefetch_records, but read all, and set row_request to their embedding rows."""
+        if self._positions:
+            batch = self._read_records(self._positions)
+            self._prefetched, self.row_request = renumber_categories(layout, batch)
+
     def start_slice(self) -> None:
         started_at_s, positions = time.monotonic(), self._positions
+        self.is_started = True
         self._engine.trainer.start_slice(
             self._step, positions.start, positions.stop, self._read_batch
         )
@@ -71,3 +83,50 @@ class SlicePass:
     def _get_indices(self, positions: range) -> Int64Array:
         start = positions.start - self._positions.start
         return self._indices[start : start + len(positions)]
+
+
+class SliceQueue:
+    """The slices of consecutive steps. Each gets the value of positions at its first mention.
+
+    All computing workers must therefore mention a step first at the same point of the same step.
+    """
+
+    def __init__(
+        self,
+        engine: Engine,
+        resources: Resources,
+        layout: Layout,
+        positions: range,
+        fetches_rows: bool,
+    ) -> None:
+        self._engine, self._resources, self._layout = engine, resources, layout
+        self._fetches_rows = fetches_rows
+        self.positions = positions
+        self._slices: dict[int, SlicePass] = {}
+        self._prefetches: dict[int, Future[SlicePass]] = {}
+
+    def get_slice(self, step: int, cursor: int) -> SlicePass:
+        """Return the slice of step. cursor is the data cursor after the step before."""
+        if step in self._prefetches:
+            self._slices[step] = self._prefetches.pop(step).result()
+        elif step not in self._slices:
+            self._slices[step] = self._read_slice(step, cursor, self.positions, is_ahead=False)
+        return self._slices[step]
+
+    def prefetch_slice(self, step: int, cursor: int) -> None:
+        """Start reading the slice of step on another thread."""
+        positions = self.positions
+        self._prefetches[step] = self._resources.pool.start_task(
+            lambda: self._read_slice(step, cursor, positions, is_ahead=True)
+        )
+
+    def forget_slice(self, step: int) -> None:
+        del self._slices[step]
+
+    def _read_slice(self, step: int, cursor: int, positions: range, is_ahead: bool) -> SlicePass:
+        slice_pass = SlicePass(self._engine, self._resources, step, cursor, positions)
+        if self._fetches_rows:
+            slice_pass.build_row_request(self._layout)
+        elif is_ahead:
+            slice_pass.prefetch_records()
+        return slice_pass

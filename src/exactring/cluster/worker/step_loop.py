@@ -12,7 +12,7 @@ from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.retained_state import RetainedTrainingState
 from exactring.cluster.worker.saving import Saver, Vote, combine_votes, is_save_due
-from exactring.cluster.worker.slice_pass import SlicePass
+from exactring.cluster.worker.slice_pass import SlicePass, SliceQueue
 from exactring.errors import MismatchError
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout
@@ -58,7 +58,8 @@ class StepLoop:
         # they must cut its batch by the same split.
         self._computes = thread_counts[start.rank] > 0
         self._is_only_trainer = self._runs_ahead = np.count_nonzero(thread_counts) == 1
-        self._next_slice: SlicePass | None = None
+        positions = range(*self._split.get_slice(start.rank))
+        self._slices = SliceQueue(engine, resources, layout, positions, ring.fetches_rows)
 
     def check_weights(self) -> None:
         """With all other workers, repair the compute weights and check the master weights."""
@@ -130,11 +131,13 @@ class StepLoop:
     def _run_step(self, step: int) -> tuple[str | None, Vote]:
         """Apply step, or leave the state as it was and return why the step overflows."""
         job, previous = self._plan.job, self._memory.entries[-1]
-        if (slice_pass := self._next_slice) is None:
-            slice_pass = self._select_slice(step, previous.data_cursor)
+        slice_pass = self._slices.get_slice(step, previous.data_cursor)
+        if self._ring.fetches_rows and step == self._plan.step + 1:
+            self._ring.fetch_rows(step, slice_pass.row_request)
+        if not slice_pass.is_started:
             slice_pass.start_slice()
-        samples, self._next_slice = slice_pass.samples, None
-        outcome = self._exchange_step(step, slice_pass)
+        samples, outcome = slice_pass.samples, self._exchange_step(step, slice_pass)
+        self._slices.forget_slice(step)
         failpoints.hit("step.before_commit")
         worker_reports = outcome.worker_reports
         processed = (
@@ -159,15 +162,12 @@ class StepLoop:
         )
         self._memory.commit_step(link_entry(job, previous, entry), self._start.generation)
         self._split.record_times(
-            worker_reports[:, _COMPUTE_TIME_US], worker_reports[:, _BUSY_TIME_US]
+            *worker_reports.T[[_SAMPLE_COUNT, _COMPUTE_TIME_US, _BUSY_TIME_US]]
         )
+        self._slices.positions = range(*self._split.get_slice(self._start.rank))
         is_short = worker_reports[:, _COMPUTE_TIME_US].max() < _MAX_RUN_AHEAD_COMPUTE_TIME_US
         self._runs_ahead = self._is_only_trainer or is_short
         return None, combine_votes(worker_reports[:, _VOTE])
-
-    def _select_slice(self, step: int, cursor: int) -> SlicePass:
-        positions = range(*self._split.get_slice(self._start.rank))
-        return SlicePass(self._engine, self._resources, step, cursor, positions)
 
     def _exchange_step(self, step: int, slice_pass: SlicePass) -> StepOutcome:
         started_at_s = time.monotonic()
@@ -181,16 +181,18 @@ class StepLoop:
             note = [*slice_pass.summarize_reads(), *times_us, self._cast_vote()]
             return np.array(note, np.uint64).view(np.int64)
 
-        def prefetch_next() -> SlicePass:
-            next_slice = self._select_slice(step + 1, slice_pass.samples.next_cursor)
-            next_slice.prefetch_records()
-            return next_slice
+        def get_next_slice() -> SlicePass:
+            return self._slices.get_slice(step + 1, slice_pass.samples.next_cursor)
 
-        def start_next() -> None:
-            self._next_slice = prefetch.result()
-            self._next_slice.start_slice()
-
-        if not (self._computes and self._runs_ahead) or step == self._plan.last_step:
+        if not self._computes or step == self._plan.last_step:
             return self._ring.run_step(step, write_note)
-        prefetch = self._resources.pool.start_task(prefetch_next)
-        return self._ring.run_step(step, write_note, start_next)
+        next_request = None
+        if self._ring.fetches_rows:  # the request leaves with this step's first frames
+            next_slice = get_next_slice()
+            next_request = next_slice.row_request
+            if step + 2 <= self._plan.last_step:
+                self._slices.prefetch_slice(step + 2, next_slice.samples.next_cursor)
+        elif self._runs_ahead:
+            self._slices.prefetch_slice(step + 1, slice_pass.samples.next_cursor)
+        start_next = (lambda: get_next_slice().start_slice()) if self._runs_ahead else None
+        return self._ring.run_step(step, write_note, start_next, next_request)
