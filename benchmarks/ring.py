@@ -13,6 +13,7 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
+from typing import get_args
 
 import numpy as np
 
@@ -20,7 +21,8 @@ from benchmarks.workloads import WORKLOADS, write_job_file
 from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.worker.allocator import configure_allocator
-from exactring.collective import routes
+from exactring.collective import offset_trees
+from exactring.collective.plan import Collective
 from exactring.ingest.job_loading import load_job
 from exactring.step import dense_flow
 from tests.support.rings import RingWorker, build_members, build_plan
@@ -56,7 +58,14 @@ def run_worker(rank, job_path, members, options, credentials, ports, barrier, re
     replica_count = options.replicas
     if replica_count != "all":
         replica_count = min(int(replica_count), len({member.machine for member in members}))
-    plan = build_plan(members, worker.layout.chunk_count, replica_count, options.shape, 120.0)
+    plan = build_plan(
+        members,
+        worker.layout.chunk_count,
+        replica_count,
+        options.collective,
+        120.0,
+        factor_group_size=options.factor_group_size,
+    )
     worker.initialize_state(plan)
     if rank == 0 and options.link_mbit:
         limit_incoming_rates(ports, options.link_mbit)
@@ -117,10 +126,10 @@ def parse_options():
     parser.add_argument("--steps", type=int, default=20)
     parser.add_argument("--warmup-steps", type=int, default=10)
     parser.add_argument("--replicas", default="3", help='a count, or "all"')
-    parser.add_argument("--shape", choices=["auto", "rings", "flat"], default="auto")
-    parser.add_argument("--ring-size", type=int, default=routes.RING_SIZE)
-    parser.add_argument("--machine-group-size", type=int, default=routes.MACHINE_GROUP_SIZE)
-    parser.add_argument("--worker-group-size", type=int, default=routes.WORKER_GROUP_SIZE)
+    parser.add_argument("--collective", choices=get_args(Collective), default="ring")
+    parser.add_argument("--ring-size", type=int, default=offset_trees.RING_SIZE)
+    parser.add_argument("--stripes", type=int, default=offset_trees.STRIPE_COUNT)
+    parser.add_argument("--factor-group-size", type=int, help="machines; 0 sends only sums")
     parser.add_argument("--waves", type=int, default=dense_flow.WAVE_COUNT)
     parser.add_argument("--learning-rate", help="a small one keeps all units active: more bytes")
     parser.add_argument("--link-mbit", type=int, help="caps what each worker receives; needs root")
@@ -131,8 +140,7 @@ def parse_options():
 
 def main():
     options = parse_options()
-    routes.RING_SIZE, routes.WORKER_GROUP_SIZE = options.ring_size, options.worker_group_size
-    routes.MACHINE_GROUP_SIZE = options.machine_group_size
+    offset_trees.RING_SIZE, offset_trees.STRIPE_COUNT = options.ring_size, options.stripes
     dense_flow.WAVE_COUNT = options.waves
     if options.link_mbit:
         enter_network_namespace()

@@ -67,7 +67,9 @@ def test_placement_has_the_replica_count_that_a_new_leader_expects(replicas, exp
 def test_all_workers_of_a_machine_share_its_dense_traffic(rank):
     members = build_members([8] * 64)
     ring_members = tuple(RingMember(member.machine, "host", 0, 1, True) for member in members)
-    routes = compute_routes(RingPlan("run", 1, ring_members, place_fresh(members), "auto", 5), rank)
+    routes = compute_routes(
+        RingPlan("run", 1, ring_members, place_fresh(members), "direct", 5), rank
+    )
     peers = np.array([hops.peers[: LAYOUT.dense_chunk_count] for hops in routes.reduce.outgoing])
     remote_count = np.count_nonzero((peers != NO_PEER) & (peers // 8 != rank // 8))
     assert remote_count <= 1.5 * LAYOUT.dense_chunk_count / 8

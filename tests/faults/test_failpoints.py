@@ -29,7 +29,14 @@ def trigger_failpoint(scenario, name, action="kill"):
 @pytest.mark.slow
 @pytest.mark.parametrize("failpoint", RING_FAILPOINTS)
 @pytest.mark.parametrize(
-    "options", [("--machines", 4, "--flat-ring"), ("--machines", 2)], ids=["flat", "nested"]
+    "options",
+    [
+        ("--machines", 4, "--flat-ring"),
+        ("--machines", 2),
+        ("--machines", 4),
+        ("--machines", 4, "--collective", "direct"),
+    ],
+    ids=["flat", "nested", "ring", "direct"],
 )
 def test_worker_is_killed_at_each_hop(create_train_run, options, failpoint):
     """A worker meets each segment at another hop, so its n-th hit in a step selects the hop."""

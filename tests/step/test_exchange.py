@@ -7,7 +7,7 @@ from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.data.source import open_source
 from exactring.kernels.threads import ThreadPool
-from exactring.step import dense_flow, frame_coalescer
+from exactring.step import dense_flow
 from exactring.step.local_trainer import LocalTrainer
 from tests.support.jobs import build_job
 from tests.support.rings import start_cluster
@@ -15,6 +15,7 @@ from tests.support.rings import start_cluster
 STEP_COUNT = 3
 JOBS = {
     "mixed": build_job(hidden_sizes=(300, 530), categorical_cardinalities=(50, 140_000, 7)),
+    "sampled": build_job(hidden_sizes=(530, 1, 300), numerics_version=2, global_batch_size=3000),
     "dense": build_job(categorical_cardinalities=(), global_batch_size=3),
 }
 
@@ -61,9 +62,9 @@ def check_training(job_name, machines, **options):
         (["ccc", "cc", "cc"], {"replica_count": 3}),
         (["ccccccc", "c", "cc"], {}),
         (["c"] * 13, {"replica_count": 3}),
-        (["cccccc", "cc", "c", "c"], {"shape": "rings", "replica_count": 3}),
-        (["ccc", "cc", "cc"], {"shape": "flat"}),
-        (["ccc", "cc", "h"], {"shape": "flat", "replica_count": "all"}),
+        (["cccccc", "cc", "c", "c"], {"collective": "direct", "replica_count": 3}),
+        (["ccc", "cc", "cc"], {"collective": "flat-ring"}),
+        (["ccc", "cc", "h"], {"collective": "flat-ring", "replica_count": "all"}),
         (["ccc", "cc"], {"replica_count": "all"}),
     ],
     ids=str,
@@ -72,8 +73,28 @@ def test_every_ring_shape_equals_one_process(machines, options):
     check_training("mixed", machines, **options)
 
 
+@pytest.mark.parametrize(
+    ("machines", "group_size", "options"),
+    [
+        (["c"] * 13, 0, {"replica_count": 3}),
+        (["c"] * 13, 4, {"replica_count": 3}),
+        (["c"] * 7, 7, {"collective": "direct"}),
+        (["c"] * 5, 2, {"thread_count": 3}),
+        (["cccc", "h"], 1, {}),
+        (["ccc", "ccc", "ccc"], 1, {}),
+        (["ccccc", "c", "hcc", "h", "ccc", "cc"], 2, {"replica_count": 3}),
+        (["cc", "h", "ccc"], 2, {"replica_count": "all"}),
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize("job_name", ["mixed", "sampled"])
+def test_every_factor_group_equals_one_process(job_name, machines, group_size, options):
+    check_training(job_name, machines, factor_group_size=group_size, **options)
+
+
 def test_fewer_samples_and_chunks_than_workers():
     check_training("dense", ["cccc", "cccc", "ccc"], replica_count=3)
+    check_training("dense", ["cccc", "cccc", "ccc"], replica_count=3, factor_group_size=3)
 
 
 @pytest.mark.parametrize(("machines", "thread_count"), [(["cc", "c", "c"], 1), (["c", "c"], 4)])
@@ -86,5 +107,5 @@ def test_training_over_tls(tmp_path, machines, thread_count):
 def test_many_waves_and_frames(monkeypatch):
     monkeypatch.setattr(dense_flow, "_MIN_WAVE_VALUE_COUNT", 1)
     monkeypatch.setattr(dense_flow, "_BATCH_VALUES_PER_THREAD", 10_000)
-    monkeypatch.setattr(frame_coalescer, "MAX_FRAME_VALUE_COUNT", 20_000)
+    monkeypatch.setattr(dense_flow, "_MAX_FRAME_VALUE_COUNT", 20_000)
     check_training("mixed", ["ccc", "c", "cc"], thread_count=2, replica_count=3)

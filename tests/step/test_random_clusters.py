@@ -35,8 +35,13 @@ def draw_cluster(generator, job):
         for member in build_members(machines)
     ]
     replica_count = generator.choice([2, min(3, len(machines)), "all"])
-    shape = generator.choice(["auto", "auto", "flat"])
-    cluster = RingCluster(job, members, replica_count=replica_count, shape=shape)
+    cluster = RingCluster(
+        job,
+        members,
+        replica_count=replica_count,
+        collective=generator.choice(["ring", "ring", "direct", "flat-ring"]),
+        factor_group_size=generator.choice([None, 0, 1, 2, 4]),
+    )
     for worker in cluster.workers:
         options = generator.choice([None, 97, 300]), generator.choice([None, True, False])
         worker.trainer = SliceTrainer(job, worker.layout, worker.weights, worker.pool, *options)

@@ -11,9 +11,8 @@ import pytest
 
 from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_tls_contexts
-from exactring.codec.packing import pack_values, unpack_values
+from exactring.codec.packing import MalformedFrame, pack_values, unpack_values
 from exactring.step import sparse_routes
-from exactring.step.frame_coalescer import FrameCoalescer
 from exactring.transport import link_io
 from exactring.transport.endpoint import make_generation_key
 from exactring.transport.errors import ChecksumError, LinkError, RingAborted, RingError
@@ -27,8 +26,10 @@ MACHINES = ["cc", "c", "c", "h"]
 
 
 @pytest.fixture
-def cluster():
-    with start_cluster(JOB, MACHINES) as cluster:
+def cluster(request):
+    """A parameter is the size of the factor groups."""
+    group_size = getattr(request, "param", None)
+    with start_cluster(JOB, MACHINES, factor_group_size=group_size) as cluster:
         yield cluster
 
 
@@ -71,6 +72,7 @@ def check_recovery(cluster, expected_digest):
     assert {outcome.digest for outcome in outcomes} == {expected_digest}
 
 
+@pytest.mark.parametrize("cluster", [0, 1, 3], indirect=True)
 def test_an_abort_at_every_frame_is_recovered(cluster, expected_digest):
     victim, keys = cluster.workers[2], []
 
@@ -78,7 +80,9 @@ def test_an_abort_at_every_frame_is_recovered(cluster, expected_digest):
         keys.append(header.key)
         send(header, payload)
 
-    with start_cluster(JOB, MACHINES) as rehearsal:
+    with start_cluster(
+        JOB, MACHINES, factor_group_size=cluster.plan.factor_group_size
+    ) as rehearsal:
         intercept_frames(rehearsal.workers[victim.rank], record_key)
         rehearsal.run_all(lambda worker: worker.run_step(1))
     assert {key.kind for key in keys} >= {Kind.DENSE_PARTIAL, Kind.SPARSE_RETURN, Kind.SUMMARY}
@@ -95,31 +99,56 @@ def test_an_abort_at_every_frame_is_recovered(cluster, expected_digest):
     check_recovery(cluster, expected_digest)
 
 
+def double_part(payload, part_count, index, values):
+    """Return the frame payload with other values in one part. values has their type and count."""
+    sizes = payload[: 4 * part_count].view("<u4").copy()
+    parts = np.split(payload[4 * part_count :], sizes.cumsum()[:-1])
+    unpack_values(parts[index], values)
+    parts[index] = pack_values(values * 2 + 1)
+    sizes[index] = len(parts[index])
+    return np.concatenate([sizes.view(np.uint8), *parts])
+
+
+def count_parts(payload):
+    ends = np.cumsum(4 + payload[: len(payload) // 4 * 4].view("<u4").astype(np.int64))
+    return ends.tolist().index(len(payload)) + 1
+
+
 @pytest.mark.parametrize(
-    ("kind", "dtype", "name"),
+    ("cluster", "kind", "dtype", "name"),
     [
-        (Kind.DENSE_PARTIAL, np.int64, "owners' totals"),
-        (Kind.DENSE_TOTAL, np.int64, "replicas' totals"),
-        (Kind.DENSE_DIFFERENCES, np.uint8, "applied differences"),
+        (1, Kind.DENSE_PARTIAL, np.int64, "owners' totals"),
+        (0, Kind.DENSE_PARTIAL, np.int64, "owners' totals"),
+        (0, Kind.DENSE_TOTAL, np.int64, "replicas' totals"),
+        (0, Kind.DENSE_DIFFERENCES, np.uint8, "applied differences"),
+        (3, Kind.FACTORS, np.uint8, "exchanged factors"),
     ],
+    indirect=["cluster"],
 )
 def test_a_doubled_segment_fails_the_checksum_everywhere(
-    cluster, expected_digest, monkeypatch, kind, dtype, name
+    cluster, expected_digest, kind, dtype, name
 ):
-    put = FrameCoalescer.put
+    layout = cluster.workers[0].layout
 
-    def put_doubled(coalescer, item, packed):
-        if coalescer._kind == kind and item == 0 and coalescer.has_targets(item):
-            values = np.empty(coalescer._value_counts[item], dtype)
-            unpack_values(packed, values)
-            packed = pack_values(values * 2 + 1)
-        put(coalescer, item, packed)
+    def send_doubled(send, header, payload):
+        if header.key.kind == kind == Kind.FACTORS:
+            # The first part has an exponent for each quad, and the second one a strip of deltas.
+            quad_count = int(payload[:4].view("<u4")[0])
+            for panel_count in (8, 2):  # JOB has strips of 256, 44 and 40 deltas
+                with contextlib.suppress(MalformedFrame):
+                    values = np.empty(quad_count * panel_count * 128, dtype)
+                    payload = double_part(payload, count_parts(payload), 1, values)
+                    break
+        elif header.key.kind == kind and header.key.item == 0:
+            values = np.empty(layout.chunk_value_counts[0], dtype)
+            payload = double_part(payload, count_parts(payload), 0, values)
+        send(header._replace(payload_bytes=len(payload)), payload)
 
-    monkeypatch.setattr(FrameCoalescer, "put", put_doubled)
+    for worker in cluster.workers:
+        intercept_frames(worker, send_doubled)
     for future in cluster.submit_all(lambda worker: worker.run_step(1)):
         with pytest.raises(ChecksumError, match=name):
             future.result(timeout=120)
-    monkeypatch.undo()
     check_recovery(cluster, expected_digest)
 
 
@@ -133,7 +162,11 @@ BAD_FRAMES = {
 }
 
 
-@pytest.mark.parametrize("kind", [Kind.DENSE_PARTIAL, Kind.SPARSE_PARTIAL, Kind.SUMMARY])
+@pytest.mark.parametrize(
+    ("cluster", "kind"),
+    [(3, Kind.FACTORS), (0, Kind.DENSE_PARTIAL), (0, Kind.SPARSE_PARTIAL), (0, Kind.SUMMARY)],
+    indirect=["cluster"],
+)
 @pytest.mark.parametrize("fault", BAD_FRAMES)
 def test_a_bad_frame_fails_its_link(cluster, expected_digest, fault, kind):
     if (fault, kind) == ("duplicate", Kind.SUMMARY):

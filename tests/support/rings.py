@@ -45,9 +45,11 @@ def place_holders(members, chunk_count, replica_count):
     return np.array(rows, np.int32)
 
 
-def build_plan(members, chunk_count, replica_count=2, shape="auto", link_timeout_s=30.0):
+def build_plan(
+    members, chunk_count, replica_count=2, collective="ring", link_timeout_s=30.0, **options
+):
     holders = place_holders(members, chunk_count, replica_count)
-    return RingPlan("run/0", 1, members, holders, shape, link_timeout_s)
+    return RingPlan("run/0", 1, members, holders, collective, link_timeout_s, **options)
 
 
 class RingWorker:

@@ -38,6 +38,7 @@ def run_train(
     failure_timeout_s: run_options.FailureTimeoutOption = None,
     save_interval_s: run_options.SaveIntervalOption = None,
     archive_interval: run_options.ArchiveIntervalOption = None,
+    collective: run_options.CollectiveOption = None,
     is_flat_ring: run_options.FlatRingOption = False,
     validation_inputs: Annotated[
         list[Path] | None,
@@ -58,7 +59,7 @@ def run_train(
         failure_timeout_s=run_options.parse_failure_timeout(failure_timeout_s),
         save_interval_s=save_interval_s,
         archive_interval=archive_interval,
-        ring_shape="flat" if is_flat_ring else "auto",
+        collective=run_options.choose_collective(collective, is_flat_ring),
     )
     settings = LocalClusterSettings(
         run=load_run_settings(job, execution, run_directory, dataset=dataset),
@@ -101,6 +102,7 @@ def run_coordinator(
     failure_timeout_s: run_options.FailureTimeoutOption = None,
     save_interval_s: run_options.SaveIntervalOption = None,
     archive_interval: run_options.ArchiveIntervalOption = None,
+    collective: run_options.CollectiveOption = None,
     is_flat_ring: run_options.FlatRingOption = False,
     from_step: Annotated[
         int | None, Option("--from-step", min=0, help="Replay a bundle from this archive step.")
@@ -132,7 +134,7 @@ def run_coordinator(
         failure_timeout_s=run_options.parse_failure_timeout(failure_timeout_s),
         save_interval_s=save_interval_s,
         archive_interval=archive_interval,
-        ring_shape="flat" if is_flat_ring else "auto",
+        collective=run_options.choose_collective(collective, is_flat_ring),
     )
     replay_from_step = (from_step or 0) if is_replay else None
     settings = CoordinatorSettings(

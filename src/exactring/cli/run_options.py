@@ -5,7 +5,8 @@ from typing import Annotated, Literal
 from typer import Option
 
 from exactring.cluster.launch.local_cluster import MAX_WORKER_COUNT, MIN_MACHINE_COUNT
-from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S
+from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, RunOptions
+from exactring.collective.plan import Collective
 from exactring.errors import InputError
 
 MachinesOption = Annotated[
@@ -39,9 +40,15 @@ ArchiveIntervalOption = Annotated[
     int | None,
     Option("--archive-interval", help="Steps between checkpoints that are never deleted."),
 ]
-FlatRingOption = Annotated[
-    bool, Option("--flat-ring", help="One ring over all workers: a slower baseline.")
+CollectiveOption = Annotated[
+    Collective | None,
+    Option(
+        "--collective",
+        help="How sums travel: on striped rings (the default), directly inside groups of "
+        "machines, or on one ring over all workers, which is a slower baseline.",
+    ),
 ]
+FlatRingOption = Annotated[bool, Option("--flat-ring", help="The same as --collective flat-ring.")]
 ExitWhenDoneOption = Annotated[
     bool, Option("--exit-when-done", help="Exit when the job ends, instead of serving its results.")
 ]
@@ -49,6 +56,12 @@ AdvertiseOption = Annotated[
     str | None,
     Option("--advertise", metavar="HOST", help="The name or address under which peers connect."),
 ]
+
+
+def choose_collective(collective: Collective | None, is_flat_ring: bool) -> Collective:
+    if is_flat_ring and collective not in (None, "flat-ring"):
+        raise InputError(f"--flat-ring contradicts --collective {collective}")
+    return "flat-ring" if is_flat_ring else collective or RunOptions.collective
 
 
 def parse_failure_timeout(timeout_s: float | None) -> float:

@@ -9,7 +9,8 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import Struct
 
-from exactring.collective.routes import MACHINE_GROUP_SIZE, TREE_FAN_IN, choose_group_sizes
+from exactring.collective.offset_trees import choose_group_sizes
+from exactring.collective.routes import MACHINE_GROUP_SIZE, TREE_FAN_IN
 from exactring.errors import InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from exactring.cluster.record import CommitRecord, Failure, Hash, MachineId, Natural, Retention
-from exactring.cluster.settings import RingShape
+from exactring.collective.plan import Collective
 from exactring.job.spec import Job
 from exactring.ledger.entry import LedgerEntry
 
@@ -149,7 +149,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     members: list[Member]
     holders: bytes  # little-endian int32 ranks, (chunk count, replica count), owner first
     replica_count: int
-    ring_shape: RingShape
+    collective: Collective
     step: int
     entry: LedgerEntry | None  # of step; None if step 0 has never been computed
     last_step: int

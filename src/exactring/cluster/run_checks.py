@@ -1,6 +1,9 @@
 """What a coordinator or a local cluster refuses before it writes anything."""
 
+from typing import get_args
+
 from exactring.cluster.settings import RunSettings
+from exactring.collective.plan import Collective
 from exactring.errors import InputError
 
 MIN_FAILURE_TIMEOUT_S = 0.25  # the leader checks heartbeats every 50 ms
@@ -46,4 +49,8 @@ def check_run_settings(run: RunSettings) -> None:
     ):
         if value is not None:
             check_range(name, value, minimum, maximum)
+    if options.collective not in get_args(Collective):
+        raise InputError(
+            f"collective = {options.collective!r} must be one of {get_args(Collective)}"
+        )
     prove_bounds(run.job, Layout(run.job))

@@ -4,10 +4,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
 
+from exactring.collective.plan import Collective
 from exactring.job.spec import Job, JobPaths, hash_job_settings, hash_json
 from exactring.ledger.entry import LedgerEntry
 
-RingShape = Literal["auto", "flat"]
 DEFAULT_FAILURE_TIMEOUT_S = 5.0
 
 
@@ -23,9 +23,10 @@ class RunOptions:
     failure_timeout_s: float = DEFAULT_FAILURE_TIMEOUT_S  # every other timeout derives from it
     save_interval_s: float | None = None  # None: as often as is cheap, and at least every 30 s
     archive_interval: int | None = None  # None: a tenth of the job, and at least 1,000 steps
-    # "flat" is one ring over all workers. It is off because it pays 2(N-1) hop latencies; use it
-    # as a baseline (journal/ring-shape.md).
-    ring_shape: RingShape = "auto"
+    # "direct" has fewer hops and more links than the rings, and is about as fast; try it where
+    # latency is high (journal/striped-rings.md). "flat-ring" is one ring over all workers. It is
+    # off because it pays 2(N-1) hop latencies; use it as a baseline (journal/ring-shape.md).
+    collective: Collective = "ring"
 
     def count_replicas(self, machine_count: int, holder_count: int) -> int:
         """Return the copies of a chunk that holder_count workers or disks keep."""

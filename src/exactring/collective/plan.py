@@ -1,9 +1,11 @@
 """What the coordinator decides about one generation's data plane."""
 
-from typing import Literal, NamedTuple
+from typing import TYPE_CHECKING, Literal, NamedTuple
 
-from exactring.job.arrays import Int32Array
+if TYPE_CHECKING:  # the command line imports Collective, and starts faster without NumPy
+    from exactring.job.arrays import Int32Array
 
+Collective = Literal["ring", "direct", "flat-ring"]
 _MAX_THREADED_MEMBER_COUNT = 3
 
 
@@ -19,9 +21,13 @@ class RingPlan(NamedTuple):
     run_key: str  # run id and job revision
     generation: int
     members: tuple[RingMember, ...]  # indexed by rank, sorted by machine
-    holders: Int32Array  # (chunks, replicas): distinct ranks, the owner first
-    shape: Literal["auto", "rings", "flat"]
+    holders: "Int32Array"  # (chunks, replicas): distinct ranks, the owner first
+    collective: Collective
     link_timeout_s: float
+    # Machines per group for all hidden layers, or 0 for no factor exchange; for tests and
+    # benchmarks. None chooses by cost (step/tiling.py).
+    factor_group_size: int | None = None
+    shares_weights: bool = False  # the workers of a machine have one copy of the dense weights
 
     @property
     def has_many_links(self) -> bool:

@@ -1,32 +1,26 @@
-"""The path of every chunk through a grid of groups, seen from one worker.
+"""The path of every chunk, seen from one worker.
 
-A chunk's partial sums flow level by level to its root, the total flows to its holders, and its
-differences flow down the same levels to everybody else. All of it is a pure function of the plan,
-computed for all chunks at once.
+A chunk's partial sums flow through its machines' workers, and then through the machines, to its
+root. The total flows to its holders, and its differences flow from the owner to everybody else.
+All of it is a pure function of the plan, computed for all chunks at once.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from exactring.collective.offset_trees import OffsetTrees, build_offset_trees, choose_group_sizes
 from exactring.collective.plan import RingPlan
+from exactring.collective.topology import NO_TILE, Tiling, Topology
 from exactring.job.arrays import Int64Array
 
-# A link between two machines is slower than a machine's network, and links differ, so a machine
-# sends to many others at once. Inside a machine, more peers only cost more frames
-# (journal/direct-exchange.md).
-MACHINE_GROUP_SIZE = 8
-WORKER_GROUP_SIZE = 4
-# The shape "rings" needs a third of the connections and is slower between real machines, so it is
-# not the default. It is a baseline for benchmarks (journal/ring-shape.md).
-RING_SIZE = 4
+MACHINE_GROUP_SIZE = 8  # the most holders to which a root sends directly
 TREE_FAN_IN = 8
 NO_PEER = -1
 
-_STAGES_PER_LEVEL = 1 << 20
-_LEVELS_PER_TIER = 64
+_STAGES_PER_TIER = 1 << 20
 
 Mask = NDArray[np.bool_]
 
@@ -46,172 +40,155 @@ class Phase(NamedTuple):
 class Routes(NamedTuple):
     reduce: Phase
     replicate: Phase
-    gather: Phase
+    gather: Phase  # reaches every computing worker
+    differences: Phase  # the part of gather that reaches every worker that applies differences
+    computes_sums: Mask
     is_root: Mask  # the reduction ends here
     is_holder: Mask
     is_reporter: Mask  # the one holder that hashes the chunk for the ledger
+    applies_differences: Mask
+    applier_count: int  # of each chunk, over all workers
+    gather_keys: Int64Array  # chunks with equal rows have equal gather routes on all workers
 
 
-class _Level(NamedTuple):
-    """One worker's group at one level of a grid, for each chunk.
+class _Tier(NamedTuple):
+    """The members that one worker exchanges each chunk with: workers, machines or groups."""
 
-    The anchor gets the group's sum, directly from each member or along a ring.
-    """
-
-    peers: dict[int, Int64Array]  # by slots ahead of this worker; a ring has only its neighbours
-    distance: Int64Array  # slots from the anchor to this worker; -1 if it is not in the group
-    size: int
-
-
-def choose_group_sizes(count: int, group_size: int) -> list[int]:
-    """Factor count into groups of about group_size. The last group of a level may be short."""
-    sizes = []
-    while count > group_size + 1:
-        fits_larger_groups = count % group_size and not count % (group_size + 1)
-        group_count = -(-count // (group_size + bool(fits_larger_groups)))
-        sizes.append(-(-count // group_count))
-        count = group_count
-    return [*sizes, count] if count > 1 else sizes
-
-
-def _list_levels(
-    position: int, count: int, group_size: int, anchors: Int64Array, is_direct: bool
-) -> list[_Level]:
-    """List the groups of position, innermost first, in a grid whose top group has anchors."""
-    sizes = choose_group_sizes(count, group_size)
-    levels = []
-    for index in reversed(range(len(sizes))):
-        stride = int(np.prod(sizes[:index]))
-        first = position - position % (stride * sizes[index])
-        size = min(sizes[index], -(-(count - first) // stride))
-        slot = (position - first) // stride
-        # Each block of stride positions takes part through the one in the anchor's column.
-        shifts = range(size) if is_direct else (0, 1, -1)
-        starts = {shift: first + (slot + shift) % size * stride for shift in shifts}
-        peers = {
-            shift: start + anchors % stride % min(stride, count - start)
-            for shift, start in starts.items()
-        }
-        own = peers.pop(0)
-        distance = np.where(own == position, (slot - (anchors - first) // stride) % size, -1)
-        levels.append(_Level(peers, distance, size))
-        anchors = own
-    return levels[::-1]
-
-
-class _Topology:
-    """The computing workers by machine. In a flat ring, each worker counts as a machine."""
-
-    def __init__(self, plan: RingPlan) -> None:
-        computing = [rank for rank, member in enumerate(plan.members) if member.computes]
-        names = [
-            str(rank) if plan.shape == "flat" else plan.members[rank].machine for rank in computing
-        ]
-        starts = [i for i, name in enumerate(names) if i == 0 or name != names[i - 1]]
-        self.ranks = np.array(computing, np.int64)
-        self.is_direct = plan.shape == "auto"
-        self._worker_group_size, self._machine_group_size = {
-            "auto": (WORKER_GROUP_SIZE, MACHINE_GROUP_SIZE),
-            "rings": (RING_SIZE, RING_SIZE),
-            "flat": (RING_SIZE, len(computing)),
-        }[plan.shape]
-        self._machine_starts = np.array(starts, np.int64)
-        self._machine_sizes = np.diff([*starts, len(computing)])
-        self.machines = np.full(len(plan.members), -1, np.int64)
-        self.machines[self.ranks] = np.repeat(np.arange(len(starts)), self._machine_sizes)
-
-    def find_gateways(
-        self, machines: Int64Array, roots: Int64Array, preferred: Int64Array
-    ) -> Int64Array:
-        """Return the rank that carries each chunk in and out of the given machine.
-
-        It is the first of the chunk's preferred ranks on that machine, if there is one.
-        """
-        offsets = np.searchsorted(self.ranks, roots) % self._machine_sizes[machines]
-        matches = self.machines[preferred] == machines[:, None]
-        first_matches = preferred[np.arange(len(roots)), matches.argmax(axis=1)]
-        fallbacks: Int64Array = self.ranks[self._machine_starts[machines] + offsets]
-        gateways: Int64Array = np.where(matches.any(axis=1), first_matches, fallbacks)
-        return gateways
-
-    def list_levels(
-        self, rank: int, roots: Int64Array, preferred: Int64Array
-    ) -> Iterator[tuple[int, _Level]]:
-        """Yield the level numbers and groups of rank, with ranks as peers."""
-        machine = int(self.machines[rank])
-        start, size = int(self._machine_starts[machine]), int(self._machine_sizes[machine])
-        ranks = self.ranks[start : start + size]
-        gateways = self.find_gateways(np.full_like(roots, machine), roots, preferred)
-        position, anchors = int(np.searchsorted(ranks, rank)), np.searchsorted(ranks, gateways)
-        levels = _list_levels(position, size, self._worker_group_size, anchors, self.is_direct)
-        for number, level in enumerate(levels):
-            peers = {shift: ranks[positions] for shift, positions in level.peers.items()}
-            yield number, level._replace(peers=peers)
-        count, anchors = len(self._machine_sizes), self.machines[roots]
-        levels = _list_levels(machine, count, self._machine_group_size, anchors, self.is_direct)
-        for number, level in enumerate(levels, _LEVELS_PER_TIER):
-            peers = {
-                shift: self.find_gateways(machines, roots, preferred)
-                for shift, machines in level.peers.items()
-            }
-            yield number, _Level(peers, np.where(gateways == rank, level.distance, -1), level.size)
+    trees: OffsetTrees
+    stripes: Int64Array  # per chunk, modulo the number of trees
+    position: int  # of this worker
+    root_positions: Int64Array
+    takes_part: Mask
+    find_ranks: Callable[[int], Int64Array]  # returns each chunk's worker at a position
 
 
 def _select_hops(mask: Mask, peers: Int64Array, stages: Int64Array) -> list[Hops]:
     return [Hops(np.where(mask, peers, NO_PEER), stages)] if mask.any() else []
 
 
-def _route_broadcast(level: _Level, is_direct: bool) -> Phase:
-    """Return the hops from the anchor to the rest of its group, with stages from 0."""
-    peers, distance, size = level
-    if not is_direct:
-        return Phase(
-            _select_hops(distance > 0, peers[-1], distance - 1),
-            _select_hops((distance >= 0) & (distance < size - 1), peers[1], distance),
-        )
-    phase, stages = Phase([], []), np.zeros_like(distance)
-    for shift, ranks in peers.items():
-        phase.incoming.extend(_select_hops(distance == size - shift, ranks, stages))
-        phase.outgoing.extend(_select_hops(distance == 0, ranks, stages))
-    return phase
+def _route_tier(tier: _Tier, number: int, is_reduction: bool) -> Phase:
+    """Return the hops of a broadcast or a reduction, after those of tiers with lower numbers.
+
+    A reduction mirrors the broadcast, so both use the links in the same direction.
+    """
+    (strides, stages), position, sign = tier.trees, tier.position, -1 if is_reduction else 1
+    stripes, count = tier.stripes % len(strides), strides.shape[1]
+    offsets = sign * (position - tier.root_positions) % count
+    stages = number * _STAGES_PER_TIER + (stages.max() - stages if is_reduction else stages)
+    parents: list[Hops] = []
+    children: list[Hops] = []
+    for stride in np.unique(strides[:, 1:]).tolist():
+        for hops, receivers, shift in (
+            (parents, offsets, -stride),
+            (children, (offsets + stride) % count, stride),
+        ):
+            mask = tier.takes_part & (strides[stripes, receivers] == stride)
+            if mask.any():
+                peers = tier.find_ranks((position + sign * shift) % count)
+                hops += _select_hops(mask, peers, stages[stripes, receivers])
+    return Phase(children, parents) if is_reduction else Phase(parents, children)
 
 
-def _route_sum(level: _Level, is_direct: bool) -> Phase:
-    """Return the hops that bring a group's sum to its anchor, with stages from 0."""
-    if is_direct:
-        return Phase(*reversed(_route_broadcast(level, is_direct)))
-    # The anchor's successor starts the sum, and the anchor ends it.
-    peers, distance, size = level
-    order = np.where(distance < 0, -1, (distance - 1) % size)
+def _join_phases(*phases: Phase) -> Phase:
     return Phase(
-        _select_hops(order > 0, peers[-1], order - 1),
-        _select_hops(distance > 0, peers[1], order),
+        [hops for phase in phases for hops in phase.incoming],
+        [hops for phase in phases for hops in phase.outgoing],
     )
 
 
-def _route_reduction(topology: _Topology, rank: int, roots: Int64Array) -> Phase:
-    phase = Phase([], [])
-    for number, level in topology.list_levels(rank, roots, roots[:, None]):
-        first_stage = number * _STAGES_PER_LEVEL
-        for all_hops, level_hops in zip(phase, _route_sum(level, topology.is_direct), strict=True):
-            all_hops.extend(Hops(peers, first_stage + stages) for peers, stages in level_hops)
-    return phase
+def _describe_tiers(
+    plan: RingPlan,
+    topology: Topology,
+    rank: int,
+    stripes: Int64Array,
+    preferred: Int64Array,
+    takes_part: Mask,
+) -> tuple[_Tier, _Tier]:
+    """Return the tiers of this machine's workers and of all machines. Roots are preferred[:, 0]."""
+    machine, roots = int(topology.machines[rank]), preferred[:, 0]
+    ranks = topology.get_machine_ranks(machine)
+
+    def find_gateways(position: int) -> Int64Array:
+        return topology.find_gateways(np.full_like(roots, position), roots, preferred)
+
+    gateways = find_gateways(machine)
+    workers = _Tier(
+        build_offset_trees(plan.collective, len(ranks), is_local=True),
+        stripes,
+        int(topology.local_indices[rank]),
+        topology.local_indices[gateways],
+        takes_part,
+        lambda position: np.full_like(roots, ranks[position]),
+    )
+    trees = build_offset_trees(plan.collective, topology.machine_count)
+    is_gateway = takes_part & (gateways == rank)
+    return workers, _Tier(
+        trees, stripes, machine, topology.machines[roots], is_gateway, find_gateways
+    )
 
 
-def _route_gather(topology: _Topology, rank: int, roots: Int64Array, holders: Int64Array) -> Phase:
+def _choose_tile_roots(topology: Topology, tiling: Tiling, holders: Int64Array) -> Int64Array:
+    """Return a tile's worker on a holder's machine if there is one, which saves sending a total.
+
+    Otherwise the tiles of one worker go to groups that are far apart.
+    """
+    group_count, positions = tiling.group_count, tiling.positions.clip(0)
+    turns = np.argsort(np.argsort(tiling.positions, kind="stable"))
+    roots = topology.find_tile_workers(group_count, positions, turns % group_count)
+    for machines in topology.machines[holders[:, :MACHINE_GROUP_SIZE]].T[::-1]:
+        groups = topology.find_groups(group_count, machines.clip(0))
+        workers = topology.find_tile_workers(group_count, positions, groups)
+        roots = np.where(topology.machines[workers] == machines, workers, roots)
+    return roots
+
+
+def _describe_group_tier(
+    plan: RingPlan, topology: Topology, rank: int, tiling: Tiling, roots: Int64Array
+) -> _Tier:
+    group_count, positions = tiling.group_count, tiling.positions.clip(0)
+    group = int(topology.find_groups(group_count, topology.machines[[rank]])[0])
+
+    def find_workers(position: int) -> Int64Array:
+        return topology.find_tile_workers(group_count, positions, position)
+
+    return _Tier(
+        build_offset_trees(plan.collective, group_count),
+        _deal_stripes(roots),
+        group,
+        topology.find_groups(group_count, topology.machines[roots]),
+        (tiling.positions != NO_TILE) & (find_workers(group) == rank),
+        find_workers,
+    )
+
+
+def _deal_stripes(roots: Int64Array) -> Int64Array:
+    """Give the chunks of one root consecutive stripes.
+
+    Roots start at unrelated stripes: with a start that is periodic in the root, some workers
+    would get only the longer arcs.
+    """
+    order = np.argsort(roots, kind="stable")
+    turns = np.empty_like(roots)
+    turns[order] = np.arange(len(roots)) - np.searchsorted(roots[order], roots[order])
+    stripes: Int64Array = turns + (roots * 0x9E3779B1 >> 30)
+    return stripes
+
+
+def _skip_holders(phase: Phase, holders: Int64Array, is_holder: Mask) -> Phase:
     """Holders compute the differences themselves, so they only ever send them."""
-    phase = Phase([], [])
-    is_holder = (holders == rank).any(axis=1)
-    for number, level in topology.list_levels(rank, roots, np.column_stack([roots, holders])):
-        first_stage = (2 * _LEVELS_PER_TIER - number) * _STAGES_PER_LEVEL
-        incoming, outgoing = _route_broadcast(level, topology.is_direct)
-        for peers, stages in incoming:
-            receives = (peers != NO_PEER) & ~is_holder
-            phase.incoming.extend(_select_hops(receives, peers, first_stage + stages))
-        for peers, stages in outgoing:
-            sends = (peers != NO_PEER) & (holders != peers[:, None]).all(axis=1)
-            phase.outgoing.extend(_select_hops(sends, peers, first_stage + stages))
-    return phase
+    result = Phase([], [])
+    for peers, stages in phase.incoming:
+        result.incoming.extend(_select_hops((peers != NO_PEER) & ~is_holder, peers, stages))
+    for peers, stages in phase.outgoing:
+        sends = (peers != NO_PEER) & (holders != peers[:, None]).all(axis=1)
+        result.outgoing.extend(_select_hops(sends, peers, stages))
+    return result
+
+
+def _order_holders(holders: Int64Array, roots: Int64Array, member_count: int) -> Int64Array:
+    """Return each chunk's holders in rank order, from its root on."""
+    offsets: Int64Array = np.sort((holders - roots[:, None]) % member_count)
+    return (offsets + roots[:, None]) % member_count
 
 
 def _route_totals(rank: int, roots: Int64Array, chains: Int64Array) -> Phase:
@@ -237,29 +214,70 @@ def _route_total_chains(rank: int, roots: Int64Array, chains: Int64Array) -> Pha
     )
 
 
-def compute_routes(plan: RingPlan, rank: int) -> Routes:
-    topology, holders = _Topology(plan), plan.holders.astype(np.int64)
+def compute_routes(
+    plan: RingPlan, rank: int, tiling: Tiling | None = None, striped_count: int | None = None
+) -> Routes:
+    """Return the routes of rank. Chunks from striped_count on all take the first stripe."""
+    tiling = tiling or Tiling(1, np.full(len(plan.holders), NO_TILE))
+    is_flat, member_count = plan.collective == "flat-ring", len(plan.members)
+    topology, holders = Topology(plan.members, is_flat), plan.holders.astype(np.int64)
+    holders = np.where(holders == NO_PEER, holders[:, :1], holders)  # a replica is being rebuilt
     holder_computes = topology.machines[holders] >= 0
     has_computing_holder = holder_computes.any(axis=1)
     first_computing = holders[np.arange(len(holders)), holder_computes.argmax(axis=1)]
     proxies = topology.ranks[holders[:, 0] % len(topology.ranks)]
-    roots = np.where(has_computing_holder, first_computing, proxies)
-    member_count = len(plan.members)
-    chains = (np.sort((holders - roots[:, None]) % member_count) + roots[:, None]) % member_count
-    reporters = chains[:, 0]
+    owners = np.where(has_computing_holder, first_computing, proxies)
+    reporters = _order_holders(holders, owners, member_count)[:, 0]
+    is_tile, is_holder = tiling.positions != NO_TILE, (holders == rank).any(axis=1)
+    roots = np.where(is_tile, _choose_tile_roots(topology, tiling, holders), owners)
+    stripes = np.zeros_like(owners)
+    stripes[:striped_count] = _deal_stripes(owners[:striped_count])
 
-    reduce, gather = Phase([], []), Phase([], [])
+    # An owner that holds nothing gets the differences from the reporter.
+    is_proxied, first_stage = ~has_computing_holder, np.zeros_like(owners)
+    gather = differences = Phase(
+        _select_hops(is_proxied & (owners == rank), reporters, first_stage),
+        _select_hops(is_proxied & (reporters == rank), owners, first_stage),
+    )
+    reduce, computes = Phase([], []), np.full(len(holders), plan.members[rank].computes)
+    computes_sums, applies_differences, applier_count = computes, computes, len(topology.ranks)
+    sharing_topology = Topology(plan.members) if is_flat else topology
+    if plan.shares_weights:
+        applier_count = sharing_topology.machine_count
     if plan.members[rank].computes:
-        reduce = _route_reduction(topology, rank, roots)
-        gather = _route_gather(topology, rank, roots, holders)
-    # A root that holds nothing gets the differences from the reporter.
-    is_proxied, first_stage = ~has_computing_holder, np.zeros_like(roots)
-    gather.incoming.extend(_select_hops(is_proxied & (roots == rank), reporters, first_stage))
-    gather.outgoing.extend(_select_hops(is_proxied & (reporters == rank), roots, first_stage))
-    is_direct = topology.is_direct and holders.shape[1] <= MACHINE_GROUP_SIZE
-    replicate = (_route_totals if is_direct else _route_total_chains)(rank, roots, chains)
-    is_holder = (holders == rank).any(axis=1)
-    return Routes(reduce, replicate, gather, roots == rank, is_holder, reporters == rank)
+        groups = _describe_group_tier(plan, topology, rank, tiling, roots)
+        tiers = *_describe_tiers(plan, topology, rank, stripes, owners[:, None], ~is_tile), groups
+        reduce = _join_phases(*(_route_tier(tier, n, True) for n, tier in enumerate(tiers)))
+        computes_sums = ~is_tile | groups.takes_part
+        preferred = np.column_stack([owners, holders])
+        workers, machines = _describe_tiers(plan, topology, rank, stripes, preferred, computes)
+        remote, local = (
+            _skip_holders(_route_tier(tier, number, False), holders, is_holder)
+            for number, tier in enumerate((machines, workers), 1)
+        )
+        differences = _join_phases(differences, remote)
+        gather = _join_phases(differences, local)
+        if plan.shares_weights:
+            own_machines = np.full_like(owners, sharing_topology.machines[rank])
+            applies_differences = (
+                sharing_topology.find_gateways(own_machines, owners, preferred) == rank
+            )
+    stripe_count = len(build_offset_trees(plan.collective, topology.machine_count).strides)
+    is_direct = not is_flat and holders.shape[1] <= MACHINE_GROUP_SIZE
+    route_totals = _route_totals if is_direct else _route_total_chains
+    return Routes(
+        reduce=reduce,
+        replicate=route_totals(rank, roots, _order_holders(holders, roots, member_count)),
+        gather=gather,
+        differences=differences if plan.shares_weights else gather,
+        computes_sums=computes_sums,
+        is_root=roots == rank,
+        is_holder=is_holder,
+        is_reporter=reporters == rank,
+        applies_differences=applies_differences,
+        applier_count=applier_count,
+        gather_keys=np.column_stack([holders, stripes % stripe_count]),
+    )
 
 
 def find_tree_neighbours(member_count: int, rank: int) -> tuple[int, list[int]]:
@@ -281,5 +299,6 @@ def list_peers(hops_list: list[Hops], chunk_index: int) -> list[int]:
     return [peer for hops in hops_list if (peer := int(hops.peers[chunk_index])) != NO_PEER]
 
 
-def list_all_peers(hops_list: list[Hops]) -> set[int]:
-    return {int(peer) for hops in hops_list for peer in np.unique(hops.peers)} - {NO_PEER}
+def list_all_peers(hops_list: list[Hops], chunk_count: int | None = None) -> set[int]:
+    """Return the peers of the first chunk_count chunks, by default of all."""
+    return {peer for hops in hops_list for peer in hops.peers[:chunk_count].tolist()} - {NO_PEER}

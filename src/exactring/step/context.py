@@ -36,6 +36,7 @@ class StepRecords:
     replica_total_checksums: list[int] = field(default_factory=list)
     reported_difference_checksums: list[int] = field(default_factory=list)
     applied_difference_checksums: list[int] = field(default_factory=list)
+    factor_checksums: list[int] = field(default_factory=list)  # packed, minus unpacked
     busy_seconds: list[float] = field(default_factory=list)
 
     def list_checksums(self) -> tuple[list[int], ...]:
@@ -92,18 +93,18 @@ class RingContext:
 
 
 class Segment(NamedTuple):
-    """Chunks with the same holders, hence the same routes, that travel in one frame."""
+    """Chunks with the same gather routes, which travel in one frame."""
 
     item: int
     chunk_indices: Int64Array
 
 
-def cut_segments(plan: RingPlan, sizes: Int64Array, max_size: int) -> list[Segment]:
-    """Group the chunks by their holders, up to a total of max_size."""
+def cut_segments(routes: Routes, sizes: Int64Array, max_size: int) -> list[Segment]:
+    """Group the chunks by their gather routes, up to a total of max_size."""
     groups: list[list[int]] = []
     open_groups: dict[bytes, tuple[list[int], int]] = {}
     for index, size in enumerate(sizes.tolist()):
-        key = plan.holders[index].tobytes()
+        key = routes.gather_keys[index].tobytes()
         group, total = open_groups.get(key, ([], 0))
         if not group or total + size > max_size:
             group, total = [], 0

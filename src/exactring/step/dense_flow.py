@@ -8,161 +8,272 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from exactring import failpoints
-from exactring.codec.packing import MalformedFrame
+from exactring.codec.packing import MalformedFrame, compute_packed_limit
 from exactring.collective.dataflow import Graph
+from exactring.collective.routes import NO_PEER, Hops, Phase
+from exactring.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
-from exactring.step.context import PEERS_READY, RingContext, Segment, get_layer_event
+from exactring.step.context import PEERS_READY, RingContext, get_layer_event
 from exactring.step.dense_pipeline import Action, ChunkBatch, Total, process_chunks
+from exactring.step.factor_flow import FACTORS_READY, FactorFlow
 from exactring.step.frame_coalescer import FrameCoalescer
-from exactring.transport.frames import Kind
+from exactring.step.tiling import describe_cluster
+from exactring.transport.frames import FrameKey, Kind
 
 # More waves overlap the wire with more computation, and fewer need fewer frames
 # (journal/ring-step.md).
 WAVE_COUNT = 4
 _MIN_WAVE_VALUE_COUNT = 16 * CHUNK_VALUE_COUNT
+_MAX_FRAME_VALUE_COUNT = 16 * CHUNK_VALUE_COUNT
 # A batch sends nothing until all its chunks are done, but each costs a kernel call. The same holds
 # for frames and waves, so they grow with the threads too (journal/native-tasks.md).
 _BATCH_VALUES_PER_THREAD = 4 * CHUNK_VALUE_COUNT
 _PRIORITY = 2  # after the sparse tasks, whose path starts last
+_FAILPOINTS = {
+    Kind.DENSE_PARTIAL: "ring.reduce",
+    Kind.DENSE_TOTAL: "ring.replicate",
+    Kind.DENSE_DIFFERENCES: "ring.gather",
+}
+
+
+class _Part(NamedTuple):
+    """The name of a packed chunk. peer is its sender, or NO_PEER if this worker packs it."""
+
+    kind: Kind
+    chunk: int
+    peer: int
+
+
+class _Frame(NamedTuple):
+    peer: int
+    stage: int
+    chunks: list[int]
 
 
 class _TaskKey(NamedTuple):
-    failpoint: str
-    source: FrameCoalescer  # of the payloads
+    kind: Kind  # of the parts that the task reads
+    computes_tiles: bool
     inputs: tuple[Hashable, ...]
     priority: tuple[int, ...]
 
 
-class DenseFlow:
-    """A segment is one chunk here, and its item is the chunk's index."""
+class _Task(NamedTuple):
+    key: _TaskKey
+    batch: ChunkBatch
+    layer_index: int  # the lowest of the trainer's layers that the batch reads
+    event: Hashable  # provides the parts that the batch packs
+    reported: Int64Array  # indices into the batch
+    update_count: int
 
-    def __init__(self, context: RingContext) -> None:
-        self._context, layout, routes = context, context.layout, context.routes
+
+class DenseFlow:
+    def __init__(self, context: RingContext, tiling: Tiling) -> None:
+        self._context, self._tiling, layout = context, tiling, context.layout
         tensor_layers = np.array([tensor.layer_index for tensor in layout.tensors])
         self._layers = tensor_layers[layout.chunk_table[: layout.dense_chunk_count, 0]].tolist()
-        value_counts = layout.chunk_value_counts[: layout.dense_chunk_count]
-        segments = [Segment(index, np.array([index])) for index in range(len(value_counts))]
-        # Wave 0 has the last layers, whose gradients come first.
-        thread_count = min(
-            member.thread_count for member in context.plan.members if member.computes
+        self._value_counts = layout.chunk_value_counts[: layout.dense_chunk_count].tolist()
+        self._is_tile = (tiling.positions != NO_TILE).tolist()
+        cluster = describe_cluster(context.plan)
+        batch_size = cluster.thread_count * _BATCH_VALUES_PER_THREAD
+        self._max_frame_size = max(_MAX_FRAME_VALUE_COUNT, batch_size)
+        self._waves = self._assign_waves(
+            max(_MIN_WAVE_VALUE_COUNT, batch_size // 2), cluster.worker_count // tiling.group_count
         )
-        batch_size, total = thread_count * _BATCH_VALUES_PER_THREAD, layout.dense_parameter_count
-        wave_count = min(WAVE_COUNT, -(-total // max(_MIN_WAVE_VALUE_COUNT, batch_size // 2)))
-        self._waves = ((total - value_counts.cumsum()) * wave_count // total).tolist()
-        self._partials, self._totals, self._differences = (
-            FrameCoalescer(context, kind, phase, segments, self._waves, batch_size)
-            for kind, phase in (
-                (Kind.DENSE_PARTIAL, routes.reduce),
-                (Kind.DENSE_TOTAL, routes.replicate),
-                (Kind.DENSE_DIFFERENCES, routes.gather),
-            )
-        )
+        self._factors: FactorFlow | None = None
+        # By kind and chunk: the parts that arrive, and the stages in which this worker sends.
+        self._incoming: dict[tuple[Kind, int], list[_Part]] = defaultdict(list)
+        self._stages: dict[tuple[Kind, int], list[int]] = defaultdict(list)
 
-    def add_tasks(self, graph: Graph) -> None:
-        self._partials.add_tasks(graph, forwards=False)
-        self._totals.add_tasks(graph, forwards=True)
-        self._differences.add_tasks(graph, forwards=True)
+    def add_tasks(self, graph: Graph) -> tuple[set[int], set[int]]:
+        """Return the ranks from which and to which the tasks send frames."""
+        context, routes = self._context, self._context.routes
+        self._coalescer = coalescer = FrameCoalescer(context, graph)
+        if context.computes and any(self._is_tile):
+            self._factors = FactorFlow(context, coalescer, self._tiling)
+            self._factors.add_tasks()
+        phases = routes.reduce, routes.replicate, routes.differences
+        outgoing = {
+            kind: self._add_receivers(kind, phase)
+            for kind, phase in zip(_FAILPOINTS, phases, strict=True)
+        }
         groups: dict[_TaskKey, list[tuple[int, int]]] = defaultdict(list)
         for chunk in range(len(self._layers)):
             for key, actions in self._list_tasks(chunk):
                 groups[key].append((chunk, actions))
         for key, members in groups.items():
-            for batch in self._cut_batches(members):
-                layer_index, inputs = self._context.layout.layer_count, key.inputs
-                if key.source is self._partials:
-                    layer_index = self._layers[batch.chunk_indices[0]]
-                    inputs = (get_layer_event(layer_index), *inputs)
-                run = functools.partial(self._run_batch, key, batch, layer_index)
-                graph.add_task(run, inputs, key.priority)
+            self._add_batches(key, members)
+        for kind, frames in outgoing.items():
+            self._add_senders(kind, frames)
+        return coalescer.sources, coalescer.targets
+
+    def _assign_waves(self, min_wave_size: int, group_worker_count: int) -> list[int]:
+        """Cut the chunks that one worker computes into waves. Wave 0 has the last layers."""
+        sizes = np.array(self._value_counts)
+        positions = self._tiling.positions[: len(sizes)]
+        total = int(sizes.sum())
+        if not any(self._is_tile):
+            wave_count = min(WAVE_COUNT, -(-total // min_wave_size))
+            return ((total - sizes.cumsum()) * wave_count // total).tolist()  # type: ignore[no-any-return]
+        wave_count = min(WAVE_COUNT, -(-total // (group_worker_count * min_wave_size)))
+        waves = positions.clip(0) * group_worker_count * wave_count // TILE_POSITION_COUNT
+        return (waves % wave_count).tolist()  # type: ignore[no-any-return]
+
+    def _list_frames(self, hops_list: list[Hops]) -> list[_Frame]:
+        """Both ends of a link derive the same frames: one per stage and wave, up to a size."""
+        routes: dict[tuple[int, int, int], list[int]] = defaultdict(list)
+        for peers, stages in hops_list:
+            chunks = np.flatnonzero(peers[: len(self._layers)] != NO_PEER)
+            for chunk, peer, stage in np.stack([chunks, peers[chunks], stages[chunks]], 1).tolist():
+                routes[peer, stage, self._waves[chunk]].append(chunk)
+        frames = []
+        for (peer, stage, _), route_chunks in routes.items():
+            size = self._max_frame_size
+            for chunk in sorted(route_chunks):
+                size += self._value_counts[chunk]
+                if size > self._max_frame_size:
+                    frames.append(_Frame(peer, stage, []))
+                    size = self._value_counts[chunk]
+                frames[-1].chunks.append(chunk)
+        return frames
+
+    def _add_receivers(self, kind: Kind, phase: Phase) -> list[_Frame]:
+        """Add the tasks that split the incoming frames of phase, and return its outgoing frames."""
+        for peer, _, chunks in self._list_frames(phase.incoming):
+            parts = [_Part(kind, chunk, peer) for chunk in chunks]
+            limit = sum(compute_packed_limit(self._value_counts[chunk], 8) for chunk in chunks)
+            self._coalescer.add_receiver(FrameKey(kind, chunks[0], peer), parts, limit)
+            for part in parts:
+                self._incoming[kind, part.chunk].append(part)
+        frames = self._list_frames(phase.outgoing)
+        for frame in frames:
+            for chunk in frame.chunks:
+                self._stages[kind, chunk].append(frame.stage)
+        return frames
+
+    def _add_senders(self, kind: Kind, frames: list[_Frame]) -> None:
+        """Frames with the same chunks share their payload. Only partial sums change on the way."""
+        groups: dict[tuple[int, ...], list[FrameKey]] = defaultdict(list)
+        for peer, _, chunks in frames:
+            groups[tuple(chunks)].append(FrameKey(kind, chunks[0], peer))
+        for group_chunks, keys in groups.items():
+            parts = []
+            for chunk in group_chunks:
+                received = kind != Kind.DENSE_PARTIAL and self._incoming.get((kind, chunk))
+                parts.append(received[0] if received else _Part(kind, chunk, NO_PEER))
+            self._coalescer.add_sender(keys, parts)
 
     def _list_tasks(self, chunk: int) -> list[tuple[_TaskKey, int]]:
         """Order the work by how much of a chunk's path is still ahead, within a wave."""
-        context, wave, tasks = self._context, self._waves[chunk], []
-        is_root = bool(context.routes.is_root[chunk])
-        if context.computes:
-            inputs = (PEERS_READY, *self._partials.list_events(chunk))
-            priority = (_PRIORITY, wave, is_root, *self._partials.list_stages(chunk))
-            has_targets = (self._totals if is_root else self._partials).has_targets(chunk)
-            actions = Action.COMPUTE_GRADIENTS | Action.PACK_SUMS * has_targets
-            if is_root and context.routes.is_holder[chunk]:
+        routes, wave, tasks = self._context.routes, self._waves[chunk], []
+        if routes.computes_sums[chunk]:
+            is_root, is_tile = bool(routes.is_root[chunk]), self._is_tile[chunk]
+            inputs = (PEERS_READY, *self._list_events(Kind.DENSE_PARTIAL, chunk))
+            stages = self._stages.get((Kind.DENSE_PARTIAL, chunk), ())
+            priority = (_PRIORITY, wave, is_root, *stages)
+            actions = Action.COMPUTE_GRADIENTS | Action.PACK_SUMS * (
+                (self._get_sum_kind(chunk), chunk) in self._stages
+            )
+            if is_root and routes.is_holder[chunk]:
                 actions |= self._choose_update_actions(chunk)
-            tasks.append((_TaskKey("ring.reduce", self._partials, inputs, priority), actions))
-        if inputs := self._totals.list_events(chunk):
-            key = _TaskKey("ring.replicate", self._totals, inputs, (_PRIORITY, wave, True))
+            tasks.append((_TaskKey(Kind.DENSE_PARTIAL, is_tile, inputs, priority), actions))
+        if inputs := self._list_events(Kind.DENSE_TOTAL, chunk):
+            key = _TaskKey(Kind.DENSE_TOTAL, False, inputs, (_PRIORITY, wave, True))
             tasks.append((key, self._choose_update_actions(chunk)))
-        if inputs := self._differences.list_events(chunk):
-            key = _TaskKey("ring.gather", self._differences, inputs, (_PRIORITY + 1,))
+        inputs = self._list_events(Kind.DENSE_DIFFERENCES, chunk)
+        if inputs and routes.applies_differences[chunk]:
+            key = _TaskKey(Kind.DENSE_DIFFERENCES, False, inputs, (_PRIORITY + 1,))
             tasks.append((key, Action.GATHER | Action.ADD_DIFFERENCES))
         return tasks
 
+    def _list_events(self, kind: Kind, chunk: int) -> tuple[Hashable, ...]:
+        return self._coalescer.list_events(self._incoming.get((kind, chunk), ()))
+
+    def _get_sum_kind(self, chunk: int) -> Kind:
+        return Kind.DENSE_TOTAL if self._context.routes.is_root[chunk] else Kind.DENSE_PARTIAL
+
     def _choose_update_actions(self, chunk: int) -> int:
+        routes = self._context.routes
         return (
             Action.UPDATE
-            | Action.REPORT * bool(self._context.routes.is_reporter[chunk])
-            | Action.PACK_DIFFERENCES * self._differences.has_targets(chunk)
-            | Action.ADD_DIFFERENCES * self._context.computes
+            | Action.REPORT * bool(routes.is_reporter[chunk])
+            | Action.PACK_DIFFERENCES * ((Kind.DENSE_DIFFERENCES, chunk) in self._stages)
+            | Action.ADD_DIFFERENCES * bool(routes.applies_differences[chunk])
         )
 
-    def _cut_batches(self, members: list[tuple[int, int]]) -> list[ChunkBatch]:
+    def _add_batches(self, key: _TaskKey, members: list[tuple[int, int]]) -> None:
         """Cut (chunk, actions) pairs into batches of about equal size."""
-        layout, weights = self._context.layout, self._context.weights
         size = _BATCH_VALUES_PER_THREAD * self._context.thread_count
-        table = np.array(members, np.int64)
-        batch_count = -(-int(layout.chunk_value_counts[table[:, 0]].sum()) // size)
-        batches = []
-        for rows in np.array_split(table, min(batch_count, len(table))):
-            chunks, actions = rows.T.copy()
-            counts = layout.chunk_value_counts[chunks], layout.chunk_compute_byte_counts[chunks]
-            batches.append(ChunkBatch(chunks, actions, *counts, weights.storage, weights.locations))
-        return batches
+        value_count = sum(self._value_counts[chunk] for chunk, _ in members)
+        batch_count = min(-(-value_count // size), len(members))
+        for index in range(batch_count):
+            start, stop = (len(members) * i // batch_count for i in (index, index + 1))
+            self._add_batch(key, members[start:stop])
 
-    def _run_batch(self, key: _TaskKey, batch: ChunkBatch, layer_index: int, _: list[Any]) -> None:
-        """The backward pass has finished layer_index, which is the lowest that batch needs."""
-        context, chunks, payloads = self._context, batch.chunk_indices.tolist(), []
-        for chunk in chunks:
-            failpoints.hit(key.failpoint)
-            payloads += key.source.take(chunk)
-        # Chunks with the same inputs have equally many payloads.
-        payload_table = np.array([(part.ctypes.data, len(part)) for part in payloads], np.int64)
-        outputs = process_chunks(
+    def _add_batch(self, key: _TaskKey, members: list[tuple[int, int]]) -> None:
+        layout, weights, coalescer = self._context.layout, self._context.weights, self._coalescer
+        chunks, actions = np.array(members, np.int64).T.copy()
+        event = ("packed", key.kind, members[0][0])
+        # Chunks with the same inputs have equally many parts.
+        parts = [part for chunk, _ in members for part in self._incoming.get((key.kind, chunk), ())]
+        input_slots = coalescer.find_slots(parts).reshape(len(chunks), len(parts) // len(chunks))
+        output_slots = np.zeros((len(chunks), 2), np.int64)
+        for index, (chunk, chunk_actions) in enumerate(members):
+            for column, action, kind in (
+                (0, Action.PACK_SUMS, self._get_sum_kind(chunk)),
+                (1, Action.PACK_DIFFERENCES, Kind.DENSE_DIFFERENCES),
+            ):
+                if chunk_actions & action:
+                    slots = coalescer.add_parts([_Part(kind, chunk, NO_PEER)], event)
+                    output_slots[index, column] = slots[0]
+        counts = layout.chunk_value_counts[chunks], layout.chunk_compute_byte_counts[chunks]
+        slot_tables = input_slots, output_slots
+        batch = ChunkBatch(
+            chunks, actions, *counts, *slot_tables, weights.storage, weights.locations
+        )
+        layer_index, inputs = layout.layer_count, key.inputs
+        if key.computes_tiles:
+            inputs = (FACTORS_READY, *inputs)
+        elif key.kind == Kind.DENSE_PARTIAL:
+            layer_index = min(self._layers[chunk] for chunk, _ in members)
+            inputs = (get_layer_event(layer_index), *inputs)
+        reported = np.flatnonzero(actions & Action.REPORT)
+        update_count = np.count_nonzero(actions & Action.UPDATE)
+        task = _Task(key, batch, layer_index, event, reported, int(update_count))
+        coalescer.graph.add_task(functools.partial(self._run_batch, task), inputs, key.priority)
+
+    def _run_batch(self, task: _Task, _: list[Any]) -> None:
+        context, batch = self._context, task.batch
+        for _index in range(len(batch.chunk_indices)):
+            failpoints.hit(_FAILPOINTS[task.key.kind])
+        if task.key.computes_tiles:
+            assert self._factors is not None
+            gradients = self._factors.gradients
+        else:
+            gradients = context.trainer.describe_gradients(task.layer_index)
+        totals, digests, parts = process_chunks(
             context.pool.get_context(),
             batch,
-            payload_table.reshape(len(chunks), len(payloads) // len(chunks), 2),
-            context.trainer.describe_gradients(layer_index),
+            self._coalescer.table,
+            gradients,
             context.held_state.describe_arrays(context.dataflow.step),
             context.held_state.trees.arrays,
         )
-        self._pass_on(batch, *outputs)
+        self._record_results(task, totals, digests)
+        context.dataflow.signal(task.event, parts)
 
-    def _pass_on(
-        self,
-        batch: ChunkBatch,
-        totals: Int64Array,
-        digests: Bytes,
-        packed_sums: list[Bytes],
-        packed_differences: list[Bytes],
-    ) -> None:
-        context = self._context
+    def _record_results(self, task: _Task, totals: Int64Array, digests: Bytes) -> None:
+        context, chunks = self._context, task.batch.chunk_indices
         if totals[Total.MALFORMED_COUNT]:
-            raise MalformedFrame(f"a payload of chunks {batch.chunk_indices} is not packed values")
+            raise MalformedFrame(f"a payload of chunks {chunks} is not packed values")
         *checksums, gradient_time_ns, _ = totals.tolist()
         for values, checksum in zip(context.records.list_checksums(), checksums, strict=True):
             values.append(checksum)
-        context.records.busy_seconds.append(gradient_time_ns / 1e9 / context.thread_count)
-        chunks, reported = batch.chunk_indices.tolist(), []
-        for index, actions in enumerate(batch.actions.tolist()):
-            chunk = chunks[index]
-            if actions & Action.PACK_SUMS:
-                output = self._totals if context.routes.is_root[chunk] else self._partials
-                output.put(chunk, packed_sums[index])
-            if actions & Action.UPDATE:
-                failpoints.hit("ring.update")
-            if actions & Action.PACK_DIFFERENCES:
-                self._differences.put(chunk, packed_differences[index])
-            if actions & Action.REPORT:
-                reported.append(index)
-        if len(reported) == len(chunks):  # selecting rows would release the GIL
-            context.record_digests(batch.chunk_indices, digests)
-        elif reported:
-            context.record_digests(batch.chunk_indices[reported], digests[reported])
+        if not task.key.computes_tiles:  # the time of tiles does not follow this worker's slice
+            context.records.busy_seconds.append(gradient_time_ns / 1e9 / context.thread_count)
+        for _ in range(task.update_count):
+            failpoints.hit("ring.update")
+        if len(task.reported) == len(chunks):  # selecting rows would release the GIL
+            context.record_digests(chunks, digests)
+        elif len(task.reported):
+            context.record_digests(chunks[task.reported], digests[task.reported])

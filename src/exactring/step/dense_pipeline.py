@@ -7,15 +7,16 @@ import enum
 from typing import Any, NamedTuple
 
 import numpy as np
-from numba import carray, types
+from numba import types
 
 from exactring.codec.checksums import checksum_bytes
 from exactring.codec.packing import add_packed, checksum_sums, pack_with_buffer
+from exactring.codec.parts import get_part, set_part
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
 from exactring.kernels.clock import read_clock_ns
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
-from exactring.kernels.memory import fetch_and_add, to_byte_pointer
+from exactring.kernels.memory import fetch_and_add
 from exactring.kernels.parallel import get_scratch, parallel_kernel
 from exactring.kernels.sha256 import DIGEST_BYTES
 from exactring.kernels.signatures import Bytes1D, Int64s1D, Int64s2D, describe_tuple
@@ -65,6 +66,8 @@ class ChunkBatch(NamedTuple):
     actions: Int64s1D
     value_counts: Int64s1D
     byte_counts: Int64s1D
+    input_slots: Int64s2D  # in the part table, by chunk
+    output_slots: Int64s2D  # of the packed sums and the packed differences, by chunk
     weight_storage: Bytes1D  # these two are those of ComputeWeights
     weight_locations: Int64s2D
 
@@ -75,9 +78,9 @@ def _add_total(totals: Int64Array, total: Total, amount: int) -> None:
 
 
 @helper_kernel
-def _add_payloads(values: Any, payloads: Int64Array, totals: Int64Array) -> bool:
-    for address, size in payloads:
-        if not add_packed(values, carray(to_byte_pointer(address), size)):
+def _add_parts(values: Any, table: Int64Array, slots: Int64Array, totals: Int64Array) -> bool:
+    for slot in slots:
+        if not add_packed(values, get_part(table, slot)):
             _add_total(totals, Total.MALFORMED_COUNT, 1)
             return False
     return True
@@ -113,21 +116,21 @@ def _process_chunk(
     context: int,
     index: int,
     batch: ChunkBatch,
-    payload_table: Int64Array,
+    table: Int64Array,
     gradients: GradientInputs,
     state: StateArrays,
     trees: TreeArrays,
-    outputs: tuple[Int64Array, Bytes, list[Bytes], list[Bytes]],
+    outputs: tuple[Int64Array, Bytes, list[Bytes]],
 ) -> None:
-    totals, digests, packed_sums, packed_differences = outputs
+    totals, digests, parts = outputs
     chunks, actions = batch.chunk_indices[index : index + 1], batch.actions[index]
-    payloads, scratch = payload_table[index], get_scratch(context)
+    slots, scratch = batch.input_slots[index], get_scratch(context)
     sums = scratch[: 8 * batch.value_counts[index]].view(np.int64)
     byte_count = batch.byte_counts[index] if actions & _NEEDS_DIFFERENCES else 0
     differences = scratch[_DIFFERENCES_START : _DIFFERENCES_START + byte_count]
     if actions & Action.GATHER:
         differences.fill(0)
-        if _add_payloads(differences, payloads, totals):
+        if _add_parts(differences, table, slots, totals):
             _use_differences(batch, index, differences, totals)
         return
 
@@ -136,14 +139,15 @@ def _process_chunk(
         checksum = _compute_sums(gradients, chunks[0], sums, totals)
     else:
         sums.fill(0)
-    if not _add_payloads(sums, payloads, totals):
+    if not _add_parts(sums, table, slots, totals):
         return
     if actions & Action.PACK_SUMS:
-        packed_sums[index] = pack_with_buffer(sums, scratch[_BUFFER_START:])
+        parts[2 * index] = part = pack_with_buffer(sums, scratch[_BUFFER_START:])
+        set_part(table, batch.output_slots[index, 0], part)
     if not actions & Action.UPDATE:
         return
 
-    if len(payloads):
+    if len(slots):
         checksum = checksum_sums(sums, chunks[0])
     if update_chunks(state, chunks, sums, differences)[0] < 0:
         raise ValueError("a chunk to update is not held")
@@ -153,7 +157,8 @@ def _process_chunk(
     else:
         _add_total(totals, Total.REPLICA_TOTAL_CHECKSUM, checksum)
     if actions & Action.PACK_DIFFERENCES:
-        packed_differences[index] = pack_with_buffer(differences, scratch[_BUFFER_START:])
+        parts[2 * index + 1] = part = pack_with_buffer(differences, scratch[_BUFFER_START:])
+        set_part(table, batch.output_slots[index, 1], part)
     if actions & _NEEDS_DIFFERENCES:
         _use_differences(batch, index, differences, totals)
 
@@ -162,7 +167,7 @@ def _process_chunk(
     (
         types.int64,
         describe_tuple(ChunkBatch),
-        types.int64[:, :, ::1],
+        types.int64[:, ::1],
         GRADIENT_INPUTS_TYPE,
         STATE_ARRAYS_TYPE,
         TREE_ARRAYS_TYPE,
@@ -171,17 +176,17 @@ def _process_chunk(
 def process_chunks(
     context: int,
     batch: ChunkBatch,
-    payload_table: Int64Array,
+    table: Int64Array,
     gradients: GradientInputs,
     state: StateArrays,
     trees: TreeArrays,
-) -> tuple[Int64Array, Bytes, list[Bytes], list[Bytes]]:
-    """Return the totals, and by chunk its digest, packed sums and packed differences.
+) -> tuple[Int64Array, Bytes, list[Bytes]]:
+    """Return the totals, each chunk's digest, and the memory of the parts that it packs.
 
-    payload_table[chunk, i] is an address and a size. An output without its action is undefined.
+    table is the part table of codec.parts. A digest is undefined without the action REPORT.
     """
     count, nothing = len(batch.chunk_indices), np.empty(0, np.uint8)
     digests = np.empty((count, DIGEST_BYTES), np.uint8)
-    outputs = np.zeros(_TOTAL_COUNT, np.int64), digests, [nothing] * count, [nothing] * count
-    _process_chunk(context, count, (batch, payload_table, gradients, state, trees, outputs))
+    outputs = np.zeros(_TOTAL_COUNT, np.int64), digests, [nothing] * (2 * count)
+    _process_chunk(context, count, (batch, table, gradients, state, trees, outputs))
     return outputs

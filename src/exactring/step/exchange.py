@@ -6,6 +6,7 @@ Failpoints, each hit once per segment or hop:
     ring.replicate   on a total from a holder      ring.summary   before passing a summary up
     ring.update      after updating some chunks    ring.result    before passing the result down
     ring.gather      before adding differences     ring.repair    before repairing compute weights
+    ring.factors     before packing or unpacking factors
 """
 
 import functools
@@ -21,12 +22,14 @@ from exactring.collective.dataflow import Dataflow, Graph
 from exactring.collective.links import Links
 from exactring.collective.plan import RingPlan
 from exactring.collective.routes import compute_routes, list_all_peers
+from exactring.collective.topology import NO_TILE
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import Layout
 from exactring.kernels.random import MASK_64
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.model.keep_probability import estimate_backward_share
 from exactring.numerics.model.statistics import get_statistic_count
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.numerics.weights_hash import WeightsDigest
@@ -36,12 +39,13 @@ from exactring.step.row_requests import RowRequest
 from exactring.step.sparse_flow import SparseFlow
 from exactring.step.summary import Summary, SummaryTree
 from exactring.step.synchronization import Synchronizer
+from exactring.step.tiling import choose_plan_tiling
 from exactring.transport.endpoint import Endpoint
 from exactring.transport.errors import ChecksumError, RingAborted
 from exactring.transport.frames import FrameKey, Header, Kind
 
 _BULK_KINDS = {Kind.DENSE_PARTIAL, Kind.DENSE_TOTAL, Kind.DENSE_DIFFERENCES, Kind.REPAIR}
-_CHECKSUM_COUNT = 6
+_CHECKSUM_COUNT = 7
 _GOODBYE_TIMEOUT_S = 1.0
 
 
@@ -72,7 +76,10 @@ class Ring:
         thread_count = 1 if plan.has_many_links else pool.thread_count
         self._dataflow = dataflow = Dataflow(pool, thread_count, lambda: self._links.interrupt())
         self._links = Links(endpoint, plan, rank, dataflow)
-        routes = compute_routes(plan, rank)
+        row_count = int(trainer.job.global_batch_size * estimate_backward_share(trainer.job))
+        self._tiling = tiling = choose_plan_tiling(plan, layout, row_count)
+        trainer.keeps_factors = bool((tiling.positions != NO_TILE).any())
+        routes = compute_routes(plan, rank, tiling, layout.dense_chunk_count)
         self._context = context = RingContext(
             plan, rank, layout, routes, weights, trainer, held_state, pool, dataflow, self._send
         )
@@ -115,10 +122,9 @@ class Ring:
         return self._dataflow.idle_seconds
 
     def connect(self) -> None:
-        routes = self._context.routes
-        phases = routes.reduce, routes.replicate, routes.gather
-        sources = list_all_peers([hops for phase in phases for hops in phase.incoming])
-        targets = list_all_peers([hops for phase in phases for hops in phase.outgoing])
+        repair, chunk_count = self._context.routes.gather, self._context.copied_chunk_count
+        sources = list_all_peers(repair.incoming, chunk_count) | self._dense_sources
+        targets = list_all_peers(repair.outgoing, chunk_count) | self._dense_targets
         with self._call_lock:
             self._links.connect(
                 {*sources, *self._tree.peers, *self._ready_sources, *self._sparse.sources},
@@ -184,7 +190,7 @@ class Ring:
         context, graph = self._context, Graph()
         keys = [FrameKey(Kind.READY, 0, peer) for peer in self._ready_sources]
         graph.add_task(self._announce_readiness, keys)
-        DenseFlow(context).add_tasks(graph)
+        self._dense_sources, self._dense_targets = DenseFlow(context, self._tiling).add_tasks(graph)
         self._sparse.add_tasks(graph, updates=True)
         self._tree.add_tasks(graph, self._summarize_step, shares_chunk_values=False)
         return graph
@@ -218,7 +224,11 @@ class Ring:
     def _summarize_step(self) -> Summary:
         context, records = self._context, self._context.records
         self._updated_step = self._dataflow.step
-        checksums = *records.list_checksums(), self._sparse.delivery_checksums
+        checksums = (
+            *records.list_checksums(),
+            self._sparse.delivery_checksums,
+            records.factor_checksums,
+        )
         if context.computes:
             statistics = context.trainer.get_statistics()
         else:
@@ -233,13 +243,14 @@ class Ring:
         )
 
     def _verify_checksums(self, step: int, checksums: list[int]) -> None:
-        gradients, totals, replica_totals, differences, applied_differences, rows = checksums
+        gradients, totals, replica_totals, differences, applied, rows, factors = checksums
         plan = self._context.plan
-        computing_count = sum(member.computes for member in plan.members)
+        applier_count = self._context.routes.applier_count
         for name, actual, expected in (
+            ("exchanged factors", factors, 0),
             ("owners' totals", totals, gradients),
             ("replicas' totals", replica_totals, gradients * (plan.holders.shape[1] - 1)),
-            ("applied differences", applied_differences, differences * computing_count),
+            ("applied differences", applied, differences * applier_count),
             ("delivered embedding rows", rows, 0),
         ):
             if (actual - expected) & MASK_64:

@@ -1,141 +1,74 @@
-"""Joins the packed segments that cross one link at one stage into few frames, and splits them.
+"""The tasks that join packed parts into few frames, and split the frames that arrive.
 
-A frame costs two system calls and several thread switches, which is more than packing a sparse
-segment does (journal/ring-step.md).
+A frame costs system calls, a TLS record and a task, which is more than packing a small part does
+(journal/ring-step.md).
 """
 
 import functools
-import threading
-from collections import defaultdict
-from collections.abc import Hashable
-from typing import NamedTuple
+from collections.abc import Hashable, Iterable, Sequence
+from typing import Any
 
 import numpy as np
 
-from exactring.codec.packing import MalformedFrame, compute_packed_limit
+from exactring.codec.packing import MalformedFrame
+from exactring.codec.parts import SIZE_BYTES, join_frame, split_frame
 from exactring.collective.dataflow import Decoded, Graph
-from exactring.collective.routes import NO_PEER, Hops, Phase
-from exactring.job.arrays import Bytes
-from exactring.job.layout import CHUNK_VALUE_COUNT
-from exactring.step.context import RingContext, Segment
-from exactring.transport.frames import FrameKey, Kind
-
-MAX_FRAME_VALUE_COUNT = 16 * CHUNK_VALUE_COUNT
-_SIZE_TYPE = np.dtype("<u4")
-
-
-class _CoalescedFrame(NamedTuple):
-    key: FrameKey  # its item is that of the first segment
-    items: list[int]
-    stage: int
+from exactring.job.arrays import Bytes, Int64Array
+from exactring.step.context import RingContext
+from exactring.transport.frames import FrameKey
 
 
 class FrameCoalescer:
-    """One phase's frames. Segments of different waves never share a frame."""
+    """A step's part table. Each part has a name, a slot, and an event that provides it.
 
-    def __init__(
-        self,
-        context: RingContext,
-        kind: Kind,
-        phase: Phase,
-        segments: list[Segment],
-        waves: list[int],
-        min_size: int = 0,
-    ) -> None:
-        """A frame has up to MAX_FRAME_VALUE_COUNT values, or up to min_size if that is more."""
-        self._max_value_count = max(MAX_FRAME_VALUE_COUNT, min_size)
-        self._context, self._kind, self._segments, self._waves = context, kind, segments, waves
-        self._value_counts = [
-            int(context.layout.chunk_value_counts[s.chunk_indices].sum()) for s in segments
-        ]
-        self._incoming = self._list_frames(phase.incoming)
-        self._sources, self._targets = (
-            _index_frames(self._incoming),
-            _index_frames(self._list_frames(phase.outgoing)),
-        )
-        self._received: dict[tuple[FrameKey, int], Bytes] = {}
-        self._unsent: dict[FrameKey, dict[int, Bytes]] = defaultdict(dict)
-        self._lock = threading.Lock()
+    The value of that event owns the part's memory. A task that reads a part has the event among
+    its inputs, so the memory lives exactly until the last such task has run.
+    """
 
-    def add_tasks(self, graph: Graph, forwards: bool) -> None:
-        """Split the incoming frames. If forwards, their segments go on unchanged."""
-        for frame in self._incoming:
-            limit = sum(
-                _SIZE_TYPE.itemsize + compute_packed_limit(self._value_counts[item], 8)
-                for item in frame.items
-            )
-            graph.add_task(
-                functools.partial(self._split_frame, frame, forwards), [frame.key], (), limit
-            )
+    def __init__(self, context: RingContext, graph: Graph) -> None:
+        self._context, self.graph = context, graph
+        self.sources: set[int] = set()  # the peers of all frames
+        self.targets: set[int] = set()
+        self._slots: dict[Hashable, int] = {}
+        self._events: list[Hashable] = []
+        self.table: Int64Array = np.zeros((0, 2), np.int64)  # see codec.parts
 
-    def list_events(self, item: int) -> tuple[Hashable, ...]:
-        """Return the events after which take(item) has all its payloads."""
-        return tuple(Decoded(frame.key) for frame in self._sources.get(item, ()))
+    def add_parts(self, names: Sequence[Hashable], event: Hashable) -> Int64Array:
+        """Return new slots for parts that the caller enters before it signals event."""
+        start = len(self._events)
+        self._slots.update(zip(names, range(start, start + len(names)), strict=True))
+        self._events += [event] * len(names)
+        assert len(self._slots) == len(self._events), f"one of the parts {names} has two sources"
+        if len(self._events) > len(self.table):
+            self.table = np.zeros((2 * len(self._events), 2), np.int64)
+        return np.arange(start, len(self._events))
 
-    def list_stages(self, item: int) -> tuple[int, ...]:
-        """Return the stage of each frame in which segment item leaves."""
-        return tuple(frame.stage for frame in self._targets.get(item, ()))
+    def find_slots(self, names: Iterable[Hashable]) -> Int64Array:
+        return np.array([self._slots[name] for name in names], np.int64)
 
-    def has_targets(self, item: int) -> bool:
-        return item in self._targets
+    def list_events(self, names: Iterable[Hashable]) -> tuple[Hashable, ...]:
+        """Return the events that provide those parts, each once."""
+        return tuple(dict.fromkeys(self._events[self._slots[name]] for name in names))
 
-    def take(self, item: int) -> list[Bytes]:
-        return [self._received.pop((frame.key, item)) for frame in self._sources.get(item, ())]
+    def add_receiver(self, key: FrameKey, names: Sequence[Hashable], byte_limit: int) -> None:
+        """Expect the frame key, with parts of at most byte_limit bytes in all."""
+        self.sources.add(key.peer)
+        slots = self.add_parts(names, Decoded(key))
+        run = functools.partial(self._split_frame, Decoded(key), slots)
+        self.graph.add_task(run, [key], (), byte_limit + SIZE_BYTES * len(names))
 
-    def put(self, item: int, packed: Bytes) -> None:
-        """Add a segment to its frames, and send those that it completes."""
-        for key, items, _ in self._targets.get(item, ()):
-            with self._lock:
-                self._unsent[key][item] = packed
-                if len(self._unsent[key]) < len(items):
-                    continue
-                parts = self._unsent.pop(key)
-            sizes = np.array([len(parts[i]) for i in items], _SIZE_TYPE)
-            # np.concatenate would release the GIL for each part, and then wait for it.
-            payload = bytearray().join([sizes.data, *(parts[i].data for i in items)])
-            self._context.send(key, np.frombuffer(payload, np.uint8))
+    def add_sender(self, keys: Sequence[FrameKey], names: Sequence[Hashable]) -> None:
+        """Send those parts as each frame of keys, as soon as all of them exist."""
+        self.targets.update(key.peer for key in keys)
+        run = functools.partial(self._send_frames, keys, self.find_slots(names))
+        self.graph.add_task(run, self.list_events(names))
 
-    def _list_frames(self, hops_list: list[Hops]) -> list[_CoalescedFrame]:
-        first_chunks = [segment.chunk_indices[0] for segment in self._segments]
-        frames: list[_CoalescedFrame] = []
-        for hops in hops_list:
-            open_frames: dict[tuple[int, int, int], tuple[_CoalescedFrame, int]] = {}
-            routes = zip(
-                hops.peers[first_chunks].tolist(),
-                hops.stages[first_chunks].tolist(),
-                self._waves,
-                strict=True,
-            )
-            for item, route in enumerate(routes):
-                if route[0] == NO_PEER:
-                    continue
-                frame, total = open_frames.get(route, (None, 0))
-                if frame is None or total + self._value_counts[item] > self._max_value_count:
-                    frame, total = (
-                        _CoalescedFrame(FrameKey(self._kind, item, route[0]), [], route[1]),
-                        0,
-                    )
-                    frames.append(frame)
-                frame.items.append(item)
-                open_frames[route] = (frame, total + self._value_counts[item])
-        return frames
+    def _split_frame(self, event: Decoded, slots: Int64Array, inputs: list[Bytes]) -> None:
+        if not split_frame(self.table, slots, inputs[0]):
+            raise MalformedFrame(f"{len(inputs[0])} bytes are not {len(slots)} parts")
+        self._context.dataflow.signal(event, inputs[0])
 
-    def _split_frame(self, frame: _CoalescedFrame, forwards: bool, inputs: list[Bytes]) -> None:
-        payload, start = inputs[0], _SIZE_TYPE.itemsize * len(frame.items)
-        sizes = payload[:start].view(_SIZE_TYPE).tolist() if len(payload) >= start else []
-        if start + sum(sizes) != len(payload):
-            raise MalformedFrame(f"{len(payload)} bytes are not {len(frame.items)} segments")
-        for item, size in zip(frame.items, sizes, strict=True):
-            self._received[frame.key, item] = packed = payload[start : start + size]
-            start += size
-            if forwards:
-                self.put(item, packed)
-        self._context.dataflow.signal(Decoded(frame.key))
-
-
-def _index_frames(frames: list[_CoalescedFrame]) -> dict[int, list[_CoalescedFrame]]:
-    index: dict[int, list[_CoalescedFrame]] = {}
-    for frame in frames:
-        for item in frame.items:
-            index.setdefault(item, []).append(frame)
-    return index
+    def _send_frames(self, keys: Sequence[FrameKey], slots: Int64Array, _: list[Any]) -> None:
+        payload = join_frame(self.table, slots)
+        for key in keys:
+            self._context.send(key, payload)

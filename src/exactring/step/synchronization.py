@@ -28,7 +28,7 @@ class Synchronizer:
         self._context, self._tree = context, tree
         layout = context.layout
         byte_counts = layout.chunk_compute_byte_counts[: context.copied_chunk_count]
-        self._segments = cut_segments(context.plan, byte_counts, _SEGMENT_BYTES)
+        self._segments = cut_segments(context.routes, byte_counts, _SEGMENT_BYTES)
         self.payload_limits: dict[tuple[int, int], int] = {
             (Kind.REPAIR, segment.item): _SEGMENT_BYTES for segment in self._segments
         }

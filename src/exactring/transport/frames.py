@@ -28,6 +28,7 @@ class Kind(IntEnum):
     SUMMARY = 9
     RESULT = 10
     REPAIR = 11
+    FACTORS = 20
 
 
 class FrameKey(NamedTuple):

@@ -143,7 +143,7 @@ class Generation:
             members=self.members,
             holders=holders.astype("<i4").tobytes(),
             replica_count=holders.shape[1],
-            ring_shape=run.options.ring_shape,
+            collective=run.options.collective,
             step=step,
             entry=entries[step] if step < len(entries) else None,
             last_step=last_step,

@@ -128,7 +128,7 @@ class WorkerGeneration:
                 for m in plan.members
             ),
             holders=np.frombuffer(plan.holders, "<i4").reshape(-1, plan.replica_count).copy(),
-            shape=plan.ring_shape,
+            collective=plan.collective,
             link_timeout_s=plan.failure_timeout_s,
         )
 

@@ -1,0 +1,119 @@
+"""The three collectives, each as trees over the offsets from a chunk's root.
+
+Members have positions 0 to count - 1, and a member's *offset* is its position minus the root's,
+modulo count. All roots share one tree, so all members carry the same load for any count, and a
+member links only to a few fixed strides. A member that leaves changes only the links across it.
+
+A ring connects the members that are one stride apart. With 16 members and strides 1 and 4, a sum
+first moves up to two hops along either arc of the ring of stride 1, to the offsets 0, 4, 8 and 12,
+and then along the ring of stride 4 to offset 0. That is a ring reduce-scatter on a 4 x 4 torus.
+A *stripe* is one such tree. Stripes start on different strides, and so on different links.
+"""
+
+import functools
+from typing import NamedTuple
+
+import numpy as np
+
+from exactring.collective.plan import Collective
+from exactring.job.arrays import Int64Array
+
+# A link between two machines is slower than a machine's network, and links differ, so a machine
+# sends to about eight others at once (journal/direct-exchange.md, journal/striped-rings.md).
+RING_SIZE = 4
+STRIPE_COUNT = 4
+DIRECT_GROUP_SIZE = 8
+# Inside a machine, more peers only cost more frames.
+_LOCAL_DIRECT_GROUP_SIZE = 4
+
+Hop = list[int]  # the strides along which every member that has the data sends it
+
+
+class OffsetTrees(NamedTuple):
+    """Broadcast trees, indexed by [stripe, offset]. A reduction runs their mirror images."""
+
+    strides: Int64Array  # from the parent to this offset, modulo count; 0 for the root
+    stages: Int64Array  # the hop in which this offset receives, from 0
+
+
+def choose_group_sizes(count: int, group_size: int) -> list[int]:
+    """Return sizes of about group_size, innermost first, whose product is at least count."""
+    sizes = []
+    while count > group_size + 1:
+        fits_larger_groups = count % group_size and not count % (group_size + 1)
+        group_count = -(-count // (group_size + bool(fits_larger_groups)))
+        sizes.append(-(-count // group_count))
+        count = group_count
+    return [*sizes, count] if count > 1 else sizes
+
+
+@functools.lru_cache(maxsize=16)
+def build_offset_trees(collective: Collective, count: int, is_local: bool = False) -> OffsetTrees:
+    """Return the trees over count members. is_local means the workers of one machine."""
+    if collective == "flat-ring":
+        offsets = np.arange(count)[None]
+        return OffsetTrees(np.minimum(offsets, 1), offsets - 1)
+    if collective == "direct":
+        group_size = _LOCAL_DIRECT_GROUP_SIZE if is_local else DIRECT_GROUP_SIZE
+        stripes = [_list_direct_hops(count, group_size)]
+    else:
+        strides = [1] if is_local else _choose_stripe_strides(count)
+        stripes = [_list_ring_hops(count, stride) for stride in strides]
+    trees = [_grow_tree(count, hops) for hops in stripes]
+    return OffsetTrees(*(np.array(arrays) for arrays in zip(*trees, strict=True)))
+
+
+def _list_direct_hops(count: int, group_size: int) -> list[Hop]:
+    hops, stride = [], 1
+    for size in choose_group_sizes(count, group_size):
+        hops.append(list(range(stride, stride * size, stride)))
+        stride *= size
+    return hops[::-1]
+
+
+def _choose_stripe_strides(count: int) -> list[int]:
+    """Return the stride of each stripe's first ring, which carries most of its bytes.
+
+    Powers of RING_SIZE come first, because their stripes share all links.
+    """
+    powers = [RING_SIZE**power for power in (1, 2) if 3 * RING_SIZE**power <= count]
+    others = [stride for stride in range(2, 6) if stride not in powers and 2 * stride <= count]
+    return [1, *powers, *others][:STRIPE_COUNT]
+
+
+def _list_rings(stride: int, count: int) -> list[tuple[int, int]]:
+    """Return the (stride, size) of rings, innermost first, that span count multiples of stride."""
+    rings = []
+    while count > 1:
+        size = count if count <= RING_SIZE + 1 else RING_SIZE
+        rings.append((stride, size))
+        stride, count = stride * size, -(-count // size)
+    return rings
+
+
+def _list_ring_hops(count: int, first_stride: int) -> list[Hop]:
+    outer_rings = _list_rings(first_stride, -(-count // first_stride))
+    # A ring of even size has a longer arc. It runs forward on the first ring and backward on the
+    # others, which evens the load on the links that the stripes share.
+    later_rings = [*_list_rings(1, first_stride), *outer_rings[1:]]
+    rings = [*outer_rings[:1], *((-stride, size) for stride, size in later_rings)]
+    return [
+        [stride, -stride] if 2 * distance < size else [stride]
+        for stride, size in reversed(rings)
+        for distance in range(1, size // 2 + 1)
+    ]
+
+
+def _grow_tree(count: int, hops: list[Hop]) -> tuple[Int64Array, Int64Array]:
+    """Return the strides and stages of a broadcast in which an offset takes the first arrival."""
+    strides, stages = np.zeros(count, np.int64), np.full(count, -1)
+    is_reached = np.arange(count) == 0
+    for stage, hop in enumerate(hops):
+        senders = np.flatnonzero(is_reached)
+        for stride in hop:
+            receivers = (senders + stride) % count
+            receivers = receivers[~is_reached[receivers]]
+            strides[receivers], stages[receivers] = stride % count, stage
+            is_reached[receivers] = True
+    assert is_reached.all(), f"the hops {hops} do not reach all of {count} offsets"
+    return strides, stages

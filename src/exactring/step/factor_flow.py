@@ -1,0 +1,195 @@
+"""The tasks that bring a group's factors to the workers that compute its tiles.
+
+A worker sends each other machine of its group one frame, with the strips that this machine's tiles
+need. There its *relay*, the worker with the same local index, passes them to the workers that
+need them. So a strip crosses the network once for each machine, however many workers it has.
+"""
+
+import functools
+from collections.abc import Hashable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from exactring import failpoints
+from exactring.codec.packing import MalformedFrame, compute_packed_limit
+from exactring.collective.topology import NO_TILE, Tiling, Topology
+from exactring.job.arrays import Int64Array
+from exactring.job.layout import TILE_SIZE, Layout
+from exactring.kernels.gemm import PANEL_WIDTH
+from exactring.numerics.model.tile_operands import (
+    allocate_operands,
+    describe_tiles,
+    find_first_columns,
+)
+from exactring.numerics.model.weight_gradients import GradientInputs
+from exactring.step.context import PEERS_READY, RingContext, get_layer_event
+from exactring.step.factor_strips import PANELS_PER_STRIP, Side, pack_strips, unpack_strips
+from exactring.step.frame_coalescer import FrameCoalescer
+from exactring.transport.frames import FrameKey, Kind
+
+FACTORS_READY = "factors ready"  # the event after which FactorFlow.gradients is valid
+_PRIORITY = (0,)  # a whole group waits for these tasks
+
+
+class _Strip(NamedTuple):
+    layer_index: int
+    side: int
+    start: int  # the first column, in its layer
+    width: int
+
+
+class FactorFlow:
+    """One computing worker's part. A strip of one worker is the part (its rank, the strip)."""
+
+    def __init__(self, context: RingContext, coalescer: FrameCoalescer, tiling: Tiling) -> None:
+        self._context, self._coalescer = context, coalescer
+        self._topology = topology = Topology(context.plan.members)
+        self._machine = int(topology.machines[context.rank])
+        group = int(topology.find_groups(tiling.group_count, np.array([self._machine]))[0])
+        self._machine_ranks = {
+            machine: topology.get_machine_ranks(machine).tolist()
+            for machine in topology.list_group_machines(tiling.group_count, group)
+        }
+        self._sources = [rank for ranks in self._machine_ranks.values() for rank in ranks]
+        tiles = np.flatnonzero(tiling.positions != NO_TILE)
+        workers = topology.find_tile_workers(tiling.group_count, tiling.positions[tiles], group)
+        self._own_tiles = tiles[workers == context.rank]
+        self._needed_strips: dict[int, set[_Strip]] = {rank: set() for rank in self._sources}
+        for chunk, rank in zip(tiles.tolist(), workers.tolist(), strict=True):
+            self._needed_strips[rank].update(_list_strips(context.layout, chunk))
+        self._strips = sorted(set().union(*self._needed_strips.values()))
+        self._strip_indices = {strip: index for index, strip in enumerate(self._strips)}
+        self._capacity = -1  # of the operands, in quads
+
+    def add_tasks(self) -> None:
+        rank, coalescer = self._context.rank, self._coalescer
+        for layer_index in sorted({strip.layer_index for strip in self._strips}):
+            self._add_packing_task(layer_index)
+        local_ranks = self._machine_ranks[self._machine]
+        relayed_sources: dict[int, list[int]] = {relay: [] for relay in local_ranks}
+        for ranks in self._machine_ranks.values():
+            for index, source in enumerate(ranks):
+                relayed_sources[local_ranks[index % len(local_ranks)]].append(source)
+        # Each machine starts with its successor, so that none gets all first frames at once.
+        for machine in sorted(
+            self._machine_ranks, key=lambda other: (other <= self._machine, other)
+        ):
+            ranks = self._machine_ranks[machine]
+            if machine != self._machine and (names := self._list_parts([rank], ranks)):
+                relay = ranks[local_ranks.index(rank) % len(ranks)]
+                coalescer.add_sender([FrameKey(Kind.FACTORS, 0, relay)], names)
+        for source in relayed_sources[rank]:
+            if source != rank:
+                self._add_receiver(source, self._list_parts([source], local_ranks))
+        for peer in local_ranks:
+            if peer == rank:
+                continue
+            self._add_receiver(peer, self._list_parts(relayed_sources[peer], [rank]))
+            if names := self._list_parts(relayed_sources[rank], [peer]):
+                coalescer.add_sender([FrameKey(Kind.FACTORS, 0, peer)], names)
+        if len(self._own_tiles):
+            self._add_unpacking_task()
+
+    def _list_parts(self, sources: list[int], consumers: list[int]) -> list[tuple[int, _Strip]]:
+        strips = sorted(set().union(*(self._needed_strips[rank] for rank in consumers)))
+        return [(source, strip) for source in sources for strip in strips]
+
+    def _add_receiver(self, peer: int, names: list[tuple[int, _Strip]]) -> None:
+        if names:
+            # At worst, one source has all samples, and each sample a quad of its own.
+            quad_count = self._context.trainer.job.global_batch_size
+            limit = len(names) * compute_packed_limit(4 * quad_count * TILE_SIZE, 1)
+            self._coalescer.add_receiver(FrameKey(Kind.FACTORS, 0, peer), names, limit)
+
+    def _get_checksum_key(self, source: int, strip: _Strip) -> int:
+        return source * len(self._strips) + self._strip_indices[strip]
+
+    def _add_packing_task(self, layer_index: int) -> None:
+        context, event = self._context, ("factors packed", layer_index)
+        strips = [strip for strip in self._strips if strip.layer_index == layer_index]
+        slots = self._coalescer.add_parts([(context.rank, strip) for strip in strips], event)
+        first_columns = 0, *find_first_columns(context.layout, layer_index)
+        rows = [
+            (
+                layer_index,
+                strip.side,
+                (first_columns[strip.side] + strip.start) // PANEL_WIDTH,
+                strip.width,
+                self._get_checksum_key(context.rank, strip),
+                sum(strip in needed for needed in self._needed_strips.values()),
+                slot,
+            )
+            for strip, slot in zip(strips, slots.tolist(), strict=True)
+        ]
+        run = functools.partial(self._pack_factors, np.array(rows, np.int64), event)
+        self._coalescer.graph.add_task(run, (get_layer_event(layer_index), PEERS_READY), _PRIORITY)
+
+    def _pack_factors(self, strips: Int64Array, event: Hashable, _: list[Any]) -> None:
+        context = self._context
+        failpoints.hit("ring.factors")
+        checksum, parts = pack_strips(
+            context.pool.get_context(), context.trainer.operands, strips, self._coalescer.table
+        )
+        context.records.factor_checksums.append(checksum)
+        context.dataflow.signal(event, parts)
+
+    def _add_unpacking_task(self) -> None:
+        strips = sorted(self._needed_strips[self._context.rank])
+        self._first_panels = {strip: PANELS_PER_STRIP * index for index, strip in enumerate(strips)}
+        exponent_rows = {s.layer_index: i for i, s in enumerate(strips) if s.side == Side.EXPONENTS}
+        rows = [
+            (s.layer_index, s.side, self._first_panels[s], s.width, exponent_rows[s.layer_index])
+            for s in strips
+        ]
+        names = [(source, strip) for strip in strips for source in self._sources]
+        slots = self._coalescer.find_slots(names).reshape(len(strips), -1)
+        keys = np.array([self._get_checksum_key(*name) for name in names]).reshape(slots.shape)
+        exponent_slots = slots[list(exponent_rows.values())]
+        run = functools.partial(self._unpack_factors, np.array(rows), slots, keys, exponent_slots)
+        self._coalescer.graph.add_task(run, self._coalescer.list_events(names), _PRIORITY)
+
+    def _unpack_factors(
+        self,
+        strips: Int64Array,
+        slots: Int64Array,
+        keys: Int64Array,
+        exponent_slots: Int64Array,
+        _: list[Any],
+    ) -> None:
+        context, table = self._context, self._coalescer.table
+        failpoints.hit("ring.factors")
+        quad_count = int(table[exponent_slots, 1].sum(axis=1).max())
+        if quad_count > context.trainer.job.global_batch_size:
+            raise MalformedFrame(f"{quad_count} quads of factors exceed the global batch size")
+        if quad_count > self._capacity:
+            self._allocate_operands(quad_count + quad_count // 8)
+        arrays = strips, slots, keys, table, self.gradients.vector_sums
+        checksum, is_valid = unpack_strips(context.pool.get_context(), self._operands, *arrays)
+        if not is_valid:
+            raise MalformedFrame(f"the factors of tiles {self._own_tiles} are not packed values")
+        context.records.factor_checksums.append(-checksum)
+        context.dataflow.signal(FACTORS_READY)
+
+    def _allocate_operands(self, quad_count: int) -> None:
+        context, self._capacity = self._context, quad_count
+        column_count = len(self._first_panels) * TILE_SIZE
+        self._operands = allocate_operands(context.layout, column_count, 0, quad_count)
+        first_panels = {
+            chunk: [self._first_panels[strip] for strip in _list_strips(context.layout, chunk)[1:]]
+            for chunk in self._own_tiles.tolist()
+        }
+        self.gradients: GradientInputs = describe_tiles(
+            context.layout, self._operands, first_panels
+        )
+
+
+def _list_strips(layout: Layout, chunk_index: int) -> list[_Strip]:
+    """Return the exponents, deltas and inputs of a tile."""
+    chunk = layout.chunks[chunk_index]
+    layer_index = layout.tensors[chunk.tensor_index].layer_index
+    return [
+        _Strip(layer_index, Side.EXPONENTS.value, 0, 0),
+        _Strip(layer_index, Side.DELTAS.value, chunk.row_start, chunk.row_count),
+        _Strip(layer_index, Side.INPUTS.value, chunk.column_start, chunk.column_count),
+    ]

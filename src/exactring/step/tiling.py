@@ -1,0 +1,194 @@
+"""Chooses the layers whose gradients travel as factors, and the size of the groups.
+
+A hidden layer's gradient is the product of two int8 matrices, its *factors*: the deltas and the
+inputs of the samples that ran backward. With few samples per worker they are smaller than the
+int64 sums. The choice is a pure function of the plan and the job, so all workers agree on it. It
+never changes a result (journal/factor-exchange.md).
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from exactring.collective.plan import RingPlan
+from exactring.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling
+from exactring.job.arrays import Int64Array
+from exactring.job.layout import TILE_SIZE, Layout
+
+# A worker links to each machine of its group, and sends it a frame in each step.
+GROUP_SIZES = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32)
+PACKED_SUM_BYTES = 2.1
+PACKED_FACTOR_BYTES = 0.65  # about half of the values are zero, and cost one bit of a mask
+
+# Nanoseconds. Only their ratios matter.
+_SUM_NS = 1.2  # to write, checksum, pack and unpack one sum
+_FACTOR_NS = 0.35  # to pack or unpack, and checksum, one factor value
+_PRODUCT_NS = 2 / 560
+_LOCAL_BYTE_NS = 0.6  # on the two workers' task threads
+_REMOTE_BYTE_NS = 4.0  # on a machine's network
+_LOCAL_FRAME_NS, _REMOTE_FRAME_NS = 60_000, 150_000
+_EXCHANGE_NS = 300_000  # one more point at which a worker waits for others
+# A worker keeps the factors of its whole slice, which can grow to four times the mean.
+_MAX_FACTOR_BYTES_PER_THREAD = 64 << 20
+
+
+class ClusterShape(NamedTuple):
+    machine_count: int  # of those that compute
+    worker_count: int
+    thread_count: int  # of the smallest worker
+    is_one_host: bool
+
+
+class TilingCost(NamedTuple):
+    """Means per step, for the hidden weight matrices."""
+
+    tiling: Tiling
+    time_ns: float
+    remote_byte_count: float  # per machine
+    sum_count: float  # that a worker computes and packs
+    factor_count: float  # that a worker unpacks
+
+
+def describe_cluster(plan: RingPlan) -> ClusterShape:
+    members = [member for member in plan.members if member.computes]
+    return ClusterShape(
+        len({member.machine for member in members}),
+        len(members),
+        min(member.thread_count for member in members),
+        len({member.host for member in members}) == 1,
+    )
+
+
+def choose_plan_tiling(plan: RingPlan, layout: Layout, row_count: int) -> Tiling:
+    """Return the tiling for row_count samples that run backward in a step."""
+    cluster, group_size = describe_cluster(plan), plan.factor_group_size
+    if plan.collective == "flat-ring" or group_size == 0 or cluster.worker_count == 1:
+        return Tiling(1, np.full(layout.chunk_count, NO_TILE))
+    if group_size is None:
+        return choose_tiling(layout, cluster, row_count).tiling
+    group_count = _count_groups(cluster, group_size)
+    return _cut_tiles(layout, cluster, group_count, _list_matrix_layers(layout))
+
+
+def choose_tiling(layout: Layout, cluster: ClusterShape, row_count: int) -> TilingCost:
+    """Return the cheapest tiling. Each layer takes part only if that is cheaper for it."""
+    layers = _list_matrix_layers(layout)
+    best = _estimate_costs(layout, cluster, row_count, _cut_tiles(layout, cluster, 1, []))
+    factor_bytes = row_count * sum(
+        t.row_count + t.column_count for t in layout.tensors if t.kind == "weight"
+    )
+    thread_count = cluster.worker_count * cluster.thread_count
+    if cluster.worker_count == 1 or factor_bytes > _MAX_FACTOR_BYTES_PER_THREAD * thread_count:
+        return best[0]
+    untiled_layer_times = best[1]
+    for group_count in sorted({_count_groups(cluster, size) for size in GROUP_SIZES}):
+        tiling = _cut_tiles(layout, cluster, group_count, layers)
+        candidate = _estimate_costs(layout, cluster, row_count, tiling)
+        cheaper_layers = [i for i in layers if candidate[1][i] < untiled_layer_times[i]]
+        if cheaper_layers != layers:
+            tiling = _cut_tiles(layout, cluster, group_count, cheaper_layers)
+            candidate = _estimate_costs(layout, cluster, row_count, tiling)
+        if candidate[0].time_ns < best[0].time_ns:
+            best = candidate
+    return best[0]
+
+
+def _count_groups(cluster: ClusterShape, group_size: int) -> int:
+    """Round to the nearest, so that the groups stay when a few machines leave."""
+    return max(1, (cluster.machine_count + group_size // 2) // group_size)
+
+
+def _list_matrix_layers(layout: Layout) -> list[int]:
+    """Return the hidden layers whose chunks are tiles: all but those of a single unit."""
+    return [t.layer_index for t in layout.tensors if t.kind == "weight" and t.row_count > 1]
+
+
+def _list_layer_chunks(layout: Layout, layer_index: int) -> Int64Array:
+    return np.arange(*layout.tensor_chunk_starts[2 * layer_index : 2 * layer_index + 2])
+
+
+def _cut_tiles(
+    layout: Layout, cluster: ClusterShape, group_count: int, layers: list[int]
+) -> Tiling:
+    """Order the tiles of layers so that a machine's consecutive tiles form about a square.
+
+    A square needs the fewest factor columns. The order runs up and down the columns of a band of
+    rows, and then back along the next band. One order covers all layers, so a machine has one
+    large rectangle, and not a small one in each layer.
+    """
+    positions = np.full(layout.chunk_count, NO_TILE)
+    if not layers:
+        return Tiling(1, positions)
+    layer_chunks = [_list_layer_chunks(layout, layer_index) for layer_index in reversed(layers)]
+    part_count = cluster.machine_count // group_count
+    if part_count == 1:
+        part_count = cluster.worker_count // cluster.machine_count
+    height = max(1, (math.isqrt(4 * sum(map(len, layer_chunks)) // part_count) + 1) // 2)
+    for index, chunks in enumerate(layer_chunks):
+        rows, columns = layout.chunk_table[chunks][:, [1, 3]].T // TILE_SIZE
+        row_count = int(rows[-1]) + 1
+        bands = rows * max(1, (row_count + height // 2) // height) // row_count
+        keys = np.where(columns % 2, -rows, rows), np.where(bands % 2, -columns, columns), bands
+        layer_chunks[index] = chunks[np.lexsort(keys)]
+    order = np.concatenate(layer_chunks)
+    sizes = layout.chunk_value_counts[order]
+    positions[order] = (sizes.cumsum() - (sizes + 1) // 2) * TILE_POSITION_COUNT // sizes.sum()
+    return Tiling(group_count, positions)
+
+
+def _count_factor_columns(layout: Layout, chunks: Int64Array, parts: Int64Array) -> int:
+    """Return the columns of one layer's factors that the parts need, summed over the parts."""
+    _, row_starts, row_counts, column_starts, column_counts = layout.chunk_table[chunks].T
+    return sum(
+        int(counts[np.unique(parts << 32 | starts, return_index=True)[1]].sum())
+        for starts, counts in ((row_starts, row_counts), (column_starts, column_counts))
+    )
+
+
+def _estimate_costs(
+    layout: Layout, cluster: ClusterShape, row_count: int, tiling: Tiling
+) -> tuple[TilingCost, dict[int, float]]:
+    """Return the whole cost, and the time of each layer."""
+    machine_count, group_count = cluster.machine_count, tiling.group_count
+    machine_size, group_size = cluster.worker_count // machine_count, machine_count // group_count
+    group_rows = row_count * -(-machine_count // group_count) / machine_count
+    remote_ns = _LOCAL_BYTE_NS / machine_size if cluster.is_one_host else _REMOTE_BYTE_NS
+    local_ns, part_count = _LOCAL_BYTE_NS * (machine_size > 1), group_size * machine_size
+    layer_times, totals = {}, np.zeros(3)
+    for layer_index in _list_matrix_layers(layout):
+        chunks = _list_layer_chunks(layout, layer_index)
+        value_count, positions = (
+            int(layout.chunk_value_counts[chunks].sum()),
+            tiling.positions[chunks],
+        )
+        if positions[0] == NO_TILE:
+            sum_count, factor_count = float(value_count), 0.0
+            remote_bytes = PACKED_SUM_BYTES * value_count * (1 - 1 / machine_count)
+            local_bytes = PACKED_SUM_BYTES * value_count
+        else:
+            machine_columns, worker_columns = (
+                _count_factor_columns(layout, chunks, positions * count // TILE_POSITION_COUNT)
+                for count in (group_size, part_count)
+            )
+            sum_count = value_count / part_count
+            factor_count = group_rows * worker_columns / part_count
+            # A total has one more hop if no holder of it computes its tile.
+            sum_share = (group_count - 1 + max(0, 1 - 3 / group_size)) / machine_count
+            remote_bytes = PACKED_SUM_BYTES * value_count * sum_share
+            sent_rows = row_count / machine_count * (1 - 1 / group_size)
+            remote_bytes += PACKED_FACTOR_BYTES * sent_rows * machine_columns
+            local_bytes = PACKED_FACTOR_BYTES * factor_count
+        compute_ns = (sum_count * _SUM_NS + factor_count * _FACTOR_NS) / cluster.thread_count
+        layer_times[layer_index] = compute_ns + local_bytes * local_ns + remote_bytes * remote_ns
+        totals += remote_bytes, sum_count, factor_count
+    time_ns = sum(layer_times.values())
+    if (is_tile := tiling.positions != NO_TILE).any():
+        parts = tiling.positions[is_tile] * part_count // TILE_POSITION_COUNT
+        sizes = layout.chunk_value_counts[is_tile]
+        # The products themselves cost the same, but for the worker with the most tiles.
+        product_count = float(np.bincount(parts, sizes).max()) * group_rows
+        product_count -= int(sizes.sum()) * row_count / cluster.worker_count
+        time_ns += product_count * _PRODUCT_NS / cluster.thread_count + _EXCHANGE_NS
+        time_ns += (group_size - 1) * _REMOTE_FRAME_NS + (machine_size - 1) * _LOCAL_FRAME_NS
+    return TilingCost(tiling, time_ns, *totals.tolist()), layer_times
