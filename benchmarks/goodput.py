@@ -109,6 +109,15 @@ def print_table(results: dict[tuple[str, int, str, str], list[Throughput]]) -> N
             print(f"{workload} {batch_size}: best product / best {side} = {ratio:.2f}")
 
 
+def describe_processor() -> str:
+    """Name the processor, and the instructions that decide each side's speed."""
+    lines = Path("/proc/cpuinfo").read_text().split("\n\n")[0].splitlines()
+    fields = {name.strip(): value.strip() for name, _, value in (x.partition(":") for x in lines)}
+    flags = {"avx2", "avx512_vnni", "avx512_bf16", "amx_bf16"} & {*fields.get("flags", "").split()}
+    name = f"{fields.get('model name')} (family {fields.get('cpu family')})"
+    return f"{name} with {', '.join(sorted(flags))}"
+
+
 def compare_sides(options: argparse.Namespace) -> None:
     results = defaultdict(list)
 
@@ -131,6 +140,7 @@ def compare_sides(options: argparse.Namespace) -> None:
                 for layout in options.peer_layouts:
                     run = time_peer(workload, batch_size, layout, options)
                     record_run((workload, batch_size, "peer", layout), run)
+    print(describe_processor())
     print(f"{len(os.sched_getaffinity(0))} cores, {options.repeats} alternating runs of each")
     print_table(results)
 

@@ -17,12 +17,17 @@ from collections.abc import Callable
 import numpy as np
 import torch
 import torch.distributed as dist
+from msgspec.structs import replace
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
-from torch.nn.functional import binary_cross_entropy_with_logits
+from torch.nn.functional import binary_cross_entropy_with_logits, pad
 from torch.nn.parallel import DistributedDataParallel
 
 from benchmarks.float_model import FloatModel
-from benchmarks.workloads import EMBEDDING_SIZE, WORKLOADS, Workload, draw_zipf_keys, get_workload
+from benchmarks.workloads import EMBEDDING_SIZE, WORKLOADS, Workload, build_job, get_workload
+from exactring.data.synthetic import SyntheticSource
+from exactring.job.arrays import MISSING_LEVEL
+from exactring.job.layout import ERROR_FRACTION
+from exactring.numerics.model.keep_probability import compute_threshold
 
 WARMUP_STEP_COUNT = 3
 MIN_STEP_COUNT = 3
@@ -39,14 +44,30 @@ AVX2_ENVIRONMENT = {
 FloatBatch = tuple[torch.Tensor, torch.Tensor, torch.Tensor]
 
 
-def generate_batch(workload: Workload, row_count: int, seed: tuple[int, int]) -> FloatBatch:
-    generator = np.random.default_rng(seed)
-    numeric = generator.standard_normal((row_count, 2 * workload.numeric_column_count), np.float32)
-    categories = np.empty((row_count, len(workload.cardinalities)), np.int64)
-    for index, cardinality in enumerate(workload.cardinalities):
-        categories[:, index] = draw_zipf_keys(generator, cardinality, row_count)
-    labels = (generator.random(row_count) < float(workload.default_rate)).astype(np.float32)
-    return torch.from_numpy(numeric), torch.from_numpy(categories), torch.from_numpy(labels)
+def generate_batches(workload: Workload, row_count: int, batch_count: int) -> list[FloatBatch]:
+    """Return this rank's records of the version 2 synthetic source, encoded as the product does."""
+    spec = replace(build_job(workload).synthetic, record_count=2**40)
+    indices = (dist.get_rank() << 21) + np.arange(row_count * batch_count)
+    levels, categories, labels, _ = SyntheticSource(spec, 2).read_batch(indices)
+    is_missing = levels == MISSING_LEVEL
+    numeric = np.hstack([np.where(is_missing, 0, levels) / np.float32(64), is_missing])
+    arrays = numeric.astype(np.float32), categories.astype(np.int64), labels.astype(np.float32)
+    return list(zip(*(torch.from_numpy(array).split(row_count) for array in arrays), strict=True))
+
+
+def select_kept_rows(
+    logits: torch.Tensor, labels: torch.Tensor, threshold: float
+) -> tuple[torch.Tensor, torch.Tensor]:
+    """Sample as the product does; return the kept rows and their inverse keep probabilities.
+
+    Rows of weight 0 pad the result, because each new shape makes oneDNN build its kernels again.
+    """
+    errors = (logits.sigmoid() - labels).abs()
+    scales = (threshold / errors).log2().floor().clamp(0, 20).exp2()
+    rows = (torch.rand_like(scales) * scales < 1).nonzero()[:, 0]
+    multiple = min(max(len(labels) // 64, 8), 256)
+    padding = (0, -len(rows) % multiple if len(rows) else multiple)
+    return pad(rows, padding), pad(scales[rows], padding)
 
 
 def compress_dense_bucket(
@@ -58,16 +79,17 @@ def compress_dense_bucket(
     return default_hooks.fp16_compress_hook(group, bucket)
 
 
-def build_optimizers(model: FloatModel) -> list[torch.optim.Optimizer]:
+def build_optimizers(model: FloatModel, workload: Workload) -> list[torch.optim.Optimizer]:
+    rate = 0.001 * min(1, 256 / max(workload.hidden_sizes))  # keeps wide layers' units active
     if model.embedding is None or not model.embedding.sparse:
-        return [torch.optim.AdamW(model.parameters(), fused=True)]
+        return [torch.optim.AdamW(model.parameters(), rate, fused=True)]
     return [
-        torch.optim.AdamW(model.layers.parameters(), fused=True),
+        torch.optim.AdamW(model.layers.parameters(), rate, fused=True),
         torch.optim.SparseAdam(model.embedding.parameters()),
     ]
 
 
-def build_step(workload: Workload, options: argparse.Namespace) -> Callable[[FloatBatch], None]:
+def build_model(workload: Workload, options: argparse.Namespace) -> FloatModel:
     model = FloatModel(
         2 * workload.numeric_column_count,
         workload.cardinalities,
@@ -75,7 +97,28 @@ def build_step(workload: Workload, options: argparse.Namespace) -> Callable[[Flo
         workload.hidden_sizes,
         sparse=not options.dense_embeddings,
     )
-    optimizers = build_optimizers(model)
+    model.layers.output.bias.data.fill_(float(workload.default_rate)).logit_()
+    return model
+
+
+@torch.no_grad()
+def measure_active_share(model: FloatModel, batch: FloatBatch) -> float:
+    """Return the lowest share of a layer's units that any row of batch activates."""
+    shares = []
+    for layer in model.layers.hidden:
+        layer.register_forward_hook(
+            lambda _layer, _inputs, totals: shares.append((totals > 0).any(0).float().mean())
+        )
+    model(*batch[:2])
+    return float(min(shares))
+
+
+def build_step(
+    local_model: FloatModel, workload: Workload, options: argparse.Namespace
+) -> Callable[[FloatBatch], float]:
+    """Return a function that trains on a batch, and returns its mean loss."""
+    model, optimizers = local_model, build_optimizers(local_model, workload)
+    threshold = compute_threshold(build_job(workload)) / 2**ERROR_FRACTION
     if options.compile:
         model.layers.compile(dynamic=False)
     skip_reduction: Callable[[], contextlib.AbstractContextManager] = contextlib.nullcontext
@@ -87,45 +130,68 @@ def build_step(workload: Workload, options: argparse.Namespace) -> Callable[[Flo
         if options.float16_hook:
             model.register_comm_hook(None, compress_dense_bucket)
 
-    def accumulate_gradients(batch: FloatBatch, row_count: int) -> None:
-        numeric, categories, labels = batch
+    def compute_logits(module: torch.nn.Module, *inputs: torch.Tensor) -> torch.Tensor:
         with torch.autocast("cpu", torch.bfloat16, enabled=not options.float32_avx2):
-            logits = model(numeric, categories)
-        loss = binary_cross_entropy_with_logits(logits.float(), labels, reduction="sum")
-        (loss / row_count).backward()
+            return module(*inputs).float()
 
-    def run_step(batch: FloatBatch) -> None:
-        parts = (tensor.split(options.micro_batch_size) for tensor in batch)
-        *first_batches, last_batch = zip(*parts, strict=True)
+    def accumulate_gradients(*tensors: torch.Tensor) -> float:
+        numeric, categories, labels, weights = tensors
+        logits = compute_logits(model, numeric, categories)
+        loss = binary_cross_entropy_with_logits(logits, labels, weights, reduction="sum")
+        loss.backward()
+        return loss.item()
+
+    def split_tensors(*tensors: torch.Tensor) -> list[tuple[torch.Tensor, ...]]:
+        return list(zip(*(t.split(options.micro_batch_size) for t in tensors), strict=True))
+
+    @torch.no_grad()
+    def sample_batch(batch: FloatBatch) -> tuple[FloatBatch, torch.Tensor]:
+        """Autograd cannot drop rows of a recorded pass, so the kept rows run forward again."""
+        logits = [compute_logits(local_model, *part) for part in split_tensors(*batch[:2])]
+        rows, weights = select_kept_rows(torch.cat(logits), batch[2], threshold)
+        return tuple(tensor[rows] for tensor in batch), weights
+
+    def run_step(batch: FloatBatch) -> float:
+        row_count, weights = len(batch[2]), torch.ones_like(batch[2])
+        if options.backward_sampling:
+            batch, weights = sample_batch(batch)
+        *first_parts, last_part = split_tensors(*batch, weights / row_count)
         with skip_reduction():
-            for micro_batch in first_batches:
-                accumulate_gradients(micro_batch, len(batch[0]))
-        accumulate_gradients(last_batch, len(batch[0]))
+            loss = sum(accumulate_gradients(*part) for part in first_parts)
+        loss += accumulate_gradients(*last_part)
         for optimizer in optimizers:
             optimizer.step()
             optimizer.zero_grad()
+        return loss
 
     return run_step
 
 
-def time_steps(workload: Workload, options: argparse.Namespace) -> list[float]:
-    rank, world_size = dist.get_rank(), dist.get_world_size()
-    row_count = (workload.batch_size + rank) // world_size
-    batch_count = max(1, min(64, PRELOADED_SAMPLE_COUNT // row_count))
-    batches = itertools.cycle(
-        [generate_batch(workload, row_count, (rank, index)) for index in range(batch_count)]
-    )
-    run_step = build_step(workload, options)
+def time_steps(workload: Workload, options: argparse.Namespace) -> dict[str, float]:
+    """Return the fields of benchmarks.observation.Throughput."""
+    row_count = (workload.batch_size + dist.get_rank()) // dist.get_world_size()
+    batches = generate_batches(workload, row_count, max(1, PRELOADED_SAMPLE_COUNT // row_count))
+    model, next_batches, losses = build_model(workload, options), itertools.cycle(batches), []
+    run_step = build_step(model, workload, options)
 
     def time_step() -> float:
         start_s = time.perf_counter()
-        run_step(next(batches))
+        losses.append(run_step(next(next_batches)))
         return time.perf_counter() - start_s
 
     warmup_seconds = [time_step() for _ in range(WARMUP_STEP_COUNT)]
-    step_count = torch.tensor(max(MIN_STEP_COUNT, int(options.seconds / warmup_seconds[-1])))
+    step_count = torch.tensor(max(MIN_STEP_COUNT, int(options.seconds / min(warmup_seconds))))
     dist.broadcast(step_count, 0)
-    return [time_step() for _ in range(int(step_count))]
+    step_seconds = [time_step() for _ in range(int(step_count))]
+    return {
+        "samples_per_second": workload.batch_size / np.mean(step_seconds),
+        "median_step_s": np.median(step_seconds),
+        "p99_step_s": np.percentile(step_seconds, 99),
+        "step_count": len(step_seconds),
+        "memory_bytes": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
+        "active_share": measure_active_share(model, *generate_batches(workload, 4096, 1)),
+        "final_loss": np.mean(losses[-max(1, len(losses) // 4) :]),
+    }
 
 
 def run_process(local_rank: int, options: argparse.Namespace) -> None:
@@ -142,15 +208,8 @@ def run_process(local_rank: int, options: argparse.Namespace) -> None:
         world_size=options.machine_count * options.processes,
     )
     workload = get_workload(options.workload, options.batch_size)
-    step_seconds = time_steps(workload, options)
+    result = time_steps(workload, options)
     if dist.get_rank() == 0:
-        result = {
-            "samples_per_second": workload.batch_size / np.mean(step_seconds),
-            "median_step_s": np.median(step_seconds),
-            "p99_step_s": np.percentile(step_seconds, 99),
-            "step_count": len(step_seconds),
-            "memory_bytes": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
-        }
         print(json.dumps(result), flush=True)
     dist.barrier()
     dist.destroy_process_group()
@@ -170,6 +229,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--micro-batch-size", type=int, help="default: 1,024 or 4,096")
     parser.add_argument("--bucket-mb", type=int, default=25)
+    parser.add_argument("--backward-sampling", action="store_true", help="as the product does")
     parser.add_argument("--compile", action="store_true")
     parser.add_argument("--unpinned", action="store_true")
     parser.add_argument("--default-allocator", action="store_true")

@@ -4,6 +4,7 @@ import argparse
 import subprocess
 import sys
 from dataclasses import dataclass, replace
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +12,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
+
+from exactring.job import job_file
+from exactring.job.spec import Job, SyntheticSpec
 
 EMBEDDING_SIZE = 16
 PREPARED_RECORD_COUNT = 4_000_000
@@ -139,6 +143,26 @@ def write_job_file(
         + ("".join(["\n[optimizer]\n", *optimizer_keys]) if optimizer_keys else "")
     )
     return job_path
+
+
+def build_job(workload: Workload, seed: int = 0, step_count: int = 40_000) -> Job:
+    """Return the version 2 job of workload on the synthetic source, without writing a file."""
+    spec = SyntheticSpec(
+        record_count=workload.record_count,
+        seed=seed,
+        numeric_column_count=workload.numeric_column_count,
+        categorical_cardinalities=workload.cardinalities,
+        default_rate=Decimal(workload.default_rate),
+    )
+    sections = job_file.JobFile(
+        numerics_version=2,
+        seed=seed,
+        steps=step_count,
+        global_batch_size=workload.batch_size,
+        data=job_file.DataSection(synthetic=spec),
+        model=job_file.ModelSection(hidden_sizes=workload.hidden_sizes),
+    )
+    return job_file.resolve_job(sections, job_file.summarize_synthetic(spec), ())
 
 
 def add_job_options(parser: argparse.ArgumentParser) -> None:
