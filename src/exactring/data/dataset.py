@@ -3,7 +3,7 @@
 import os
 import weakref
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numba import types
@@ -22,6 +22,7 @@ from exactring.kernels.task_queue import SERIAL_CONTEXT
 _BUFFER_BYTES = 1 << 16  # pages are hashed and unpacked while they are in the L2 cache
 _MIN_BUFFER_PAGE_COUNT = 16  # fills the lanes of the hash
 _NO_FAILURE = -1
+_NO_FILE = -1
 
 # Not a memory map: that could change between hashing and use, and raises SIGBUS on an I/O error.
 _pread = types.ExternalFunction(
@@ -29,7 +30,17 @@ _pread = types.ExternalFunction(
 )
 
 
-@helper_kernel
+class PageTable(NamedTuple):
+    """Stored pages in memory."""
+
+    page_numbers: Int64Array  # ascending
+    pages: Bytes  # one row for each of page_numbers
+
+
+_NO_PAGES = PageTable(np.empty(0, np.int64), np.empty((0, 0), np.uint8))
+
+
+@compile_kernel("int64(int64, int64[::1], uint8[:, ::1])")
 def _load_pages(descriptor: int, page_numbers: Int64Array, buffer: Bytes) -> int:
     """Read each run of consecutive pages in one call. Returns a failing page, or _NO_FAILURE."""
     first, page_size = 0, buffer.shape[1]
@@ -47,6 +58,20 @@ def _load_pages(descriptor: int, page_numbers: Int64Array, buffer: Bytes) -> int
 
 
 @helper_kernel
+def _copy_pages(table: tuple[Int64Array, Bytes], page_numbers: Int64Array, buffer: Bytes) -> int:
+    """Copy pages from a PageTable. Returns a page that it lacks, or _NO_FAILURE."""
+    for item in range(len(page_numbers)):
+        low, high = 0, len(table[0])
+        while low < high:
+            middle = (low + high) >> 1
+            low, high = (middle + 1, high) if table[0][middle] < page_numbers[item] else (low, middle)
+        if low == len(table[0]):
+            return int(page_numbers[item])
+        copy_bytes(get_address(buffer[item], 0), get_address(table[1][low], 0), buffer.shape[1])
+    return _NO_FAILURE
+
+
+@compile_kernel("int64(int64[::1], uint8[:, ::1], int64, uint8[:, ::1])")
 def _verify_pages(page_numbers: Int64Array, buffer: Bytes, tree_depth: int, roots: Bytes) -> int:
     """Return the first page whose path does not lead to its group's root, or _NO_FAILURE."""
     count, message_size = len(page_numbers), buffer.shape[1] - tree_depth * DIGEST_BYTES
@@ -106,6 +131,7 @@ def _unpack_record(
 @helper_kernel
 def _read_records(
     descriptor: int,
+    table: tuple[Int64Array, Bytes],
     roots: Bytes,
     record_bytes: int,
     page_shift: int,
@@ -132,7 +158,10 @@ def _read_records(
                     break
                 page_numbers[count], count = page, count + 1
             stop += 1
-        bad_page = _load_pages(descriptor, page_numbers[:count], buffer)
+        if descriptor == _NO_FILE:
+            bad_page = _copy_pages(table, page_numbers[:count], buffer)
+        else:
+            bad_page = _load_pages(descriptor, page_numbers[:count], buffer)
         if bad_page == _NO_FAILURE:
             bad_page = _verify_pages(page_numbers[:count], buffer, tree_depth, roots)
         if bad_page != _NO_FAILURE:
@@ -166,7 +195,8 @@ def _read_part(
 
 
 @compile_kernel(
-    "int64(int64, Tuple((int64, uint8[:, ::1], int64, int64, int64, int64[::1], int64[::1])),"
+    "int64(int64, Tuple((int64, Tuple((int64[::1], uint8[:, ::1])), uint8[:, ::1], int64, int64,"
+    " int64, int64[::1], int64[::1])),"
     " int64[::1], Tuple((int8[:, ::1], int32[:, ::1], uint8[::1], int32[::1])))"
 )
 def _read_parts(
@@ -181,38 +211,50 @@ def _read_parts(
     return _NO_FAILURE
 
 
-class DatasetSource:
-    """Reads the dataset in directory, which must have dataset_hash. Thread-safe."""
+class PageReader:
+    """Verifies and unpacks the pages of the dataset in directory, wherever they come from.
+
+    The dataset must have dataset_hash. Thread-safe.
+    """
 
     def __init__(self, directory: Path, dataset_hash: str | None) -> None:
         manifest = read_manifest(directory, dataset_hash)
-        layout = self._layout = plan_pages(manifest.preprocessing, manifest.record_count)
+        layout = self.layout = plan_pages(manifest.preprocessing, manifest.record_count)
         roots = read_verified_file(directory / INDEX_NAME, manifest.index_hash)
-        self._path = directory / RECORDS_NAME
-        try:
-            self._descriptor = os.open(self._path, os.O_RDONLY)
-        except OSError as error:
-            raise InputError(f"cannot read dataset file: {error}") from error
-        weakref.finalize(self, os.close, self._descriptor)
-        sizes = os.fstat(self._descriptor).st_size, len(roots)
-        if sizes != (expected := (layout.file_bytes, layout.group_count * DIGEST_BYTES)):
-            raise InputError(
-                f"dataset {directory} was altered or is incomplete: {RECORDS_NAME} and "
-                f"{INDEX_NAME} have {sizes} bytes, expected {expected}"
-            )
-        if hasattr(os, "posix_fadvise"):  # read-ahead would only evict pages that are needed
-            os.posix_fadvise(self._descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+        _check_file_size(directory / INDEX_NAME, len(roots), layout.group_count * DIGEST_BYTES)
         self._roots = np.frombuffer(roots, np.uint8).reshape(-1, DIGEST_BYTES).copy()
         self._widths = np.array(layout.category_widths, np.int64)
         columns = manifest.preprocessing.categorical_columns
         self._cardinalities = np.array([column.cardinality for column in columns], np.int64)
 
-    def read_batch(self, indices: Int64Array, context: int = SERIAL_CONTEXT) -> Batch:
-        layout = self._layout
+    def allocate_pages(self, page_count: int) -> Bytes:
+        return np.empty((page_count, self.layout.stored_page_bytes), np.uint8)
+
+    def load_pages(self, descriptor: int, first_page: int, table: PageTable) -> bool:
+        """Fill table from a file that starts with first_page. Returns whether all are intact."""
+        bad_page = _load_pages(descriptor, table.page_numbers - first_page, table.pages)
+        return bad_page == _NO_FAILURE and self.find_bad_page(table) is None
+
+    def find_bad_page(self, table: PageTable) -> int | None:
+        """Return the first page of table that does not match the dataset hash."""
+        page_numbers = table.page_numbers
+        assert table.pages.shape == (len(page_numbers), self.layout.stored_page_bytes)
+        assert np.all((page_numbers >= 0) & (page_numbers < self.layout.page_count))
+        bad_page = _verify_pages(page_numbers, table.pages, self.layout.tree_depth, self._roots)
+        return None if bad_page == _NO_FAILURE else bad_page
+
+    def read_batch(
+        self, pages: int | PageTable, indices: Int64Array, context: int, records_path: Path
+    ) -> Batch:
+        """Return the records with these global indices.
+
+        pages is a descriptor of records_path, or a table with the pages of all these records.
+        """
+        layout = self.layout
         indices = check_indices(indices, layout.record_count)
         batch = allocate_batch(len(indices), layout.numeric_count, len(self._widths))
         file = (
-            self._descriptor,
+            *((pages, tuple(_NO_PAGES)) if isinstance(pages, int) else (_NO_FILE, tuple(pages))),
             self._roots,
             layout.record_bytes,
             layout.page_shift,
@@ -222,10 +264,40 @@ class DatasetSource:
         )
         bad_page = _read_parts(context, file, indices, tuple(batch))
         if bad_page != _NO_FAILURE:
-            first = bad_page << layout.page_shift
-            raise InputError(
-                f"dataset file {self._path} was altered or is unreadable: records {first} to "
-                f"{first + (1 << layout.page_shift) - 1} do not match the dataset hash; "
-                "copy the dataset again, or run `prepare` again"
-            )
+            raise self.build_page_error(records_path, bad_page)
         return batch
+
+    def build_page_error(self, records_path: Path, bad_page: int) -> InputError:
+        first = bad_page << self.layout.page_shift
+        return InputError(
+            f"dataset file {records_path} was altered or is unreadable: records {first} to "
+            f"{first + (1 << self.layout.page_shift) - 1} do not match the dataset hash; "
+            "copy the dataset again, or run `prepare` again"
+        )
+
+
+class DatasetSource:
+    """Reads the dataset in the local directory, which must have dataset_hash. Thread-safe."""
+
+    def __init__(self, directory: Path, dataset_hash: str | None) -> None:
+        self._reader, self._path = PageReader(directory, dataset_hash), directory / RECORDS_NAME
+        try:
+            self._descriptor = os.open(self._path, os.O_RDONLY)
+        except OSError as error:
+            raise InputError(f"cannot read dataset file: {error}") from error
+        weakref.finalize(self, os.close, self._descriptor)
+        byte_count = os.fstat(self._descriptor).st_size
+        _check_file_size(self._path, byte_count, self._reader.layout.file_bytes)
+        # Read-ahead would only evict pages that are needed.
+        os.posix_fadvise(self._descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+
+    def read_batch(self, indices: Int64Array, context: int = SERIAL_CONTEXT) -> Batch:
+        return self._reader.read_batch(self._descriptor, indices, context, self._path)
+
+
+def _check_file_size(path: Path, byte_count: int, expected_byte_count: int) -> None:
+    if byte_count != expected_byte_count:
+        raise InputError(
+            f"dataset {path.parent} was altered or is incomplete: {path.name} has {byte_count} "
+            f"bytes, expected {expected_byte_count}"
+        )

@@ -43,8 +43,12 @@ class PageLayout(NamedTuple):
         return -(-self.record_count // self.group_record_count)
 
     @property
+    def page_count(self) -> int:
+        return self.group_count << self.tree_depth
+
+    @property
     def file_bytes(self) -> int:
-        return (self.group_count << self.tree_depth) * self.stored_page_bytes
+        return self.page_count * self.stored_page_bytes
 
 
 def plan_pages(preprocessing: Preprocessing, record_count: int) -> PageLayout:
