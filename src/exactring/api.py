@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from exactring.object_store import parse_path
 from exactring.audit.export import export_bundle
 from exactring.audit.replay import ReplayResult, replay_bundle
 from exactring.audit.run_settings import load_run_settings
@@ -80,9 +81,9 @@ def train(
     on_status is called a few times a second. An exception from it, or KeyboardInterrupt, ends the
     cluster; calling train again resumes from the saved step.
     """
-    directory = Path(run_directory)
+    directory = parse_path(run_directory)
     run = load_run_settings(
-        Path(job), options or RunOptions(), directory, dataset=_to_path(dataset)
+        parse_path(job), options or RunOptions(), directory, dataset=_to_path(dataset)
     )
     settings = LocalClusterSettings(
         run=run,
@@ -102,7 +103,7 @@ def export(
     run: PathName, output_directory: PathName, *, credentials: PathName | None = None
 ) -> Verification:
     """Write the audit bundle of the saved step. run is a directory or coordinator URLs."""
-    return export_bundle(os.fspath(run), Path(output_directory), _to_path(credentials))
+    return export_bundle(os.fspath(run), parse_path(output_directory), _to_path(credentials))
 
 
 def replay(
@@ -119,8 +120,8 @@ def replay(
 ) -> ReplayResult:
     """Recompute the bundle's steps. Raises MismatchError at the first one that differs."""
     result = replay_bundle(
-        Path(bundle),
-        Path(run_directory),
+        parse_path(bundle),
+        parse_path(run_directory),
         dataset=_to_path(dataset),
         from_step=from_step,
         until_step=until_step,
@@ -167,4 +168,4 @@ def predict(
 
 
 def _to_path(name: PathName | None) -> Path | None:
-    return None if name is None else Path(name)
+    return None if name is None else parse_path(name)

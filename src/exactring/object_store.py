@@ -46,6 +46,12 @@ def parse_path(name: str | os.PathLike[str]) -> Path:
     return S3Path(path)
 
 
+def join_path(directory: Path, name: str) -> Path:
+    """Return the path that name stands for in a file of directory."""
+    path = parse_path(name)
+    return path if path.is_absolute() else directory / path
+
+
 class S3Path(PosixPath):
     """The reading methods of Path, and uploads. A directory is a prefix of at least one key."""
 
@@ -62,6 +68,9 @@ class S3Path(PosixPath):
     @property
     def _key(self) -> str:
         return "/".join(self.parts[1:])
+
+    def is_absolute(self) -> bool:
+        return True
 
     def absolute(self) -> Self:
         return self

@@ -30,7 +30,7 @@ from exactring.saved_state.bundle import (
     Bundle,
     BundleSummary,
 )
-from exactring.saved_state.checksums import hash_file, write_checksums
+from exactring.saved_state.checksums import CHECKSUMS_NAME, hash_file, write_checksums
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
 from exactring.saved_state.outputs import write_output_directory
 from exactring.saved_state.sources import BundleSource, ClusterSource, get_manifest, open_saved_run
@@ -47,7 +47,7 @@ def export_bundle(
 ) -> Verification:
     """Write the bundle of the run's saved step. It is verified before it gets its name."""
     source = open_saved_run(run, credentials)
-    with write_output_directory(output_directory) as directory:
+    with write_output_directory(output_directory, CHECKSUMS_NAME) as directory:
         if isinstance(source, BundleSource):
             verify_bundle(source.bundle.directory)
             _copy_files(source.bundle.directory, directory)

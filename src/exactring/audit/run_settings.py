@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 
+from exactring.object_store import parse_path
 from exactring.audit.verify import verify_bundle
 from exactring.audit.warm_start import check_warm_start, read_warm_start
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
@@ -23,7 +24,7 @@ def load_job_or_bundle(path: Path, dataset: Path | None = None) -> tuple[Job, Jo
     if is_bundle(path):
         bundle = Bundle(path)
         job, recorded_path = bundle.job, bundle.summary.dataset_path
-        paths = JobPaths(Path(recorded_path) if recorded_path else None)
+        paths = JobPaths(parse_path(recorded_path) if recorded_path else None)
     else:
         job, paths = load_job(path, read_warm_start)
     if dataset is not None:

@@ -75,8 +75,9 @@ def read_chunk_index(path: Path) -> list[ChunkLocation]:
 def read_chunk(location: ChunkLocation) -> bytes | None:
     """Return the chunk's state, or None if it is unreadable or does not match its hash."""
     try:
-        with location.path.open("rb") as file:
-            content = os.pread(file.fileno(), location.byte_count, location.offset)
+        with location.path.open("rb", buffering=0) as file:
+            file.seek(location.offset)
+            content = file.read(location.byte_count)
     except OSError:
         return None
     return content if hash_chunk_state(content) == location.state_hash else None

@@ -53,8 +53,10 @@ class ModelFile:
         chunk = self._layout.chunks[chunk_index]
         width = self._layout.tensors[chunk.tensor_index].column_count
         offset = self._offsets[chunk.tensor_index] + chunk.row_start * width * _MASTER_TYPE.itemsize
-        # Mapping only the chunk's rows keeps resident memory independent of the model's size.
-        rows = np.memmap(self._path, _MASTER_TYPE, "r", offset, (chunk.row_count, width))
+        with self._path.open("rb") as file:
+            file.seek(offset)
+            content = file.read(chunk.row_count * width * _MASTER_TYPE.itemsize)
+        rows = np.frombuffer(content, _MASTER_TYPE).reshape(chunk.row_count, width)
         return np.array(rows[:, chunk.slices[1]], np.int32).reshape(-1)
 
 

@@ -181,6 +181,15 @@ def run_worker(
     is_holder_only: Annotated[
         bool, Option("--holder-only", help="Hold chunks, but take no samples.")
     ] = False,
+    cache_size: Annotated[
+        str | None,
+        Option(
+            "--cache-size",
+            metavar="BYTES",
+            help="The most disk space for shards of an s3:// dataset, such as 2GiB. By default "
+            "half of the free space.",
+        ),
+    ] = None,
     dataset: options.DatasetOption = None,
     credentials: options.CredentialsOption = None,
     exit_when_done: run_options.ExitWhenDoneOption = False,
@@ -200,6 +209,7 @@ def run_worker(
             machine_worker_count=worker_count,
             thread_count=thread_count,
             computes=not is_holder_only,
+            max_cache_bytes=None if cache_size is None else run_options.parse_size(cache_size),
             host=host,
             port=port,
             advertised_host=advertise or choose_advertised_host(host, urls),

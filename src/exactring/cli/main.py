@@ -4,11 +4,15 @@ Command modules import the product inside their functions, so `--help` and `stat
 Numba nor PyArrow.
 """
 
+import functools
 import sys
+from collections.abc import Callable
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from exactring.object_store import parse_path
 from exactring.cli import (
     audit_commands,
     cluster_commands,
@@ -51,9 +55,24 @@ def describe_program(
     """
 
 
+def _accept_object_paths(run_command: Callable[..., None]) -> Callable[..., None]:
+    """Make each path argument of run_command that starts with s3:// an S3Path."""
+
+    def convert_value(value: object) -> object:
+        if isinstance(value, list):
+            return list(map(convert_value, value))
+        return parse_path(value) if isinstance(value, Path) else value
+
+    @functools.wraps(run_command)
+    def run_with_paths(**arguments: object) -> None:
+        run_command(**{name: convert_value(value) for name, value in arguments.items()})
+
+    return run_with_paths
+
+
 for _module in (data_commands, plan_command, cluster_commands, operator_commands, audit_commands):
     for _name, _run_command in _module.COMMANDS.items():
-        app.command(_name)(_run_command)
+        app.command(_name)(_accept_object_paths(_run_command))
 
 
 def main() -> None:

@@ -1,5 +1,7 @@
 """The options of the commands that start a coordinator."""
 
+import re
+from decimal import Decimal
 from typing import Annotated, Literal
 
 from typer import Option
@@ -73,3 +75,13 @@ def parse_replicas(text: str) -> int | Literal["all"]:
         return "all" if text == "all" else int(text)
     except ValueError:
         raise InputError(f"replicas = {text!r} must be an integer or 'all'") from None
+
+
+def parse_size(text: str) -> int:
+    """Return the bytes of a size such as 500, 1.5GB or 2GiB."""
+    match = re.fullmatch(r"([0-9]+(?:\.[0-9]+)?) ?(?:([KMGT])(i?))?B?", text, re.IGNORECASE)
+    if match is None:
+        raise InputError(f"size {text!r} must be a count of bytes, or have a unit such as GB or GiB")
+    number, prefix, binary_marker = match.groups()
+    exponent = " KMGT".index(prefix.upper()) if prefix else 0
+    return int(Decimal(number) * (1024 if binary_marker else 1000) ** exponent)

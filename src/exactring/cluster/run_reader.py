@@ -5,6 +5,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from exactring.object_store import parse_path
 from exactring.cluster.client import (
     RETRY_INTERVAL_S,
     CoordinatorClient,
@@ -163,14 +164,14 @@ RunReader = CoordinatorClient | DirectoryReader
 
 
 def is_url(run: str | Path) -> bool:
-    return isinstance(run, str) and "://" in run
+    return isinstance(run, str) and "://" in run and not run.startswith("s3://")
 
 
 def open_run(run: str | Path, credentials: Path | None = None) -> RunReader:
     """Open a run directory or comma-separated coordinator URLs."""
     if is_url(run):
         return CoordinatorClient(str(run), credentials)
-    return DirectoryReader(Path(run), credentials)
+    return DirectoryReader(parse_path(run), credentials)
 
 
 def find_client(reader: RunReader) -> CoordinatorClient | None:

@@ -85,5 +85,6 @@ class WorkerSettings:
     port: int = 0
     advertised_host: str = "127.0.0.1"
     dataset: Path | None = None  # overrides the coordinator's path
+    max_cache_bytes: int | None = None  # for dataset shards; None: half of the free disk space
     credentials: Path | None = None
     exit_when_done: bool = False

@@ -3,7 +3,9 @@
 from pathlib import Path
 from typing import Protocol
 
-from exactring.data.dataset import DatasetSource
+from exactring.object_store import S3Path
+from exactring.data.remote_dataset import RemoteDataset
+from exactring.data.dataset import DatasetSource, PageReader
 from exactring.data.synthetic import SyntheticSource
 from exactring.errors import InputError
 from exactring.job.arrays import Batch, Int64Array
@@ -26,4 +28,6 @@ def open_source(job: Job, dataset_path: Path | None) -> RecordSource:
         return SyntheticSource(job.synthetic, job.numerics_version)
     if dataset_path is None:
         raise InputError(f"the job needs dataset {job.data.dataset_hash}: pass --data DATASET")
+    if isinstance(dataset_path, S3Path):
+        return RemoteDataset(dataset_path, PageReader(dataset_path, job.data.dataset_hash))
     return DatasetSource(dataset_path, job.data.dataset_hash)

@@ -9,6 +9,7 @@ from typing import Annotated, Any, Literal, cast
 import msgspec
 from msgspec import UNSET, Meta
 
+from exactring.object_store import join_path
 from exactring.errors import InputError
 from exactring.job.spec import (
     Count,
@@ -89,7 +90,7 @@ def parse_job_file(path: Path) -> tuple[JobFile, JobPaths]:
     if (job_file.data.path is None) == (job_file.data.synthetic is None):
         raise InputError(f"job file {path}: [data] needs exactly one of path and synthetic")
     dataset, warm_start = (
-        None if name is None else (path.parent / name).resolve()
+        None if name is None else join_path(path.parent, name).resolve()
         for name in (job_file.data.path, job_file.model.warm_start)
     )
     return job_file, JobPaths(dataset, warm_start)

@@ -1,10 +1,12 @@
 """Output files and directories that appear complete or not at all."""
 
+import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, cast
 
+from exactring.object_store import S3Path
 from exactring.errors import InputError
 from exactring.files import create_directory, replace_durably, stage_directory, sync_directory
 from exactring.saved_state.bundle import LEDGER_NAME, SUMMARY_NAME
@@ -25,19 +27,33 @@ def check_output_file(path: Path, suffixes: tuple[str, ...], inputs: Iterable[Pa
 @contextmanager
 def write_output_file(path: Path) -> Iterator[BinaryIO]:
     with _report_write_errors(path):
+        if isinstance(path, S3Path):
+            with tempfile.NamedTemporaryFile(prefix="exactring-") as staged:
+                yield cast(BinaryIO, staged.file)
+                staged.flush()
+                path.upload_file(Path(staged.name))
+            return
         create_directory(path.parent)
         with replace_durably(path) as file:
             yield file
 
 
 @contextmanager
-def write_output_directory(directory: Path) -> Iterator[Path]:
-    """Yield a temporary directory that becomes directory, which must be absent or empty."""
+def write_output_directory(directory: Path, last_name: str) -> Iterator[Path]:
+    """Yield a temporary directory that becomes directory, which must be absent or empty.
+
+    An object store has no rename, so there the file last_name, which readers need, appears last.
+    """
     with _report_write_errors(directory):
         target = directory.resolve()
         if target.exists() and (not target.is_dir() or any(target.iterdir())):
             raise InputError(f"--output {directory} exists and is not an empty directory")
         _check_outside_bundles(target)
+        if isinstance(target, S3Path):
+            with tempfile.TemporaryDirectory(prefix="exactring-") as name:
+                yield Path(name)
+                target.upload_directory(Path(name), last_name)
+            return
         with stage_directory(target) as staging:
             yield staging
             staging.rename(target)  # fails if target has gained content meanwhile

@@ -10,6 +10,7 @@ from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
+from exactring.object_store import parse_path
 from exactring.cluster.record import CheckpointId, History
 from exactring.cluster.run_reader import is_url, open_run
 from exactring.cluster.status import Status
@@ -138,8 +139,8 @@ Source = BundleSource | ClusterSource
 
 
 def open_saved_run(run: str | Path, credentials: Path | None = None) -> Source:
-    if not is_url(run) and is_bundle(Path(run)):
-        return BundleSource(Path(run))
+    if not is_url(run) and is_bundle(parse_path(run)):
+        return BundleSource(parse_path(run))
     return ClusterSource(run, credentials)
 
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from exactring.object_store import parse_path
 from exactring.audit.report.replay_evidence import ReplayEvidence, read_replay_evidence
 from exactring.audit.verify import Verification, verify_bundle
 from exactring.cluster.status import Status
@@ -123,7 +124,7 @@ def _measure_quality(
         )
     path = source.read_dataset_path(require_dataset_hash(job))
     try:
-        batch = open_source(job, Path(path) if path else None).read_batch(_sample_indices(job))
+        batch = open_source(job, parse_path(path) if path else None).read_batch(_sample_indices(job))
     except InputError:  # a bundle stands alone, so its dataset may be absent
         return None
     return Quality(

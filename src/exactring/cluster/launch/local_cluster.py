@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 
+from exactring.object_store import parse_path
 from exactring.cluster.disk.run_directory import MACHINES_DIRECTORY, list_machine_directories
 from exactring.cluster.run_checks import check_range, check_run_settings
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, RunSettings, WorkerSettings
@@ -114,5 +115,5 @@ def encode_settings(settings: LocalClusterSettings) -> bytes:
 
 def decode_settings(content: bytes) -> LocalClusterSettings:
     return msgspec.msgpack.decode(
-        content, type=LocalClusterSettings, dec_hook=lambda _, name: Path(name)
+        content, type=LocalClusterSettings, dec_hook=lambda _, name: parse_path(name)
     )

@@ -1,8 +1,10 @@
 """The parts of a worker that compute its slice of a step. They last as long as the job."""
 
-from pathlib import Path
 from typing import NamedTuple
 
+from exactring.object_store import S3Path, parse_path
+from exactring.cluster.settings import WorkerSettings
+from exactring.cluster.worker.page_prefetch import PagePrefetcher
 from exactring.cluster.protocol import Plan
 from exactring.cluster.worker.resources import Resources
 from exactring.data.source import RecordSource, open_source
@@ -13,20 +15,42 @@ from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.slice_trainer import SliceTrainer
 
 
+SHARD_DIRECTORY = "shards"
+
+
 class Engine(NamedTuple):
     job: Job
     schedule: Schedule
-    source: RecordSource | None  # None for a holder-only worker, which needs no data
+    source: RecordSource | PagePrefetcher | None  # None for a holder-only worker
     weights: ComputeWeights
     trainer: SliceTrainer
 
+    def open_slice(self, step: int, cursor: int, positions: range) -> RecordSource | None:
+        """Return the source of the records at positions of step, once they are on this machine.
+
+        cursor is the data cursor after the step before.
+        """
+        if isinstance(self.source, PagePrefetcher):
+            return self.source.wait_for_slice(step, cursor, positions) if positions else None
+        return self.source
+
+
+def _open_records(
+    settings: WorkerSettings, plan: Plan, schedule: Schedule
+) -> RecordSource | PagePrefetcher | None:
+    if not settings.computes:
+        return None
+    dataset = settings.dataset or (parse_path(plan.dataset_path) if plan.dataset_path else None)
+    if isinstance(dataset, S3Path) and plan.job.synthetic is None:
+        directory = settings.data_directory / SHARD_DIRECTORY
+        return PagePrefetcher(plan.job, schedule, dataset, directory, settings.max_cache_bytes)
+    return open_source(plan.job, dataset)
+
 
 def create_engine(resources: Resources, plan: Plan, layout: Layout) -> Engine:
-    job, settings, source = plan.job, resources.settings, None
-    if settings.computes:
-        dataset = settings.dataset or (Path(plan.dataset_path) if plan.dataset_path else None)
-        source = open_source(job, dataset)
+    job, schedule = plan.job, Schedule(plan.job)
+    source = _open_records(resources.settings, plan, schedule)
     weights = ComputeWeights(layout)
     return Engine(
-        job, Schedule(job), source, weights, SliceTrainer(job, layout, weights, resources.pool)
+        job, schedule, source, weights, SliceTrainer(job, layout, weights, resources.pool)
     )

@@ -6,6 +6,8 @@ from typing import Literal
 
 import numpy as np
 
+from exactring.cluster.worker.page_prefetch import PagePrefetcher
+from exactring.cluster.worker.page_exchange import Peers
 from exactring import failpoints
 from exactring.cluster.protocol import GenerationFailed, Plan, RunningGeneration, Start, decode_plan
 from exactring.cluster.record import Failure
@@ -81,6 +83,9 @@ class WorkerGeneration:
         chunks = np.flatnonzero((ring_plan.holders == start.rank).any(axis=1)).tolist()
         layout, held_state = memory.begin_generation(start, plan, chunks)
         engine = get_engine(plan, layout)
+        if isinstance(engine.source, PagePrefetcher):
+            peers = Peers(plan.members, start.rank, resources.tls, self.cancellation)
+            engine.source.begin_generation(peers)
         ring = Ring(
             endpoint,
             ring_plan,

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from exactring.object_store import parse_path
 from exactring import failpoints
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import split_hashes
@@ -71,7 +72,7 @@ class ChunkLoader:
         def initialize_chunk(position: int) -> None:
             master = None
             if plan.job.model.warm_start_hash and plan.warm_start_path:
-                master = read_master_chunk(Path(plan.warm_start_path), layout, chunks[position])
+                master = read_master_chunk(parse_path(plan.warm_start_path), layout, chunks[position])
             held_state.initialize_chunk(chunks[position], master)
 
         self._resources.pool.run_tasks(initialize_chunk, len(chunks))
@@ -83,7 +84,7 @@ class ChunkLoader:
         store = resources.history.checkpoints
         if fetch.source == "origin":
             assert plan.origin_path is not None
-            store = CheckpointStore(Path(plan.origin_path), is_read_only=True)
+            store = CheckpointStore(parse_path(plan.origin_path), is_read_only=True)
         return resources.watchdog.watch_items(store.read_chunks(plan.step, _pair_hashes(fetch)))
 
     def _request_states(self, fetch: Fetch, address: tuple[str, int]) -> Iterator[bytes | None]:

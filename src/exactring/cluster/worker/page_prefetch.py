@@ -27,7 +27,7 @@ from exactring.data.dataset import PageTable
 from exactring.data.shard_cache import ShardCache
 from exactring.errors import ExactringError
 from exactring.job.arrays import Batch, Int64Array
-from exactring.job.spec import Job, require_dataset_hash
+from exactring.job.spec import Job
 from exactring.kernels.task_queue import SERIAL_CONTEXT
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import StoreUnavailableError
@@ -74,8 +74,9 @@ class PagePrefetcher:
         cache_directory: Path,
         max_cache_bytes: int | None,
     ) -> None:
+        assert job.data.dataset_hash is not None
         self._job, self._schedule = job, copy.copy(schedule)  # it remembers the last step's phase
-        self._arguments = cache_directory, location, require_dataset_hash(job), max_cache_bytes
+        self._arguments = cache_directory, location, job.data.dataset_hash, max_cache_bytes
         self._cache: ShardCache | None = None
         self._exchange: tuple[Peers, PageExchange] | None = None
         self._open_lock, self._window_lock = threading.RLock(), threading.Lock()
