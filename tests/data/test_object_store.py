@@ -1,0 +1,229 @@
+"""Datasets, bundles and outputs in a real S3 server, and the shard caches of the machines."""
+
+import json
+import re
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from exactring import api
+from exactring.cli.run_options import parse_size
+from exactring.cluster.worker.page_exchange import assign_shards
+from exactring.errors import InputError
+from exactring.ingest.synthetic_files import write_synthetic_loans
+from exactring.job.spec import SyntheticSpec
+from exactring.object_store import S3Path, join_path, parse_path
+from tests.support.commands import (
+    run_command,
+    run_json_command,
+    start_coordinator,
+    start_machine,
+    wait_for_progress,
+    wait_for_status,
+)
+from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.waiting import wait_until
+
+DATASET_URL = f"s3://{BUCKET}/week 1/dataset"
+MACHINE_COUNT = 4
+
+
+def write_job(path, dataset, step_count):
+    path.write_text(
+        f'steps = {step_count}\nglobal_batch_size = 512\ndata.path = "{dataset}"\n'
+        "model.hidden_sizes = [16]\n"
+    )
+    return path
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("object-store")
+    spec = SyntheticSpec(record_count=200_000, categorical_cardinalities=(50,))
+    write_synthetic_loans(spec, directory / "loans.parquet")
+    api.prepare(directory / "loans.parquet", directory / "dataset", label="default")
+    return directory
+
+
+@pytest.fixture(scope="module")
+def running_server(directory):
+    with S3Server(directory / "s3") as server:
+        for path in (directory / "dataset").iterdir():
+            server.write_object(f"week 1/dataset/{path.name}", path.read_bytes())
+        yield server
+
+
+@pytest.fixture
+def server(running_server, monkeypatch):
+    for name, value in running_server.environment.items():
+        monkeypatch.setenv(name, value)
+    running_server.is_down, running_server.throttle_interval = False, 0
+    running_server.read_requests.clear()
+    return running_server
+
+
+def list_shards(data_directory):
+    return sorted((data_directory / "shards").glob("*.shard"))
+
+
+def count_record_bytes_read(server):
+    requests = [request for request in server.read_requests if "records.bin" in request]
+    ranges = [re.search(r"bytes=(\d+)-(\d+)", request).groups() for request in requests]
+    return sum(int(last) + 1 - int(first) for first, last in ranges)
+
+
+def start_cluster(stack, tmp_path, *worker_options):
+    job = write_job(tmp_path / "job.toml", DATASET_URL, 1_000_000)
+    options = "--min-workers", MACHINE_COUNT, "--save-interval", 0.2
+    _, url = start_coordinator(stack, job, tmp_path / "coordinator", *options)
+    directories = [tmp_path / f"machine-{index}" for index in range(MACHINE_COUNT)]
+    return url, directories, [start_machine(stack, url, d, *worker_options) for d in directories]
+
+
+def check_ledger(url, directory, tmp_path):
+    ledger = run_command("ledger", url, "--json").stdout
+    job = write_job(tmp_path / "local.toml", directory / "dataset", 1_000_000)
+    last_step = json.loads(ledger.splitlines()[-1])["step"]
+    run_command("train", job, "--run-dir", tmp_path / "local", "--until-step", last_step)
+    assert run_command("ledger", tmp_path / "local", "--json").stdout == ledger
+
+
+def test_paths_keep_their_scheme(tmp_path):
+    path = parse_path("s3://bucket/a/b.toml")
+    assert isinstance(path, S3Path)
+    assert str(join_path(path.parent, "../c").resolve()) == "s3://bucket/c"
+    assert join_path(tmp_path, "s3://bucket/a/b.toml") == path
+    assert join_path(path.parent, str(tmp_path)) == tmp_path
+    with pytest.raises(InputError, match=r"s3://bucket/a/b\.toml is in an object store"):
+        path.mkdir()
+    with pytest.raises(InputError, match="names no bucket"):
+        parse_path("s3://")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"), [("0", 0), ("500", 500), ("2GiB", 2 << 30), ("1.5 mb", 1_500_000)]
+)
+def test_sizes_have_decimal_and_binary_units(text, expected):
+    assert parse_size(text) == expected
+
+
+def test_a_machine_that_leaves_moves_only_its_own_shards():
+    machines = [f"machine-{index}" for index in range(16)]
+    before, after = assign_shards(machines, 2048), assign_shards(machines[:-1], 2048)
+    assert np.array_equal(before != after, before == 15)
+    assert np.bincount(before).max() < 1.3 * 2048 / 16
+
+
+@requires_s3
+@pytest.mark.slow
+def test_a_listing_of_several_pages_is_complete(server):
+    names = [f"part-{index}" for index in range(1100)]  # a page has 1,000 keys
+    for name in names:
+        server.write_object(f"many/{name}", b"")
+    script = (
+        "from exactring.object_store import parse_path\n"
+        f"print(*(path.name for path in parse_path('s3://{BUCKET}/many').iterdir()))"
+    )
+    assert sorted(subprocess.check_output([sys.executable, "-c", script], text=True).split()) == (
+        sorted(names)
+    )
+
+
+@requires_s3
+@pytest.mark.slow
+def test_every_command_works_on_objects_under_throttling(server, directory, tmp_path):
+    server.throttle_interval = 20
+    job, bundle = write_job(tmp_path / "job.toml", DATASET_URL, 30), f"s3://{BUCKET}/bundle"
+    status = run_json_command("train", job, "--run-dir", tmp_path / "run", "--workers", 3)
+    local_job = write_job(tmp_path / "local.toml", directory / "dataset", 30)
+    local_status = run_json_command("train", local_job, "--run-dir", tmp_path / "local")
+    assert status["chain_hash"] == local_status["chain_hash"]
+
+    run_command("export", tmp_path / "run", "--output", bundle)
+    assert "not an empty directory" in (
+        run_command("export", tmp_path / "run", "--output", bundle, exit_code=2).stderr
+    )
+    run_command("verify", bundle)
+    assert run_json_command("status", bundle)["chain_hash"] == status["chain_hash"]
+    replay = run_json_command("replay", bundle, "--run-dir", tmp_path / "replay", "--workers", 2)
+    assert (replay["verdict"], replay["weights_hash"]) == ("match", status["weights_hash"])
+
+    rows = tmp_path / "rows.parquet"
+    pq.write_table(pq.read_table(directory / "loans.parquet").slice(0, 1000), rows)
+    run_command("predict", bundle, rows, "--output", f"s3://{BUCKET}/scores.csv")
+    run_command("predict", tmp_path / "local", rows, "--output", tmp_path / "scores.csv")
+    assert server.read_object("scores.csv") == (tmp_path / "scores.csv").read_bytes()
+    run_command("report", bundle, "--output", f"s3://{BUCKET}/report.html")
+    assert status["weights_hash"].encode() in server.read_object("report.html")
+
+    job.write_text(job.read_text() + f'model.warm_start = "{bundle}"\n')
+    run_command("train", job, "--run-dir", tmp_path / "warm", "--until-step", 1)
+    first_entry = run_command("ledger", tmp_path / "warm", "--json").stdout.splitlines()[0]
+    assert json.loads(first_entry)["weights_hash"] == status["weights_hash"]
+    message = run_command("train", job, "--run-dir", f"s3://{BUCKET}/run", exit_code=2).stderr
+    assert "a local path is needed" in message
+
+
+@requires_s3
+@pytest.mark.slow
+def test_machines_cache_their_share_and_survive_damage_and_outages(server, directory, tmp_path):
+    record_bytes = (directory / "dataset" / "records.bin").stat().st_size
+    with ExitStack() as stack:
+        url, directories, machines = start_cluster(stack, tmp_path)
+
+        def list_cached_bytes():
+            return [sum(path.stat().st_size for path in list_shards(d)) for d in directories]
+
+        wait_until(lambda: sum(list_cached_bytes()) == record_bytes)
+        wait_for_progress(url)
+        assert max(list_cached_bytes()) < record_bytes / 2
+        assert count_record_bytes_read(server) == record_bytes
+
+        server.is_down = True  # full caches need no store, also after a restart
+        machines[1].kill()
+        machines[1].wait()
+        wait_for_status(url, lambda status: status.state == "paused")
+        start_machine(stack, url, directories[1])
+        wait_for_progress(url)
+
+        damaged_path, lost_path = list_shards(directories[0])[0], list_shards(directories[2])[0]
+        content = damaged_path.read_bytes()
+        damaged_path.write_bytes(bytes(len(content)))
+        lost_path.unlink()
+        wait_until(lambda: not damaged_path.exists())
+        assert wait_for_status(url, lambda _: True).state != "failed"
+        server.is_down = False
+        wait_until(lambda: lost_path.exists() and damaged_path.exists())
+        assert damaged_path.read_bytes() == content
+        wait_for_progress(url)
+        run_command("stop", url)
+        check_ledger(url, directory, tmp_path)
+
+
+@requires_s3
+@pytest.mark.slow
+def test_a_cache_that_is_too_small_costs_only_time(server, directory, tmp_path):
+    with ExitStack() as stack:
+        url, directories, _ = start_cluster(stack, tmp_path, "--cache-size", "1MiB")
+        wait_for_progress(url)
+        for data_directory in directories:
+            assert 0 < sum(path.stat().st_size for path in list_shards(data_directory)) <= 1 << 20
+        run_command("stop", url)
+        check_ledger(url, directory, tmp_path)
+
+
+@requires_s3
+@pytest.mark.slow
+def test_an_altered_object_is_refused(server, directory, tmp_path):
+    for path in (directory / "dataset").iterdir():
+        content = bytearray(path.read_bytes())
+        if path.name == "records.bin":
+            content[len(content) // 2] ^= 1
+        server.write_object(f"altered/{path.name}", content)
+    job = write_job(tmp_path / "job.toml", f"s3://{BUCKET}/altered", 400)  # one epoch
+    result = run_command("train", job, "--run-dir", tmp_path / "run", "--workers", 2, exit_code=2)
+    assert f"s3://{BUCKET}/altered/records.bin was altered" in result.stderr
