@@ -12,7 +12,6 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from exactring.object_store import parse_path
 from exactring.audit.export import export_bundle
 from exactring.audit.replay import ReplayResult, replay_bundle
 from exactring.audit.run_settings import load_run_settings
@@ -25,6 +24,7 @@ from exactring.errors import MismatchError, build_error
 from exactring.ingest.options import Dialect, PrepareOptions
 from exactring.ingest.prepare import PrepareResult, prepare_dataset
 from exactring.ingest.tables.sources import Inputs
+from exactring.object_store import parse_path
 from exactring.scoring.metrics import Metrics
 from exactring.scoring.prediction import evaluate_run, predict_probabilities
 

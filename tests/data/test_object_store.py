@@ -44,7 +44,7 @@ def write_job(path, dataset, step_count):
 def directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("object-store")
     spec = SyntheticSpec(record_count=200_000, categorical_cardinalities=(50,))
-    write_synthetic_loans(spec, directory / "loans.parquet")
+    write_synthetic_loans(directory / "loans.parquet", spec)
     api.prepare(directory / "loans.parquet", directory / "dataset", label="default")
     return directory
 

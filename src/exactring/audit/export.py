@@ -156,7 +156,7 @@ def _encode_document(document: object) -> bytes:
 
 
 def _copy_files(source_directory: Path, directory: Path) -> None:
-    for path in filter(Path.is_file, source_directory.rglob("*")):
+    for path in filter(lambda path: path.is_file(), source_directory.rglob("*")):
         target = directory / path.relative_to(source_directory)
         create_directory(target.parent)
         with path.open("rb") as source_file, replace_durably(target) as target_file:

@@ -5,7 +5,6 @@ from pathlib import Path
 
 import msgspec
 
-from exactring.object_store import parse_path
 from exactring.audit.verify import verify_bundle
 from exactring.audit.warm_start import check_warm_start, read_warm_start
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
@@ -14,6 +13,7 @@ from exactring.errors import InputError, MismatchError
 from exactring.files import create_directory, write_durably
 from exactring.ingest.job_loading import load_job
 from exactring.job.spec import Job, JobPaths
+from exactring.object_store import parse_path
 from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
 
 REPLAY_MARKER_NAME = "replay.json"

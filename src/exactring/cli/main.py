@@ -12,7 +12,6 @@ from typing import Annotated
 
 import typer
 
-from exactring.object_store import parse_path
 from exactring.cli import (
     audit_commands,
     cluster_commands,
@@ -21,6 +20,7 @@ from exactring.cli import (
     plan_command,
 )
 from exactring.errors import ExactringError
+from exactring.object_store import parse_path
 
 app = typer.Typer(
     name="exactring",

@@ -10,6 +10,7 @@ from typer import Argument, Option
 from exactring.cli.options import CredentialsOption, JsonOption, RunArgument
 from exactring.cli.output import print_final_status, print_result
 from exactring.errors import ExactringError, InputError
+from exactring.object_store import parse_path
 
 
 def run_status(
@@ -19,8 +20,8 @@ def run_status(
     from exactring.cluster.run_reader import is_url, open_run
     from exactring.saved_state.bundle import Bundle, is_bundle
 
-    if not is_url(run) and is_bundle(Path(run)):
-        print_result(Bundle(Path(run)).status, as_json)
+    if not is_url(run) and is_bundle(parse_path(run)):
+        print_result(Bundle(parse_path(run)).status, as_json)
     else:
         print_result(open_run(run, credentials).read_status(), as_json)
 
@@ -36,9 +37,9 @@ def run_ledger(
     from exactring.ledger.entry import encode_entries
     from exactring.saved_state.bundle import Bundle, is_bundle
 
-    if not is_url(run) and is_bundle(Path(run)):
+    if not is_url(run) and is_bundle(parse_path(run)):
         content = encode_entries(
-            itertools.islice(Bundle(Path(run)).read_entries(), from_step, None)
+            itertools.islice(Bundle(parse_path(run)).read_entries(), from_step, None)
         )
     else:
         content = open_run(run, credentials).read_ledger(from_step)

@@ -5,7 +5,6 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from exactring.object_store import parse_path
 from exactring.cluster.client import (
     RETRY_INTERVAL_S,
     CoordinatorClient,
@@ -27,6 +26,7 @@ from exactring.cluster.status import Status
 from exactring.errors import InputError
 from exactring.ledger.entry import encode_entries
 from exactring.locks import is_directory_locked
+from exactring.object_store import parse_path
 
 UNKNOWN_HEAD_REASON = "no coordinator is running here, and the run may be ahead of this directory"
 

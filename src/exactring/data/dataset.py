@@ -64,7 +64,9 @@ def _copy_pages(table: tuple[Int64Array, Bytes], page_numbers: Int64Array, buffe
         low, high = 0, len(table[0])
         while low < high:
             middle = (low + high) >> 1
-            low, high = (middle + 1, high) if table[0][middle] < page_numbers[item] else (low, middle)
+            low, high = (
+                (middle + 1, high) if table[0][middle] < page_numbers[item] else (low, middle)
+            )
         if low == len(table[0]):
             return int(page_numbers[item])
         copy_bytes(get_address(buffer[item], 0), get_address(table[1][low], 0), buffer.shape[1])

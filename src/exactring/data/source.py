@@ -3,14 +3,14 @@
 from pathlib import Path
 from typing import Protocol
 
-from exactring.object_store import S3Path
-from exactring.data.remote_dataset import RemoteDataset
 from exactring.data.dataset import DatasetSource, PageReader
+from exactring.data.remote_dataset import RemoteDataset
 from exactring.data.synthetic import SyntheticSource
 from exactring.errors import InputError
 from exactring.job.arrays import Batch, Int64Array
 from exactring.job.spec import Job
 from exactring.kernels.task_queue import SERIAL_CONTEXT
+from exactring.object_store import S3Path
 
 
 class RecordSource(Protocol):

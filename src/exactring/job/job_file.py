@@ -9,7 +9,6 @@ from typing import Annotated, Any, Literal, cast
 import msgspec
 from msgspec import UNSET, Meta
 
-from exactring.object_store import join_path
 from exactring.errors import InputError
 from exactring.job.spec import (
     Count,
@@ -24,6 +23,7 @@ from exactring.job.spec import (
     SyntheticSpec,
     check_numerics_version,
 )
+from exactring.object_store import join_path
 
 MAX_JOB_FILE_BYTES = 64 << 20
 MAX_STEPS = 1_000_000  # the coordinator holds the ledger in memory

@@ -6,9 +6,9 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO, cast
 
-from exactring.object_store import S3Path
 from exactring.errors import InputError
 from exactring.files import create_directory, replace_durably, stage_directory, sync_directory
+from exactring.object_store import S3Path
 from exactring.saved_state.bundle import LEDGER_NAME, SUMMARY_NAME
 
 

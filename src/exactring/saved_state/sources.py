@@ -10,7 +10,6 @@ from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
-from exactring.object_store import parse_path
 from exactring.cluster.record import CheckpointId, History
 from exactring.cluster.run_reader import is_url, open_run
 from exactring.cluster.status import Status
@@ -21,6 +20,7 @@ from exactring.job.arrays import Int32Array
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.ledger.entry import LedgerEntry
+from exactring.object_store import parse_path
 from exactring.saved_state.bundle import EVENTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
 from exactring.saved_state.chunk_reader import ChunkReader, ChunkUnavailableError
 from exactring.saved_state.weights import check_masters, extract_master, read_bundle_masters

@@ -7,7 +7,6 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from exactring.object_store import parse_path
 from exactring.audit.report.replay_evidence import ReplayEvidence, read_replay_evidence
 from exactring.audit.verify import Verification, verify_bundle
 from exactring.cluster.status import Status
@@ -21,6 +20,7 @@ from exactring.job.arrays import Int64Array
 from exactring.job.spec import Job
 from exactring.ledger.entry import LedgerEntry, find_broken_link
 from exactring.numerics.sampling.ranges import complement_ranges, merge_ranges
+from exactring.object_store import parse_path
 from exactring.saved_state.sources import BundleSource, Source, open_saved_run
 from exactring.scoring.metrics import Curves, Evaluation, Metrics
 from exactring.scoring.prediction import encode_rows, require_dataset_hash
@@ -124,7 +124,9 @@ def _measure_quality(
         )
     path = source.read_dataset_path(require_dataset_hash(job))
     try:
-        batch = open_source(job, parse_path(path) if path else None).read_batch(_sample_indices(job))
+        batch = open_source(job, parse_path(path) if path else None).read_batch(
+            _sample_indices(job)
+        )
     except InputError:  # a bundle stands alone, so its dataset may be absent
         return None
     return Quality(

@@ -5,11 +5,11 @@ from pathlib import Path
 
 import msgspec
 
-from exactring.object_store import parse_path
 from exactring.cluster.disk.run_directory import MACHINES_DIRECTORY, list_machine_directories
 from exactring.cluster.run_checks import check_range, check_run_settings
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, RunSettings, WorkerSettings
 from exactring.errors import InputError
+from exactring.object_store import parse_path
 from exactring.resources import read_address_space_limit, read_available_memory_bytes
 
 MIN_MACHINE_COUNT = 2

@@ -39,7 +39,13 @@ class HistoryRequest(msgspec.Struct, frozen=True, tag=True):
     manifest_hashes: tuple[str, ...]
 
 
-PeerRequest = MemoryRequest | DiskRequest | PlanRequest | HistoryRequest
+class PageRequest(msgspec.Struct, frozen=True, tag=True):
+    """Pages of the dataset, from the shards that the machine caches."""
+
+    page_numbers: list[Natural]
+
+
+PeerRequest = MemoryRequest | DiskRequest | PlanRequest | HistoryRequest | PageRequest
 
 
 def send_request(connection: Connection, request: PeerRequest) -> None:

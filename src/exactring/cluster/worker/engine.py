@@ -2,10 +2,9 @@
 
 from typing import NamedTuple
 
-from exactring.object_store import S3Path, parse_path
+from exactring.cluster.protocol import Plan
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.page_prefetch import PagePrefetcher
-from exactring.cluster.protocol import Plan
 from exactring.cluster.worker.resources import Resources
 from exactring.data.source import RecordSource, open_source
 from exactring.job.layout import Layout
@@ -13,7 +12,7 @@ from exactring.job.spec import Job
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.slice_trainer import SliceTrainer
-
+from exactring.object_store import S3Path, parse_path
 
 SHARD_DIRECTORY = "shards"
 

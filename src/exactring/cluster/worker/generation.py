@@ -6,14 +6,14 @@ from typing import Literal
 
 import numpy as np
 
-from exactring.cluster.worker.page_prefetch import PagePrefetcher
-from exactring.cluster.worker.page_exchange import Peers
 from exactring import failpoints
 from exactring.cluster.protocol import GenerationFailed, Plan, RunningGeneration, Start, decode_plan
 from exactring.cluster.record import Failure
 from exactring.cluster.worker.cancellation import Cancellation, CancelledError
 from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.loading import ChunkLoader, ChunksUnavailableError
+from exactring.cluster.worker.page_exchange import Peers
+from exactring.cluster.worker.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.reporter import Reporter
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.retained_state import RetainedTrainingState

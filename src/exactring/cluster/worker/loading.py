@@ -3,9 +3,7 @@
 import contextlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from exactring.object_store import parse_path
 from exactring import failpoints
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import split_hashes
@@ -23,6 +21,7 @@ from exactring.cluster.worker.resources import Resources
 from exactring.errors import InputError
 from exactring.job.layout import Layout
 from exactring.numerics.held_state import HeldState
+from exactring.object_store import parse_path
 from exactring.transport.endpoint import open_request_connection
 from exactring.transport.errors import LinkError
 
@@ -72,7 +71,9 @@ class ChunkLoader:
         def initialize_chunk(position: int) -> None:
             master = None
             if plan.job.model.warm_start_hash and plan.warm_start_path:
-                master = read_master_chunk(parse_path(plan.warm_start_path), layout, chunks[position])
+                master = read_master_chunk(
+                    parse_path(plan.warm_start_path), layout, chunks[position]
+                )
             held_state.initialize_chunk(chunks[position], master)
 
         self._resources.pool.run_tasks(initialize_chunk, len(chunks))

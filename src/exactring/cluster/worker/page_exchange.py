@@ -1,6 +1,5 @@
 """Which machine caches which shard of a dataset, and the requests for pages between machines."""
 
-import functools
 import hashlib
 import logging
 import threading
@@ -10,10 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
-from exactring.cluster.network.chunk_transfer import PageRequest
+from exactring.cluster.network.chunk_transfer import PageRequest, send_request
 from exactring.cluster.protocol import Member
 from exactring.cluster.worker.cancellation import Cancellation
 from exactring.data.dataset import PageTable
@@ -111,9 +109,9 @@ class PageExchange:
 
     def _request_tables(self, server: Member, tables: list[PageTable]) -> None:
         request = PageRequest(np.concatenate([table.page_numbers for table in tables]).tolist())
-        connect = functools.partial(open_request_connection, server.host, server.port)
-        with closing(connect(self._peers.tls, _PEER_TIMEOUT_S)) as connection:
-            connection.send_frame(msgspec.msgpack.encode(request))
+        arguments = server.host, server.port, self._peers.tls, _PEER_TIMEOUT_S
+        with closing(open_request_connection(*arguments)) as connection:
+            send_request(connection, request)
             for table in tables:
                 frame = np.frombuffer(connection.receive_frame(table.pages.nbytes), np.uint8)
                 if frame.size == table.pages.size:

@@ -5,6 +5,7 @@ from exactring.cluster import protocol
 from exactring.cluster.network.chunk_transfer import (
     HistoryRequest,
     MemoryRequest,
+    PageRequest,
     PlanRequest,
     receive_request,
     send_chunks,
@@ -12,6 +13,7 @@ from exactring.cluster.network.chunk_transfer import (
 from exactring.cluster.worker.engine import Engine, create_engine
 from exactring.cluster.worker.generation import WorkerGeneration
 from exactring.cluster.worker.history_copy import serve_history
+from exactring.cluster.worker.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.plan_relay import PlanRelay
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.retained_state import RetainedTrainingState
@@ -69,6 +71,9 @@ class TrainingThread:
             self.plan_relay.serve_plan(connection, request)
         elif isinstance(request, HistoryRequest):
             serve_history(resources, connection, request)
+        elif isinstance(request, PageRequest):
+            if (engine := self._engine) and isinstance(engine.source, PagePrefetcher):
+                engine.source.serve_request(connection, request)
         elif isinstance(request, MemoryRequest):
             chunks, timeout_s = request.chunk_indices, resources.failure_timeout_s
             send_chunks(
