@@ -106,7 +106,7 @@ class S3Path(PosixPath):
     def rglob(self, pattern: Any, **_: Any) -> Generator[Self, None, None]:
         return self._list_objects(pattern, is_recursive=True)
 
-    def open(self, mode: str = "r", buffering: int = -1, *arguments: Any, **options: Any) -> Any:  # type: ignore[override]
+    def open(self, mode: str = "r", buffering: int = -1, *arguments: Any, **options: Any) -> Any:
         """Open the object for reading. With buffering=0, each read is one ranged request."""
         if mode not in ("r", "rb"):
             raise InputError(f"{self} is in an object store, and cannot be opened in mode {mode}")

@@ -5,6 +5,7 @@ Numba nor PyArrow.
 """
 
 import functools
+import os
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -76,6 +77,8 @@ for _module in (data_commands, plan_command, cluster_commands, operator_commands
 
 
 def main() -> None:
+    # No command uses BLAS, which would reserve a thread and buffers for each core of the host.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
     try:
         app(prog_name="exactring")
     except ExactringError as error:

@@ -82,7 +82,7 @@ def parse_size(text: str) -> int:
     match = re.fullmatch(r"([0-9]+(?:\.[0-9]+)?) ?(?:([KMGT])(i?))?B?", text, re.IGNORECASE)
     if match is None:
         raise InputError(
-            f"size {text!r} must be a count of bytes, or have a unit such as GB or GiB"
+            f"size {text!r} must be a count of bytes, or have a unit like GB or GiB"
         )
     number, prefix, binary_marker = match.groups()
     exponent = " KMGT".index(prefix.upper()) if prefix else 0

@@ -4,6 +4,7 @@ Files are named by their SHA-256, so a start with another job's dataset overwrit
 """
 
 import hashlib
+import os
 from pathlib import Path
 
 from exactring.cluster.settings import RunSettings
@@ -24,7 +25,7 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
             content = read_verified_file(dataset / name, file_hash)
             write_durably(run_directory / PREPROCESSING_DIRECTORY / file_hash, content)
     hint_path = run_directory / PREPROCESSING_DIRECTORY / f"{run.job.data.dataset_hash}.path"
-    write_durably(hint_path, bytes(dataset.absolute()))
+    write_durably(hint_path, os.fsencode(str(dataset.absolute())))
 
 
 def find_dataset_path(run_directory: Path, dataset_hash: str) -> bytes:

@@ -25,6 +25,7 @@ class SlicePass:
         self._engine, self._resources, self._step = engine, resources, step
         self._positions = positions
         self.samples = engine.schedule.select_samples(step, cursor)
+        self._source = engine.open_slice(step, cursor, positions)
         self._indices = self.samples.get_indices(positions.start, positions.stop)
         self._prefetched: Batch | None = None
         self._read_indices = [self._indices[:0]]
@@ -65,7 +66,7 @@ class SlicePass:
 
     def _read_records(self, positions: range) -> Batch:
         source, pool, indices = (
-            self._engine.source,
+            self._source,
             self._resources.pool,
             self._get_indices(positions),
         )
