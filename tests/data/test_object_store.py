@@ -150,7 +150,7 @@ def test_every_command_works_on_objects_under_throttling(server, directory, tmp_
     run_command("verify", bundle)
     assert run_json_command("status", bundle)["chain_hash"] == status["chain_hash"]
     replay = run_json_command("replay", bundle, "--run-dir", tmp_path / "replay", "--workers", 2)
-    assert (replay["verdict"], replay["weights_hash"]) == ("match", status["weights_hash"])
+    assert (replay["verdict"], replay["weights_hash"]) == ("complete", status["weights_hash"])
 
     rows = tmp_path / "rows.parquet"
     pq.write_table(pq.read_table(directory / "loans.parquet").slice(0, 1000), rows)

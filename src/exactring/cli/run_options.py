@@ -81,9 +81,7 @@ def parse_size(text: str) -> int:
     """Return the bytes of a size such as 500, 1.5GB or 2GiB."""
     match = re.fullmatch(r"([0-9]+(?:\.[0-9]+)?) ?(?:([KMGT])(i?))?B?", text, re.IGNORECASE)
     if match is None:
-        raise InputError(
-            f"size {text!r} must be a count of bytes, or have a unit like GB or GiB"
-        )
+        raise InputError(f"size {text!r} must be a count of bytes, or have a unit like GB or GiB")
     number, prefix, binary_marker = match.groups()
     exponent = " KMGT".index(prefix.upper()) if prefix else 0
     return int(Decimal(number) * (1024 if binary_marker else 1000) ** exponent)
