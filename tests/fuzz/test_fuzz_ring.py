@@ -102,7 +102,7 @@ def test_sparse_rows_are_refused_or_inside_their_tables(fuzzer):
 
 
 def describe_outcome(outcome):
-    statistics, update_counts, digest, worker_reports = outcome
+    statistics, update_counts, digest, worker_reports, _ = outcome
     return statistics.tolist(), update_counts.tolist(), digest, worker_reports.tolist()
 
 

@@ -5,7 +5,8 @@ from exactring.step.work_split import WorkSplit
 
 
 def list_sizes(split, worker_count):
-    slices = [split.get_slice(rank) for rank in range(worker_count)]
+    slices = split.list_slices().tolist()
+    assert len(slices) == worker_count
     assert [start for start, _ in slices] == [0] + [stop for _, stop in slices[:-1]]
     return np.array([stop - start for start, stop in slices])
 

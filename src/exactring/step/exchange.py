@@ -37,7 +37,7 @@ from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_la
 from exactring.step.dense_flow import DenseFlow
 from exactring.step.row_requests import RowRequest
 from exactring.step.sparse_flow import SparseFlow
-from exactring.step.summary import Summary, SummaryTree
+from exactring.step.summary import Review, Summary, SummaryTree, share_member_values
 from exactring.step.synchronization import Synchronizer
 from exactring.step.tiling import choose_plan_tiling
 from exactring.transport.endpoint import Endpoint
@@ -50,12 +50,13 @@ _GOODBYE_TIMEOUT_S = 1.0
 
 
 class StepOutcome(NamedTuple):
-    """The same on every worker."""
+    """The same on every worker, except for the assignment."""
 
     statistics: Int64Array
     update_counts: Int64Array
     digest: WeightsDigest
-    worker_reports: Int64Array  # one row per rank
+    worker_reports: Int64Array  # what Ring.review_reports shares; by default one row per rank
+    assignment: Int64Array  # what it gives to this worker alone
 
 
 class Ring:
@@ -87,6 +88,7 @@ class Ring:
         self._synchronizer = Synchronizer(context, self._tree)
         self._sparse = SparseFlow(context)
         self._ready_sources, self._ready_targets = _pair_holder_only_workers(plan, rank)
+        self.review_reports: Review = share_member_values  # runs on rank 0, on all workers' notes
         self._step_graph = self._build_step_graph()
         dataflow.payload_limits = {
             **self._step_graph.payload_limits,
@@ -170,7 +172,9 @@ class Ring:
         self._verify_checksums(step, result.sums[:_CHECKSUM_COUNT].tolist())
         update_counts = result.sums[statistics_stop:].reshape(-1, 2)
         statistics = result.sums[_CHECKSUM_COUNT:statistics_stop]
-        return StepOutcome(statistics, update_counts, result.digest, result.member_values)
+        return StepOutcome(
+            statistics, update_counts, result.digest, result.member_values, result.own_values
+        )
 
     def is_update_complete(self, step: int) -> bool:
         return self._updated_step == step
@@ -192,7 +196,12 @@ class Ring:
         graph.add_task(self._announce_readiness, keys)
         self._dense_sources, self._dense_targets = DenseFlow(context, self._tiling).add_tasks(graph)
         self._sparse.add_tasks(graph, updates=True)
-        self._tree.add_tasks(graph, self._summarize_step, shares_chunk_values=False)
+        self._tree.add_tasks(
+            graph,
+            self._summarize_step,
+            shares_chunk_values=False,
+            review=lambda reports: self.review_reports(reports),
+        )
         return graph
 
     def _send(self, key: FrameKey, payload: Bytes) -> None:

@@ -1,5 +1,6 @@
 """The round trip that ends every collective: summaries up a tree to rank 0, a result back down."""
 
+import itertools
 import zlib
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar
@@ -10,7 +11,6 @@ import numpy as np
 from exactring import failpoints
 from exactring.codec.packing import MalformedFrame
 from exactring.collective.dataflow import Graph
-from exactring.collective.routes import NO_PEER, find_tree_neighbours
 from exactring.decoding import DECODE_ERRORS
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.sha256 import DIGEST_BYTES
@@ -18,6 +18,9 @@ from exactring.numerics.weights_hash import WeightsDigest, combine_digests
 from exactring.step.context import RingContext
 from exactring.transport.errors import ChecksumError
 from exactring.transport.frames import FrameKey, Kind
+
+# A hop between machines takes as long as sending to 30 children (journal/summary-tree.md).
+MAX_GROUP_SIZE = 32
 
 _OWN_SUMMARY = "own summary"
 _DIGEST_WORDS = DIGEST_BYTES // 8
@@ -36,9 +39,19 @@ class Summary(NamedTuple):
     chunk_values: Int64Array | None  # those of the hashed chunks travel with their digests
 
 
+# Rank 0 turns the member values, one row per rank, into a table for all workers and a table of
+# which each gets only its own row. So what a worker receives need not grow with the worker count.
+Review = Callable[[Int64Array], tuple[Int64Array, Int64Array]]
+
+
+def share_member_values(member_values: Int64Array) -> tuple[Int64Array, Int64Array]:
+    return member_values, member_values[:, :0]
+
+
 class Result(NamedTuple):
     sums: Int64Array
-    member_values: Int64Array  # one row per rank
+    member_values: Int64Array  # the review's table for all workers
+    own_values: Int64Array  # this worker's row of its other table
     chunk_values: Int64Array  # one per chunk, if requested
     digest: WeightsDigest
 
@@ -53,37 +66,68 @@ class _SummaryMessage(msgspec.Struct, array_like=True):
 
 class _ResultMessage(msgspec.Struct, array_like=True):
     sums: bytes
+    member_shape: tuple[int, int]
     member_values: bytes
     chunk_values: bytes
     weights_hash: str
     tensor_hashes: tuple[str, ...]
 
 
+class _Envelope(msgspec.Struct, array_like=True):
+    result: bytes  # as rank 0 encoded it, so its CRC-32 covers the whole path
+    subtree_values: bytes  # the own values of the ranks in the receiver's subtree
+
+
+def find_tree_neighbours(member_count: int, rank: int) -> tuple[int | None, list[range]]:
+    """Return the parent of rank, and the ranks below each of its children, largest subtree first.
+
+    Summaries are small, so only their latency counts, and a tree has fewer hops than rings.
+    """
+    level_count = next(n for n in itertools.count(1) if MAX_GROUP_SIZE**n >= member_count)
+    group_size = next(size for size in itertools.count(1) if size**level_count >= member_count)
+    subtrees: list[range] = []
+    for level in range(level_count):
+        stride = group_size**level
+        if offset := rank % (stride * group_size):
+            return rank - offset, subtrees
+        starts = range(rank + stride, min(rank + stride * group_size, member_count), stride)
+        subtrees[:0] = [range(start, min(start + stride, member_count)) for start in starts]
+    return None, subtrees
+
+
 class SummaryTree:
     def __init__(self, context: RingContext) -> None:
         self._context = context
         member_count, layout = len(context.plan.members), context.layout
-        self._parent, self._children = find_tree_neighbours(member_count, context.rank)
-        self.peers = {self._parent, *self._children} - {NO_PEER}
+        self._parent, self._subtrees = find_tree_neighbours(member_count, context.rank)
+        self._children = [ranks.start for ranks in self._subtrees]
+        self.peers = {*self._children, *([] if self._parent is None else [self._parent])}
         entry_count = layout.chunk_count + len(layout.tensors) + member_count
         self.payload_limit = _FIXED_BYTES + _MAX_BYTES_PER_ENTRY * entry_count
         self._result: Result | None = None
 
     def add_tasks(
-        self, graph: Graph, summarize: Callable[[], Summary], shares_chunk_values: bool
+        self,
+        graph: Graph,
+        summarize: Callable[[], Summary],
+        shares_chunk_values: bool,
+        review: Review = share_member_values,
     ) -> None:
         """End graph with the round trip. summarize runs after all the tasks that it has so far."""
         graph.add_barrier(lambda _: self._context.dataflow.signal(_OWN_SUMMARY, summarize()))
         keys = [FrameKey(Kind.SUMMARY, 0, child) for child in self._children]
         graph.add_task(
-            lambda inputs: self._pass_up(inputs, shares_chunk_values),
+            lambda inputs: self._pass_up(inputs, shares_chunk_values, review),
             [_OWN_SUMMARY, *keys],
             (),
             self.payload_limit,
         )
-        if self._parent != NO_PEER:
+        if self._parent is not None:
             graph.add_task(
-                self._pass_down, [FrameKey(Kind.RESULT, 0, self._parent)], (), self.payload_limit
+                self._receive_result,
+                [FrameKey(Kind.RESULT, 0, self._parent)],
+                (),
+                self.payload_limit,
             )
 
     def take_result(self) -> Result:
@@ -91,7 +135,7 @@ class SummaryTree:
         assert result is not None
         return result
 
-    def _pass_up(self, inputs: list[Any], shares_chunk_values: bool) -> None:
+    def _pass_up(self, inputs: list[Any], shares_chunk_values: bool, review: Review) -> None:
         failpoints.hit("ring.summary")
         own: Summary = inputs[0]
         sums = own.sums.copy()
@@ -110,9 +154,12 @@ class SummaryTree:
         except (ValueError, *DECODE_ERRORS) as error:
             raise MalformedFrame(f"bad summary: {error}") from error
         member_table, chunk_table = np.concatenate(member_rows), np.concatenate(chunk_rows)
-        if self._parent == NO_PEER:
-            tables = member_table, None if own.chunk_values is None else chunk_table
-            self._pass_down([_encode(self._build_result(sums, *tables, shares_chunk_values))])
+        if self._parent is None:
+            member_count = len(self._context.plan.members)
+            shared_values, own_values = review(_order_rows(member_table, member_count, "rank"))
+            tables = shared_values, None if own.chunk_values is None else chunk_table
+            result = _encode(self._build_result(sums, *tables, shares_chunk_values))
+            self._pass_down(result.tobytes(), own_values)
         else:
             message = _SummaryMessage(sums.tobytes(), member_table.tobytes(), chunk_table.tobytes())
             self._context.send(FrameKey(Kind.SUMMARY, 0, self._parent), _encode(message))
@@ -126,28 +173,46 @@ class SummaryTree:
     def _build_result(
         self,
         sums: Int64Array,
-        member_table: Int64Array,
+        member_values: Int64Array,
         chunk_table: Int64Array | None,
         shares_chunk_values: bool,
     ) -> _ResultMessage:
         layout = self._context.layout
-        member_values = _order_rows(member_table, len(self._context.plan.members), "rank")
+        fields = (
+            sums.tobytes(),
+            (len(member_values), member_values.shape[1]),
+            member_values.tobytes(),
+        )
         if chunk_table is None:
-            return _ResultMessage(sums.tobytes(), member_values.tobytes(), b"", "", ())
+            return _ResultMessage(*fields, b"", "", ())
         chunk_rows = _order_rows(chunk_table, layout.chunk_count, "chunk")
         digest = combine_digests(layout, np.ascontiguousarray(chunk_rows[:, 1:]).view(np.uint8))
         chunk_values = chunk_rows[:, 0].tobytes() if shares_chunk_values else b""
-        return _ResultMessage(sums.tobytes(), member_values.tobytes(), chunk_values, *digest)
+        return _ResultMessage(*fields, chunk_values, *digest)
 
-    def _pass_down(self, inputs: list[Bytes]) -> None:
-        failpoints.hit("ring.result")
-        for child in self._children:
-            self._context.send(FrameKey(Kind.RESULT, 0, child), inputs[0])
+    def _receive_result(self, inputs: list[Bytes]) -> None:
         try:
-            message = _decode(inputs[0], _ResultMessage)
+            envelope = _decode(inputs[0], _Envelope)
+            rank_count = 1 + sum(map(len, self._subtrees))
+            subtree_values = _read_array(envelope.subtree_values).reshape(rank_count, -1)
+        except (ValueError, *DECODE_ERRORS) as error:
+            raise MalformedFrame(f"bad result: {error}") from error
+        self._pass_down(envelope.result, subtree_values)
+
+    def _pass_down(self, result: bytes, subtree_values: Int64Array) -> None:
+        """subtree_values has the own values of this worker and of all ranks below it."""
+        failpoints.hit("ring.result")
+        rank = self._context.rank
+        for ranks in self._subtrees:
+            values = subtree_values[ranks.start - rank : ranks.stop - rank]
+            payload = _encode(_Envelope(result, values.tobytes()))
+            self._context.send(FrameKey(Kind.RESULT, 0, ranks.start), payload)
+        try:
+            message = _decode(np.frombuffer(result, np.uint8), _ResultMessage)
             self._result = Result(
                 _read_array(message.sums),
-                _read_array(message.member_values).reshape(len(self._context.plan.members), -1),
+                _read_array(message.member_values).reshape(message.member_shape),
+                subtree_values[0],
                 _read_array(message.chunk_values),
                 WeightsDigest(message.weights_hash, message.tensor_hashes),
             )
@@ -174,7 +239,7 @@ def _read_array(data: bytes) -> Int64Array:
 
 def _order_rows(table: Int64Array, row_count: int, name: str) -> Int64Array:
     """Sort table by its first column, which must hold each index once, and drop that column."""
-    ordered = table[np.argsort(table[:, 0])]
+    ordered = table.take(np.argsort(table[:, 0]), axis=0)
     if not np.array_equal(ordered[:, 0], np.arange(row_count)):
         raise ChecksumError(f"the summaries do not have each {name} below {row_count} once")
     return ordered[:, 1:]

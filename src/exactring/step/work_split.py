@@ -1,4 +1,4 @@
-"""Splitting a batch by measured speed. Every worker derives the same split from the same times."""
+"""Splitting a batch by measured speed. Rank 0 has the times, and tells each worker its slice."""
 
 import numpy as np
 
@@ -21,11 +21,11 @@ class WorkSplit:
         self._speeds = np.ones(worker_count)  # per thread, relative to the median; only reported
         self._adapts = 1 < worker_count <= sample_count // _MIN_MEASURED_SAMPLE_COUNT
 
-    def get_slice(self, rank: int) -> tuple[int, int]:
-        """Return the start and stop position of the samples of rank."""
-        before, share = int(self._shares[:rank].sum()), int(self._shares[rank])
-        total, count = int(self._shares.sum()), self._sample_count
-        return before * count // total, (before + share) * count // total
+    def list_slices(self) -> Int64Array:
+        """Return the start and stop position of each rank's samples."""
+        stops = self._shares.cumsum()
+        edges: Int64Array = np.column_stack([stops - self._shares, stops])
+        return edges * self._sample_count // int(stops[-1])
 
     def record_times(
         self, sample_counts: Int64Array, compute_times_us: Int64Array, busy_times_us: Int64Array

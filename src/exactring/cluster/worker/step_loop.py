@@ -58,8 +58,9 @@ class StepLoop:
         # they must cut its batch by the same split.
         self._computes = thread_counts[start.rank] > 0
         self._is_only_trainer = self._runs_ahead = np.count_nonzero(thread_counts) == 1
-        positions = range(*self._split.get_slice(start.rank))
+        positions = range(*self._split.list_slices()[start.rank])
         self._slices = SliceQueue(engine, resources, layout, positions, ring.fetches_rows)
+        ring.review_reports = self._review_reports
 
     def check_weights(self) -> None:
         """With all other workers, repair the compute weights and check the master weights."""
@@ -139,11 +140,8 @@ class StepLoop:
         samples, outcome = slice_pass.samples, self._exchange_step(step, slice_pass)
         self._slices.forget_slice(step)
         failpoints.hit("step.before_commit")
-        worker_reports = outcome.worker_reports
-        processed = (
-            int(worker_reports[:, _SAMPLE_COUNT].sum()),
-            int(worker_reports[:, _INDEX_DIGEST].view(np.uint64).sum()),
-        )
+        [combined_report] = outcome.worker_reports.view(np.uint64).tolist()
+        processed = combined_report[_SAMPLE_COUNT], combined_report[_INDEX_DIGEST]
         if processed != (samples.sample_count, samples.index_digest):
             raise ChecksumError("the processed samples are not the scheduled ones")
         summary = summarize_step(job, self._layout, step, outcome.statistics, outcome.update_counts)
@@ -159,15 +157,22 @@ class StepLoop:
             loss=summary.loss,
             bound_counts=summary.bound_counts,
             tensor_hashes=outcome.digest.tensor_hashes,
+            backward_count=summary.backward_count,
+            backward_digest=summary.backward_digest,
         )
         self._memory.commit_step(link_entry(job, previous, entry), self._start.generation)
-        self._split.record_times(
-            *worker_reports.T[[_SAMPLE_COUNT, _COMPUTE_TIME_US, _BUSY_TIME_US]]
-        )
-        self._slices.positions = range(*self._split.get_slice(self._start.rank))
-        is_short = worker_reports[:, _COMPUTE_TIME_US].max() < _MAX_RUN_AHEAD_COMPUTE_TIME_US
+        self._slices.positions = range(*outcome.assignment.tolist())
+        is_short = combined_report[_COMPUTE_TIME_US] < _MAX_RUN_AHEAD_COMPUTE_TIME_US
         self._runs_ahead = self._is_only_trainer or is_short
-        return None, combine_votes(worker_reports[:, _VOTE])
+        return None, Vote(combined_report[_VOTE])
+
+    def _review_reports(self, reports: Int64Array) -> tuple[Int64Array, Int64Array]:
+        """On rank 0, return all workers' reports combined into one row, and their next slices."""
+        self._split.record_times(*reports.T[[_SAMPLE_COUNT, _COMPUTE_TIME_US, _BUSY_TIME_US]])
+        combined_report = reports.sum(axis=0)  # the digests wrap modulo 2**64
+        combined_report[_COMPUTE_TIME_US] = reports[:, _COMPUTE_TIME_US].max()
+        combined_report[_VOTE] = combine_votes(reports[:, _VOTE])
+        return combined_report[None], self._split.list_slices()
 
     def _exchange_step(self, step: int, slice_pass: SlicePass) -> StepOutcome:
         started_at_s = time.monotonic()
