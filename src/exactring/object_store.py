@@ -8,7 +8,8 @@ import fnmatch
 import functools
 import io
 import os
-from collections.abc import Generator, Iterator
+import time
+from collections.abc import Callable, Generator, Iterator
 from contextlib import contextmanager
 from pathlib import Path, PosixPath
 from typing import Any, NamedTuple, Self
@@ -18,6 +19,7 @@ from exactring.errors import ExactringError, InputError
 _SCHEME = "s3:"
 _READ_BUFFER_BYTES = 1 << 20
 _MAX_ATTEMPT_COUNT = 6  # with the client's backoff, a request outlasts seconds of throttling
+_FIRST_BACKOFF_S = 0.2
 _TIMEOUT_S = 10.0
 
 
@@ -187,12 +189,22 @@ class _ObjectReader(io.RawIOBase):
         return int(self._file.seek(min(start + offset, self._file.size())))
 
     def readinto(self, buffer: Any, /) -> int:
-        with self._path._report_errors():
-            return int(self._file.readinto(buffer))
+        return int(self._retry_read(lambda: self._file.readinto(buffer)))
 
     def readall(self) -> bytes:
+        return bytes(self._retry_read(self._file.read))
+
+    def _retry_read(self, read: Callable[[], Any]) -> Any:
+        """The client does not retry an error whose XML body is longer than the requested range."""
         with self._path._report_errors():
-            return bytes(self._file.read())
+            for attempt in range(_MAX_ATTEMPT_COUNT - 1):
+                try:
+                    return read()
+                except OSError as error:
+                    if "Failed to flush response stream" not in str(error):
+                        raise
+                time.sleep(_FIRST_BACKOFF_S * 2**attempt)
+            return read()
 
     def close(self) -> None:
         self._file.close()

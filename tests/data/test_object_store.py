@@ -135,6 +135,18 @@ def test_a_listing_of_several_pages_is_complete(server):
 
 @requires_s3
 @pytest.mark.slow
+def test_a_throttled_read_of_a_few_bytes_is_retried(server):
+    server.throttle_interval = 2
+    script = (
+        "from exactring.object_store import parse_path\n"
+        f"print([parse_path('s3://{BUCKET}/ready').read_text() for _ in range(3)])"
+    )
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "['1', '1', '1']\n"
+    assert len(server.read_requests) == 5
+
+
+@requires_s3
+@pytest.mark.slow
 def test_every_command_works_on_objects_under_throttling(server, directory, tmp_path):
     server.throttle_interval = 20
     job, bundle = write_job(tmp_path / "job.toml", DATASET_URL, 30), f"s3://{BUCKET}/bundle"
