@@ -8,14 +8,16 @@ import itertools
 from collections import defaultdict
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from exactring.cluster import protocol
 from exactring.cluster.control import acceptance, quorum
-from exactring.cluster.record import MachineId
+from exactring.cluster.record import History, MachineId, continues_record
+from exactring.job.spec import Exclusion
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 
 JOB = build_job(steps=8)
-LEDGER = build_ledger(JOB)
 
 
 class Configuration(NamedTuple):
@@ -23,9 +25,14 @@ class Configuration(NamedTuple):
     initial_member_count: int
     election_count: int  # besides the initial leader's, and the one that each state is checked with
     record_count: int  # besides the initial one
-    has_faulty_store: bool = False  # any witness may be read, and any leader may publish
+    has_faulty_store: bool = False  # any stored record may be read; any leader may publish
     disk_faults: tuple[str, ...] = ()  # "rollback", "wipe": at most one occurs, on machine 0
     min_member_count: int = 1  # besides the product's own minimum
+    has_lost_store: bool = False  # like has_faulty_store, but never an old record
+    is_exclusive: bool = False  # leaders confirm reads as on SQLite
+    is_new_run: bool = False  # nothing is stored or published at first
+    has_revisions: bool = False  # a leader's first record may add an exclusion
+    max_retired_count: int = 0  # of machines that are destroyed and retired, all at once
 
 
 class Record(NamedTuple):
@@ -35,10 +42,31 @@ class Record(NamedTuple):
     step: int
     members: tuple[MachineId, ...]
     predecessors: tuple[tuple[MachineId, ...], ...] = ()
+    revisions: tuple[int, ...] = ()  # the from_step of each added exclusion
+    run_id: int = 0
+    retired_disk_ids: frozenset[str] = frozenset()
 
-    job_hashes = ("job",)
     epoch = property(lambda self: self.order[0])
-    chain_hash = property(lambda self: LEDGER[self.step].chain_hash)
+    job_hashes = property(lambda self: [self.revisions[:i] for i in range(len(self.revisions) + 1)])
+    entries = property(lambda self: _build_revised_ledger(self.revisions)[: self.step + 1])
+    chain_hash = property(lambda self: self.entries[-1].chain_hash)
+
+
+class Head(NamedTuple):
+    step: int
+    memberships: tuple[tuple[MachineId, ...], ...]
+    revisions: tuple[int, ...]
+    run_id: int | None  # None for a new run
+
+
+class Knowledge(NamedTuple):
+    """The newest publication that a new leader knows of, from its store or from a machine."""
+
+    record: Record | None
+    is_stored: bool
+
+
+NO_KNOWLEDGE = Knowledge(None, False)
 
 
 class Disk(NamedTuple):
@@ -50,8 +78,7 @@ class Disk(NamedTuple):
 class Leader(NamedTuple):
     promise: tuple[int, int]
     sequence: int
-    step: int
-    memberships: tuple[tuple[MachineId, ...], ...]
+    head: Head
     has_published: bool
     has_lease: bool
 
@@ -62,6 +89,7 @@ class State(NamedTuple):
     publications: tuple[Record, ...]
     backups: frozenset[Disk] | None  # earlier states of disk 0; None if no fault can follow
     record_count: int
+    retired_disk_ids: frozenset[str] = frozenset()
 
 
 class InvariantError(AssertionError):
@@ -71,6 +99,7 @@ class InvariantError(AssertionError):
 class Model:
     def __init__(self, configuration):
         self._configuration = configuration
+        self._is_store_intact = not (configuration.has_faulty_store or configuration.has_lost_store)
         # The caches belong to one instance, because tests replace the rules.
         self._find_head = functools.cache(_find_head)
         self._accepts_record = functools.cache(_accepts_record)
@@ -79,12 +108,13 @@ class Model:
         configuration = self._configuration
         machines = [MachineId(f"m{i}", f"d{i}") for i in range(configuration.machine_count)]
         members = tuple(machines[: configuration.initial_member_count])
+        backups = frozenset() if configuration.disk_faults else None
+        if configuration.is_new_run:
+            return State(tuple(map(Disk, machines)), (), (), backups, 0)
         record = Record((1, 1), 0, members)
         disks = tuple(Disk(m, (1, 0), record) if m in members else Disk(m) for m in machines)
-        leader = Leader((1, 0), 1, 0, (members,), has_published=True, has_lease=True)
-        return State(
-            disks, (leader,), (record,), frozenset() if configuration.disk_faults else None, 0
-        )
+        leader = Leader((1, 0), 1, Head(0, (members,), (), 0), has_published=True, has_lease=True)
+        return State(disks, (leader,), (record,), backups, 0)
 
     def list_successors(self, state):
         """Check the invariants in state, and yield each (action, successor)."""
@@ -98,15 +128,16 @@ class Model:
                     is_last = successor.record_count == self._configuration.record_count
                     yield action, self._drop_unused_fields(successor) if is_last else successor
         yield from self._list_disk_faults(state)
+        yield from self._list_retirements(state, groups)
 
     def _drop_unused_fields(self, state):
         """After the last record, only what the invariants read distinguishes two states."""
         leaders = tuple(
-            leader._replace(sequence=0, step=0, has_lease=False)
+            leader._replace(sequence=0, head=leader.head._replace(step=0), has_lease=False)
             for leader in state.leaders
             if leader.has_published
         )
-        first_index = 0 if self._configuration.has_faulty_store else -1
+        first_index = -1 if self._is_store_intact else 0
         return state._replace(leaders=leaders, publications=state.publications[first_index:])
 
     def _check_elections(self, state, groups):
@@ -117,71 +148,101 @@ class Model:
             for leader in state.leaders
             if leader.has_published
         ]
-        may_roll_back = state.backups is not None and "rollback" in self._configuration.disk_faults
+        configuration = self._configuration
+        may_roll_back = state.backups is not None and "rollback" in configuration.disk_faults
         restored = {state.disks[0].machine} if may_roll_back else set()
-        witnesses = state.publications[-1:]
-        if self._configuration.has_faulty_store:
-            witnesses = (None, *state.publications)
-        for indices, _, (step, _), epoch in self._list_quorums(state, groups, witnesses):
-            if step < state.publications[-1].step:
-                raise InvariantError(f"a published step is lost: {indices} yield step {step}")
+        quorums = self._list_quorums(state, groups, self._list_knowledge(state))
+        for indices, knowledge, head, epoch in quorums:
+            if state.publications:
+                _check_continuation(head, state.publications[-1], f"{indices} yield {head}")
+            if knowledge.is_stored and configuration.is_exclusive and configuration.has_lost_store:
+                continue  # it has the last leader's store, and so that leader has exited
             promised = {state.disks[index].machine for index in indices}
             for leader, machines in readers:
                 excluded = promised if epoch >= leader.promise[0] else ()
                 confirming = restored.union(m for m in machines if m not in excluded)
-                memberships = leader.memberships
-                if all(
-                    quorum.is_confirmation_quorum(m, confirming, (), False) for m in memberships
-                ):
+                if self._may_confirm_read(state, leader, confirming):
                     raise InvariantError(f"a read goes back: {indices} do not depose {leader}")
 
-    def _list_quorums(self, state, groups, witnesses):
-        """Yield each read quorum with its witness, its head and the lowest possible epoch."""
-        for indices in _list_subsets(groups):
+    def _may_confirm_read(self, state, leader, machines):
+        retired, is_exclusive = state.retired_disk_ids, self._configuration.is_exclusive
+        machines = {machine for machine in machines if machine.disk_id not in retired}
+        return all(
+            quorum.is_confirmation_quorum(membership, machines, is_exclusive)
+            for membership in leader.head.memberships
+        )
+
+    def _list_knowledge(self, state):
+        """Return what a leader that holds the lease may know to be published."""
+        current = Knowledge(state.publications[-1], True) if state.publications else NO_KNOWLEDGE
+        if self._is_store_intact:
+            return [current]
+        is_stored = self._configuration.has_faulty_store
+        earlier = (Knowledge(record, is_stored) for record in state.publications)
+        return list(dict.fromkeys([NO_KNOWLEDGE, *earlier, current]))
+
+    def _list_quorums(self, state, groups, knowledge_options):
+        """Yield each read quorum with its knowledge, its head and the lowest possible epoch."""
+        for indices in _list_subsets(_exclude_retired(state, groups)):
             heard = [state.disks[index] for index in indices]
             contents = tuple((disk.machine, disk.record) for disk in heard)
-            for witness in witnesses:
-                if head := self._find_head(contents, witness):
-                    epoch = max(witness.epoch if witness else 0, *(d.promise[0] for d in heard))
-                    yield indices, witness, head, epoch + 1
+            for knowledge in knowledge_options:
+                head = self._find_head(contents, knowledge, state.retired_disk_ids)
+                # A store and machines that have all lost the run are outside the fault model.
+                if head and (head.run_id is not None or self._is_store_intact):
+                    known_epoch = knowledge.record.epoch if knowledge.record else 0
+                    yield (
+                        indices,
+                        knowledge,
+                        head,
+                        1 + max(known_epoch, *(d.promise[0] for d in heard)),
+                    )
 
     def _list_elections(self, state, groups):
-        is_faulty = self._configuration.has_faulty_store
-        witnesses = (None, *state.publications) if is_faulty else state.publications
-        deposed = tuple(leader._replace(has_lease=is_faulty) for leader in state.leaders)
-        for indices, witness, head, lowest_epoch in self._list_quorums(state, groups, witnesses):
-            # With an intact store, a leader may have lost its lease since it read the witness.
-            options = [] if is_faulty else [(state.leaders, False)]
-            if is_faulty or witness == state.publications[-1]:
+        current, is_intact = self._list_knowledge(state), self._is_store_intact
+        outdated = [Knowledge(record, True) for record in state.publications[:-1]]
+        outdated += [NO_KNOWLEDGE] * (self._configuration.is_new_run and bool(state.publications))
+        deposed = tuple(leader._replace(has_lease=not is_intact) for leader in state.leaders)
+        quorums = self._list_quorums(state, groups, current + outdated if is_intact else current)
+        for indices, knowledge, head, lowest_epoch in quorums:
+            # With an intact store, a leader may have lost its lease since it read the store.
+            options = [(state.leaders, False)] if is_intact else []
+            if knowledge in current:
                 options.append((deposed, True))
             # The larger epoch stands for earlier leaders that ended before they had a quorum.
             epochs = lowest_epoch, lowest_epoch + 1
             for (others, has_lease), epoch in itertools.product(options, epochs):
                 promise = epoch, len(others)
-                leader = Leader(promise, 0, *head, has_published=False, has_lease=has_lease)
+                own_head = head._replace(run_id=len(others)) if head.run_id is None else head
+                leader = Leader(promise, 0, own_head, has_published=False, has_lease=has_lease)
                 disks = {index: state.disks[index]._replace(promise=promise) for index in indices}
                 successor = _replace_disks(state, disks)._replace(leaders=(*others, leader))
-                yield ("elect", promise, indices, witness and witness.order), successor
+                yield ("elect", promise, indices, knowledge), successor
 
     def _list_writes(self, state, leader, groups):
-        groups = [g for g in groups if _can_promise(state.disks[g[0]], leader)]
-        required_count = quorum.count_required_members(leader.memberships, ())
+        groups = [
+            g for g in _exclude_retired(state, groups) if _can_promise(state.disks[g[0]], leader)
+        ]
+        head, retired = leader.head, state.retired_disk_ids
+        required_count = quorum.count_required_members(head.memberships, retired)
+        contents = [(head.step, head.revisions), (head.step + 1, head.revisions)]
+        if self._configuration.has_revisions and leader.sequence == 0:
+            contents += [(step, (*head.revisions, head.step + 1)) for step, _ in contents]
         for member_indices in _list_subsets(groups):
             if len(member_indices) < max(required_count, self._configuration.min_member_count):
                 continue
             members = tuple(state.disks[index].machine for index in member_indices)
-            predecessors = quorum.list_predecessors(leader.memberships, members)
+            predecessors = quorum.list_predecessors(head.memberships, members)
             inside = [tuple(i for i in g if i in member_indices) for g in groups]
             outside = [tuple(i for i in g if i not in member_indices) for g in groups]
-            # A machine that joins after the proposal stores it too, without being a member.
+            # Former members store it too, and so do the non-voters that copy it.
             targets = [
                 *_list_subsets(inside),
                 *(member_indices + s for s in _list_subsets(outside)),
             ]
-            for step, indices in itertools.product((leader.step, leader.step + 1), targets):
-                record = Record(
-                    (leader.promise[0], leader.sequence + 1), step, members, predecessors
-                )
+            for (step, revisions), indices in itertools.product(contents, targets):
+                order = leader.promise[0], leader.sequence + 1
+                record = Record(order, step, members, predecessors, revisions, head.run_id, retired)
                 yield from self._write_record(state, leader, record, indices)
 
     def _write_record(self, state, leader, record, indices):
@@ -190,18 +251,28 @@ class Model:
             for index in indices
             if self._accepts_record(state.disks[index].record, leader.promise, record)
         }
-        leader = leader._replace(sequence=leader.sequence + 1, step=record.step)
+        head = leader.head._replace(step=record.step, revisions=record.revisions)
+        leader = leader._replace(sequence=leader.sequence + 1, head=head)
         state = _replace_disks(state, disks)._replace(record_count=state.record_count + 1)
-        action = record.order, record.step, [member.name for member in record.members], indices
+        names = [member.name for member in record.members]
+        action = record.order, record.step, record.revisions, names, indices
         yield ("write", *action), _replace_leader(state, leader)
-        stored_on = {disk.machine for disk in disks.values()}
-        missing = (quorum.find_missing_writers(m, stored_on, ()) for m in record.predecessors)
+        stored_on, retired = {disk.machine for disk in disks.values()}, record.retired_disk_ids
+        missing = (quorum.find_missing_writers(m, stored_on, retired) for m in record.predecessors)
         if leader.has_lease and stored_on.issuperset(record.members) and not any(missing):
-            if record.step < state.publications[-1].step:
-                raise InvariantError(f"a published step is lost: {action} is published")
-            leader = leader._replace(memberships=(record.members,), has_published=True)
+            if state.publications:
+                _check_continuation(head, state.publications[-1], f"{action} is published")
+            head = head._replace(memberships=(record.members,))
             state = state._replace(publications=(*state.publications, record))
-            yield ("publish", *action), _replace_leader(state, leader)
+            successor = _replace_leader(state, leader._replace(head=head, has_published=True))
+            yield ("publish", *action), successor
+
+    def _list_retirements(self, state, groups):
+        """Every leader learns of a retirement at once, which lowers its quorums the most."""
+        for indices in () if state.retired_disk_ids else _list_subsets(groups):
+            if len(indices) <= self._configuration.max_retired_count:
+                disk_ids = frozenset(state.disks[index].machine.disk_id for index in indices)
+                yield ("retire", indices), state._replace(retired_disk_ids=disk_ids)
 
     def _list_disk_faults(self, state):
         if state.backups is None:
@@ -240,24 +311,59 @@ def _format_trace(parents, state):
     return "\n".join(reversed(actions))
 
 
-def _find_head(heard, witness):
-    """Return the adopted step and its live memberships, or None without a read quorum."""
-    published = [witness] if witness else []
-    newest = quorum.choose_newest_record([record for _, record in heard if record], published)
+@functools.cache
+def _build_revised_ledger(revisions):
+    exclusions = (Exclusion(start=i, stop=i + 1, from_step=s) for i, s in enumerate(revisions))
+    return build_ledger(replace(JOB, exclusions=tuple(exclusions)))
+
+
+def _check_continuation(head, published, description):
+    count = len(published.revisions)
+    if head.step < published.step or head.run_id != published.run_id:
+        raise InvariantError(f"a published step is lost: {description}")
+    is_kept = head.revisions[:count] == published.revisions
+    if not is_kept or any(from_step <= published.step for from_step in head.revisions[count:]):
+        raise InvariantError(f"a published hash changes: {description}")
+
+
+def _find_head(heard, knowledge, retired):
+    """Return what a leader adopts after hearing (machine, record) pairs; None without a quorum."""
+    published = [knowledge.record] if knowledge.record else []
+    stored = [
+        record
+        for _, record in heard
+        if record and all(_is_adoptable(record, item) for item in published)
+    ]
+    newest = quorum.choose_newest_record(stored, published)
     if newest is None:
-        return None
+        return Head(0, (), (), None) if len(heard) >= 2 else None
     memberships = quorum.list_live_memberships(newest, published)
+    if not knowledge.is_stored and quorum.hides_saves(
+        memberships, newest.retired_disk_ids, retired
+    ):
+        retired = newest.retired_disk_ids
     machines = [machine for machine, _ in heard]
-    if any(quorum.find_missing_readers(m, machines, (), bool(witness)) for m in memberships):
+    if any(
+        quorum.find_missing_readers(m, machines, retired, knowledge.is_stored) for m in memberships
+    ):
         return None
-    return newest.step, memberships
+    return Head(newest.step, memberships, newest.revisions, newest.run_id)
+
+
+def _is_adoptable(record, published):
+    history = History(record, JOB, record.entries, {})
+    return record.run_id == published.run_id and continues_record(history, published)
+
+
+def _exclude_retired(state, groups):
+    return [g for g in groups if state.disks[g[0]].machine.disk_id not in state.retired_disk_ids]
 
 
 def _accepts_record(stored, promise, record):
     epoch, leader_id = promise[0], str(promise[1])
     state = protocol.MachineState(promised_epoch=epoch, promised_leader_id=leader_id, record=stored)
     commit = protocol.Commit(record, leader_id, JOB, [])
-    return acceptance.accepts_commit(state, commit, LEDGER[: record.step + 1])
+    return acceptance.accepts_commit(state, commit, record.entries)
 
 
 def _can_promise(disk, leader):
@@ -269,7 +375,7 @@ def _replace_disks(state, disks):
     if backups is not None and 0 in disks:
         backups = backups | {state.disks[0]}
     disks = tuple(disks.get(index, disk) for index, disk in enumerate(state.disks))
-    return State(disks, state.leaders, state.publications, backups, state.record_count)
+    return state._replace(disks=disks, backups=backups)
 
 
 def _replace_leader(state, leader):
@@ -282,11 +388,12 @@ def _group_symmetric_machines(state):
     disks = (*state.disks, *(state.backups or ()))
     records = {*state.publications, *(disk.record for disk in disks if disk.record)}
     memberships = {m for record in records for m in (record.members, *record.predecessors)}
-    memberships.update(m for leader in state.leaders for m in leader.memberships)
+    memberships.update(m for leader in state.leaders for m in leader.head.memberships)
     groups = defaultdict(list)
     for index, (machine, promise, record) in enumerate(state.disks):
         is_faulty = index == 0 and (state.backups is not None or machine.disk_id == "new")
-        groups[is_faulty, promise, record, *(machine in m for m in memberships)].append(index)
+        roles = is_faulty, machine.disk_id in state.retired_disk_ids
+        groups[roles, promise, record, *(machine in m for m in memberships)].append(index)
     return [tuple(group) for group in groups.values()]
 
 

@@ -2,6 +2,7 @@ import pytest
 
 from exactring.cluster.control import quorum
 from exactring.cluster.record import MachineId
+from tests.model_check import model
 from tests.model_check.model import Configuration, InvariantError, Record, search_states
 
 ROLLBACK, WIPE = ("rollback",), ("wipe",)
@@ -14,6 +15,16 @@ SMALL_CONFIGURATIONS = {
     "disk": Configuration(3, 3, 1, 1, disk_faults=ROLLBACK + WIPE),
     "store_and_wipe": Configuration(3, 3, 0, 1, has_faulty_store=True, disk_faults=WIPE),
     "store_and_disk": Configuration(5, 5, 0, 1, has_faulty_store=True, disk_faults=ROLLBACK + WIPE),
+    "two_sqlite_stores": Configuration(3, 3, 0, 2, has_faulty_store=True, is_exclusive=True),
+    "two_sqlite_stores_and_disk": Configuration(5, 5, 0, 1, True, ROLLBACK, 5, is_exclusive=True),
+    "lost_store_and_disk": Configuration(3, 3, 0, 1, False, ROLLBACK + WIPE, has_lost_store=True),
+    "first_record": Configuration(3, 3, 1, 2, is_new_run=True),
+    "revision": Configuration(3, 3, 1, 2, has_revisions=True),
+    "retirement": Configuration(3, 3, 1, 1, max_retired_count=2),
+    "retirement_and_lost_store": Configuration(
+        3, 3, 0, 2, has_lost_store=True, max_retired_count=2
+    ),
+    "retirement_of_5": Configuration(5, 5, 0, 1, has_lost_store=True, max_retired_count=3),
 }
 LARGE_CONFIGURATIONS = {
     "store_4_machines": Configuration(4, 3, 1, 2, has_faulty_store=True),
@@ -22,7 +33,18 @@ LARGE_CONFIGURATIONS = {
     "disk_4_machines": Configuration(4, 2, 1, 2, disk_faults=ROLLBACK),
     "store_and_disk_5_members": Configuration(5, 5, 1, 2, True, ROLLBACK + WIPE, 5),
     "store_and_disk_6_machines": Configuration(6, 5, 0, 2, True, ROLLBACK + WIPE, 5),
+    "lost_sqlite_store_and_disk": Configuration(
+        4, 3, 0, 2, False, ROLLBACK + WIPE, 3, has_lost_store=True, is_exclusive=True
+    ),
+    "first_record_and_disk": Configuration(3, 3, 1, 2, disk_faults=ROLLBACK, is_new_run=True),
+    "revision_and_disk": Configuration(3, 3, 1, 2, disk_faults=ROLLBACK, has_revisions=True),
+    "revision_and_store": Configuration(3, 3, 1, 2, has_faulty_store=True, has_revisions=True),
+    "retirement_2_records": Configuration(3, 3, 1, 2, max_retired_count=2),
 }
+
+
+def count_plain_readers(member_count, _has_stored_record):
+    return quorum.count_read_quorum(member_count)
 
 
 def find_missing_readers_by_name(membership, heard, *_):
@@ -59,6 +81,9 @@ def test_rules_keep_the_invariants_in_a_large_configuration(name):
         ("count_read_quorum", lambda count: count // 2 + 1, "store_and_disk", STALE_READ),
         ("find_missing_readers", find_missing_readers_by_name, "store_and_wipe", LOST_STEP),
         ("is_confirmation_quorum", is_majority, "disk", STALE_READ),
+        ("is_confirmation_quorum", lambda *_: True, "two_sqlite_stores", STALE_READ),
+        ("count_required_readers", count_plain_readers, "lost_store_and_disk", LOST_STEP),
+        ("hides_saves", lambda *_: False, "retirement_and_lost_store", LOST_STEP),
     ],
 )
 def test_search_catches_a_weakened_rule(monkeypatch, rule, replacement, name, violation):
@@ -78,6 +103,18 @@ def test_search_catches_an_ignored_published_membership(monkeypatch):
     monkeypatch.setattr(quorum, "list_live_memberships", list_own_memberships)
     with pytest.raises(InvariantError, match=STALE_READ):
         search_states(LARGE_CONFIGURATIONS["disk_4_machines"])
+
+
+@pytest.mark.slow
+def test_search_catches_an_adopted_record_that_contradicts_a_published_one(monkeypatch):
+    monkeypatch.setattr(model, "continues_record", lambda *_: True)
+    with pytest.raises(InvariantError, match="a published hash changes"):
+        search_states(LARGE_CONFIGURATIONS["revision_and_disk"])
+
+
+def test_lost_store_and_old_disk_are_not_survived_by_two_members():
+    with pytest.raises(InvariantError):
+        search_states(Configuration(3, 2, 0, 1, disk_faults=ROLLBACK, has_lost_store=True))
 
 
 @pytest.mark.slow

@@ -56,9 +56,9 @@ class Pipe:
 
     def send(self, function, *arguments):
         clock = self._world.clock
-        self._is_broken |= (self._sender.host, self._receiver.host) in self._world.cut_links
+        link = self._sender.host, self._receiver.host
+        self._is_broken |= link in self._world.cut_links
         if not self._is_broken:
-            self._delivered_at_s = max(
-                self._delivered_at_s + 1e-9, clock.now_s + clock.draw_delay_s()
-            )
+            delay_s = clock.draw_delay_s() + self._world.link_delays_s.get(link, 0.0)
+            self._delivered_at_s = max(self._delivered_at_s + 1e-9, clock.now_s + delay_s)
             self._receiver.call_later(self._delivered_at_s - clock.now_s, function, *arguments)

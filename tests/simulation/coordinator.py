@@ -52,8 +52,10 @@ class Coordinator(Process):
             self.handle(events.ReadRequested(request_id))
 
     def handle(self, event):
-        leader = self.leader
-        for action in leader.handle(event, self.clock.now_s) if leader else ():
+        leader, meter, now_s = self.leader, self._world.meter, self.clock.now_s
+        if leader is None:
+            return
+        for action in meter.handle(leader, event, now_s) if meter else leader.handle(event, now_s):
             match action:
                 case events.Send(connection_id, message) if connection_id in self.connections:
                     if isinstance(message, protocol.Commit):

@@ -3,6 +3,7 @@
 from exactring.cluster import protocol
 
 HALF_STEP_S = 0.04
+MAX_PEER_COUNT = 64
 
 
 class Ring:
@@ -22,19 +23,25 @@ class Ring:
         if not members:
             return
         world.clock.call_later(HALF_STEP_S, self._advance)
-        is_connected = all(world.can_talk(left, right) for left in members for right in members)
+        hosts = {worker.host for worker in members}
+        is_cut = any(hosts.issuperset(link) for link in world.cut_links)
+        is_connected = not (is_cut or any(worker.is_paused for worker in members))
         if len(members) == len(self._workers) and is_connected:
             self._progress_at_s = world.clock.now_s
             self._run_half_step()
-        elif world.clock.now_s - self._progress_at_s > world.timeout_s and not self._is_last:
+        elif (
+            world.clock.now_s - self._progress_at_s > self._plan.failure_timeout_s
+            and not self._is_last
+        ):
             for worker in members:
                 self._report_timeout(worker)
 
     def _report_timeout(self, worker):
         if not worker.is_paused:
-            ranks = [
-                r for r, peer in enumerate(self._workers) if not self._world.can_talk(worker, peer)
-            ]
+            # In a large ring, a worker has links to few others.
+            first_rank = worker.start.rank // MAX_PEER_COUNT * MAX_PEER_COUNT
+            peers = enumerate(self._workers[first_rank : first_rank + MAX_PEER_COUNT], first_rank)
+            ranks = [rank for rank, peer in peers if not self._world.can_talk(worker, peer)]
             worker.report_failure(*(("silent_link", ranks[0]) if ranks else ("link",)))
 
     def _run_half_step(self):

@@ -1,5 +1,6 @@
 import pytest
 
+from exactring.cluster.control import history_copies, leader, plan_tree, voters
 from tests.simulation.faults import run_history
 from tests.simulation.world import Scenario
 
@@ -11,6 +12,7 @@ SCENARIOS = {
     "origin": Scenario(origin_step=30),
     "min_workers": Scenario(min_workers=4, min_machine_count=4),
     "joint_rollback": Scenario(has_joint_rollback=True, min_machine_count=7),
+    "non_voters": Scenario(min_machine_count=18),
 }
 
 
@@ -28,5 +30,23 @@ def test_scenario_keeps_the_promises(name, seed):
 @pytest.mark.slow
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_many_histories_of_a_scenario_keep_the_promises(name):
-    for seed in range(100):
+    for seed in range(20 if name == "non_voters" else 100):
         check_scenario(name, seed)
+
+
+@pytest.mark.parametrize(
+    "seeds",
+    [range(3), *(pytest.param(range(i, i + 50), marks=pytest.mark.slow) for i in (3, 53))],
+    ids=str,
+)
+@pytest.mark.parametrize("has_revision", [False, True])
+def test_small_limits_keep_the_promises(monkeypatch, seeds, has_revision):
+    """Seven machines then take every path of a large cluster, and faults often hit a voter."""
+    monkeypatch.setattr(voters, "MAX_VOTER_COUNT", 3)
+    monkeypatch.setattr(leader, "MAX_EAGER_WORKER_COUNT", 0)
+    monkeypatch.setattr(plan_tree, "FAN_OUT", 2)
+    monkeypatch.setattr(history_copies, "FAN_OUT", 1)
+    for seed in seeds:
+        world = run_history(seed, Scenario(min_machine_count=7, has_revision=has_revision))
+        assert world.final_status.state == "finished"
+        assert max(len(record.members) for record in world.proposals) == 3

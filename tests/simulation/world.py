@@ -33,6 +33,10 @@ class Scenario(NamedTuple):
     has_stop: bool = False  # likewise followed by a resume
     has_revision: bool = False
     has_joint_rollback: bool = False  # of the store and of one disk
+    is_exclusive: bool | None = None  # None: drawn at random
+    has_separate_stores: bool = False  # two coordinators, each with an exclusive store
+    worker_count: int | None = None  # of each machine; None: drawn at random
+    timeout_s: float = 1.0
 
 
 @functools.cache
@@ -43,7 +47,7 @@ def build_reference():
 
 class World:
     def __init__(self, random, scenario):
-        self.clock, self.timeout_s, self.trace = Clock(random), 1.0, []
+        self.clock, self.timeout_s, self.trace = Clock(random), scenario.timeout_s, []
         job, self.ledger = build_reference()
         self.chunk_count = Layout(job).chunk_count
         self.scenario, self._ledgers = scenario, {job.exclusions: self.ledger}
@@ -51,7 +55,13 @@ class World:
         self.proposals, self.published, self.stopped_status = [], None, None
         self.store, self.mirrors, self.is_exclusive = Store(), {}, random.random() < 0.3
         self.separate_stores = {}  # by host, of coordinators that do not use store
+        if scenario.is_exclusive is not None:
+            self.is_exclusive = scenario.is_exclusive
+        if scenario.has_separate_stores:
+            self.is_exclusive, self.separate_stores = True, {"coordinator-1": Store()}
+        self.meter = None  # a LeaderMeter
         self.cut_links, self.full_disks, self.stalls = set(), set(), {}
+        self.link_delays_s = {}  # by (sender's host, receiver's host)
         self.write_delays_s = {}  # of chunk writes, by machine name
         self.corrupted_steps = []  # each entry fails that step's checksum once, on all workers
         self.disks, self.workers, self.ports, self.coordinators = {}, {}, {}, {}
@@ -59,7 +69,7 @@ class World:
         self._ids, self._rings = itertools.count(), set()
         self._written_disks = defaultdict(set)  # by (step, chunk)
         self._highest_read_step = -1
-        for index in range(1 if self.is_exclusive else 3):
+        for index in range(1 + len(self.separate_stores) if self.is_exclusive else 3):
             self.start_coordinator(f"coordinator-{index}")
         for _ in range(max(scenario.min_machine_count, random.choice([2, 3, 3, 4, 5, 6]))):
             self.add_machine()
@@ -103,7 +113,9 @@ class World:
     def add_machine(self):
         name = self.create_id("machine")
         self.disks[name] = Disk(self.create_id("disk"))
-        self.workers[name] = [None] * self.clock.random.randint(1, 2)
+        self.workers[name] = [None] * (
+            self.scenario.worker_count or self.clock.random.randint(1, 2)
+        )
         self.start_workers(name)
 
     def start_workers(self, name):

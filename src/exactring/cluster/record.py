@@ -89,3 +89,9 @@ def find_first_missing_step(stored: CommitRecord | None, entries: list[LedgerEnt
     if stored is None or stored.step >= len(entries):
         return 0
     return stored.step + 1 if entries[stored.step].chain_hash == stored.chain_hash else 0
+
+
+def continues_record(history: History, record: CommitRecord) -> bool:
+    """Return whether history includes record's job revision and its ledger."""
+    has_revision = record.job_hashes[-1] in history.record.job_hashes
+    return has_revision and find_first_missing_step(record, history.entries) > 0

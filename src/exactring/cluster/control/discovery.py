@@ -9,7 +9,7 @@ from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import RecordEpoch, Resign
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.protocol import MachineState
-from exactring.cluster.record import CommitRecord, History, Membership, find_first_missing_step
+from exactring.cluster.record import CommitRecord, History, Membership, continues_record
 from exactring.job.spec import hash_job
 from exactring.ledger.entry import find_broken_link
 
@@ -114,13 +114,7 @@ class Discovery:
         """Return whether the last saves may be known only to the machines of retired_disk_ids."""
         if self.head or self._has_stored_record or self.newest is None:
             return False
-        recorded = set(self.newest.retired_disk_ids)
-        added = set(retired_disk_ids) - recorded
-        return any(
-            quorum.removes_read_quorum(membership, added | recorded)
-            for membership in self.memberships
-            if any(member.disk_id in added for member in membership)
-        )
+        return quorum.hides_saves(self.memberships, self.newest.retired_disk_ids, retired_disk_ids)
 
     def advance_discovery(self) -> None:
         context, self.lacks_ledger = self._context, False
@@ -140,7 +134,7 @@ class Discovery:
             self.run_id, self.head = context.term.leader_id, Head(None, ())
             self.is_run_tentative = True
         elif history := self._load_history(self.newest, promised):
-            continuations = (_continues_record(history, record) for record in self._published)
+            continuations = (continues_record(history, record) for record in self._published)
             if self.newest in self._published or all(continuations):
                 self.run_id, self.head = history.record.run_id, Head(history, memberships)
             else:
@@ -236,11 +230,6 @@ def _is_intact(history: History) -> bool:
         return False
     has_head = (entries[-1].step, entries[-1].chain_hash) == (record.step, record.chain_hash)
     return has_head and hash_job(history.job) == record.job_hashes[-1]
-
-
-def _continues_record(history: History, record: CommitRecord) -> bool:
-    has_revision = record.job_hashes[-1] in history.record.job_hashes
-    return has_revision and find_first_missing_step(record, history.entries) > 0
 
 
 def _has_same_history(left: CommitRecord, right: CommitRecord) -> bool:

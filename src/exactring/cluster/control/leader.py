@@ -63,10 +63,11 @@ class Leader:
         self._apply_event(event)
         if _is_heartbeat(event) or any(type(item) is events.Resign for item in context.actions):
             return context.actions
-        if isinstance(event, _PASS_EVENTS) or len(self._roster.workers) <= MAX_EAGER_WORKER_COUNT:
+        if _concerns_reads(event):
+            if self._state.publisher:
+                self._reads.advance(self._state.publisher.list_memberships())
+        elif isinstance(event, _PASS_EVENTS) or len(self._roster.workers) <= MAX_EAGER_WORKER_COUNT:
             self._run_pass()
-        elif self._state.publisher and _concerns_reads(event):
-            self._reads.advance(self._state.publisher.list_memberships())
         return context.actions
 
     def get_status(self, is_confirmed: bool) -> Status:

@@ -176,7 +176,12 @@ class Publisher:
         """Return the members of a record to propose now; none if there is no need for one."""
         # One machine is enough only to tell readers the head, after the others were retired.
         required_count = count_required_members(self._memberships, self._context.retired_disk_ids)
-        if len(usable) < (2 if self.published else required_count):
+        has_new_step = (
+            self.published
+            and self.latest
+            and self.latest.entries[-1].step > self.published.record.step
+        )
+        if len(usable) < (2 if has_new_step else required_count):
             return []
         members = set(self._list_current_members())
         present = [m for m in self._find_usable(self._list_current_members()) if m.id in members]

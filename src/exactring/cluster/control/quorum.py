@@ -51,9 +51,19 @@ def find_missing_readers(
     return _list_absent(members, heard)
 
 
-def removes_read_quorum(membership: Membership, retired_disk_ids: Collection[str]) -> bool:
-    """Return whether the remaining members are too few to know the last published record."""
-    return len(_exclude_retired(membership, retired_disk_ids)) < count_read_quorum(len(membership))
+def hides_saves(
+    memberships: Iterable[Membership], recorded: Collection[str], retired: Collection[str]
+) -> bool:
+    """Return whether retiring leaves one of memberships too few members to know the last save.
+
+    recorded are the disk ids that the newest record lists as retired, and retired the new ones.
+    """
+    return any(
+        len(_exclude_retired(membership, {*recorded, *retired}))
+        < count_read_quorum(len(membership))
+        for membership in memberships
+        if any(member.disk_id in retired for member in _exclude_retired(membership, recorded))
+    )
 
 
 def find_missing_writers(
@@ -71,7 +81,6 @@ def find_missing_writers(
 def is_confirmation_quorum(
     membership: Membership,
     confirmed_by: Collection[MachineId],
-    retired_disk_ids: Collection[str],
     is_store_exclusive: bool,
 ) -> bool:
     """Return whether confirmed_by proves that no newer leader has a read quorum.
@@ -80,12 +89,14 @@ def is_confirmation_quorum(
     If is_store_exclusive, a newer leader has another store, which is empty or old. With an empty
     one it needs all of a small membership, and an old one beside an old disk is survived only from
     five members on. A write quorum covers both.
+
+    Retired members still count, because they may have been a newer leader's read quorum.
     """
-    members = _exclude_retired(membership, retired_disk_ids)
-    required_count = len(members) - count_read_quorum(len(members)) + 2
+    member_count = len(membership)
+    required_count = min(member_count, member_count - count_read_quorum(member_count) + 2)
     if is_store_exclusive:
-        required_count = count_write_quorum(len(members))
-    return sum(member in confirmed_by for member in members) >= min(required_count, len(members))
+        required_count = count_write_quorum(member_count)
+    return sum(member in confirmed_by for member in membership) >= required_count
 
 
 def choose_newest_record(

@@ -69,5 +69,5 @@ class ReadConfirmer:
     def _is_quorum(
         self, memberships: tuple[Membership, ...], machines: Collection[MachineId]
     ) -> bool:
-        retired, is_exclusive = self._context.retired_disk_ids, self._context.term.is_exclusive
-        return all(is_confirmation_quorum(m, machines, retired, is_exclusive) for m in memberships)
+        is_exclusive = self._context.term.is_exclusive
+        return all(is_confirmation_quorum(m, machines, is_exclusive) for m in memberships)

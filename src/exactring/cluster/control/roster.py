@@ -17,6 +17,12 @@ HEARTBEAT_INTERVAL = 0.2
 STALL_LIMIT = 3
 FIRST_QUARANTINE = 2
 MAX_QUARANTINE = 64
+CONGESTION_DELAY = 0.5  # when most workers are silent for this long, the leader's link is suspect
+CONGESTED_TIMEOUT = 4
+
+MIN_CONGESTED_WORKER_COUNT = 32  # fewer workers cannot overload a coordinator
+# Beyond this many machines, packets can be seconds late, so the timeouts grow with the cluster.
+LARGE_CLUSTER_MACHINE_COUNT = 256
 
 
 @dataclass(eq=False)
@@ -76,7 +82,7 @@ class Roster:
         self.changed_at_s = context.now_s  # of the last join or closed connection
         self.largest_ring_size = 0
         self._quarantines: dict[MachineId, Quarantine] = {}
-        self._heartbeat_at_s = context.now_s
+        self._heartbeat_at_s = self._congested_until_s = context.now_s
         self._machines_by_disk_id: dict[str, Machine] = {}
         self._usable: list[Machine] | None = None  # None if it must be computed again
         self._usable_epoch = 0
@@ -201,12 +207,26 @@ class Roster:
             heartbeat = protocol.Welcome(context.timeout_s)
             for connection_id in self.workers:
                 context.send(connection_id, heartbeat)
-        for worker in list(self.workers.values()):
+        for worker in self.workers.values() if unobserved_s else ():
             worker.heard_at_s = min(worker.heard_at_s + unobserved_s, context.now_s)
-            if context.now_s - worker.heard_at_s > context.timeout_s:
+        oldest_s = context.now_s - self._choose_heartbeat_timeout_s()
+        stall_limit_s = STALL_LIMIT * context.timeout_s
+        for worker in list(self.workers.values()):
+            if worker.heard_at_s < oldest_s:
                 self.disconnect(worker)
-            elif worker.stalled_s > STALL_LIMIT * context.timeout_s:
+            elif worker.stalled_s > stall_limit_s:
                 self._quarantine_stalled(self.get_machine(worker))
+
+    def _choose_heartbeat_timeout_s(self) -> float:
+        """A leader cannot see a backlog in front of its sockets, except as everyone's silence."""
+        now_s, timeout_s = self._context.now_s, self._context.timeout_s
+        if len(self.workers) >= MIN_CONGESTED_WORKER_COUNT:
+            oldest_s = now_s - CONGESTION_DELAY * timeout_s
+            late_count = sum(worker.heard_at_s < oldest_s for worker in self.workers.values())
+            if 2 * late_count > len(self.workers):
+                self._congested_until_s = now_s + timeout_s
+        size_factor = math.sqrt(max(1, len(self.machines) / LARGE_CLUSTER_MACHINE_COUNT))
+        return timeout_s * max(size_factor, CONGESTED_TIMEOUT * (now_s < self._congested_until_s))
 
     def _quarantine_stalled(self, machine: Machine) -> None:
         self.quarantine(machine, "a disk operation makes no progress")
