@@ -6,16 +6,19 @@ The product's shortfall from this rate is an upper bound on what those cost toge
 import argparse
 import json
 import os
+import sys
 import time
 from pathlib import Path
 
 import numpy as np
 
+from benchmarks.model_health import average_final_losses, measure_active_shares
 from benchmarks.observation import Throughput
 from exactring.cluster.worker.allocator import configure_allocator
 from exactring.data.source import open_source
 from exactring.ingest.job_loading import load_job
 from exactring.kernels.threads import ThreadPool
+from exactring.numerics.model.statistics import summarize_statistics
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.step.dense_pipeline import Action, ChunkBatch, process_chunks
@@ -34,8 +37,9 @@ def time_steps(job_path: Path, seconds: float) -> Throughput:
         chunks, Action.COMPUTE_GRADIENTS | Action.UPDATE | Action.ADD_DIFFERENCES
     )
     counts = layout.chunk_value_counts[chunks], layout.chunk_compute_byte_counts[chunks]
-    batch = ChunkBatch(chunks, actions, *counts, weights.storage, weights.locations)
-    no_payloads = np.empty((len(chunks), 0, 2), np.int64)
+    slots = np.empty((len(chunks), 0), np.int64), np.zeros((len(chunks), 2), np.int64)
+    batch = ChunkBatch(chunks, actions, *counts, *slots, weights.storage, weights.locations)
+    no_parts, losses, phase_times_s = np.empty((0, 2), np.int64), [], []
 
     def update_rows(step: int) -> None:
         totals = trainer.get_embedding_gradients()
@@ -44,6 +48,7 @@ def time_steps(job_path: Path, seconds: float) -> Throughput:
         )
 
     def run_step(step: int) -> None:
+        times_s = [time.perf_counter()]
         samples = schedule.select_samples(step, schedule.find_cursor(step - 1))
         trainer.start_slice(
             step,
@@ -52,11 +57,14 @@ def time_steps(job_path: Path, seconds: float) -> Throughput:
             lambda start, stop: source.read_batch(samples.get_indices(start, stop), context),
         )
         trainer.run_layers(0)
+        times_s.append(time.perf_counter())
         row_update = pool.start_task(lambda: update_rows(step))
         arrays = trainer.describe_gradients(0), state.describe_arrays(step), state.trees.arrays
-        process_chunks(context, batch, no_payloads, *arrays)
+        process_chunks(context, batch, no_parts, *arrays)
         row_update.result()
         state.commit()
+        phase_times_s.append(np.diff([*times_s, time.perf_counter()]))
+        losses.append(summarize_statistics(job, layout, trainer.get_statistics()).loss)
 
     for step in range(1, WARMUP_STEP_COUNT + 1):
         run_step(step)
@@ -65,12 +73,16 @@ def time_steps(job_path: Path, seconds: float) -> Throughput:
         run_step(WARMUP_STEP_COUNT + len(times_s))
         times_s.append(time.perf_counter())
     durations_s = np.diff(times_s)
+    layers_ms, chunks_ms = 1e3 * np.median(phase_times_s[WARMUP_STEP_COUNT:], axis=0)
+    print(f"layers {layers_ms:.1f} ms, gradients and update {chunks_ms:.1f} ms", file=sys.stderr)
     return Throughput(
         samples_per_second=job.global_batch_size / durations_s.mean(),
         median_step_s=float(np.median(durations_s)),
         p99_step_s=float(np.percentile(durations_s, 99)),
         step_count=len(durations_s),
         processor_s_per_step=(time.process_time() - start_processor_s) / len(durations_s),
+        active_share=min(measure_active_shares(job, weights, source)),
+        final_loss=average_final_losses(job, losses),
     )
 
 
