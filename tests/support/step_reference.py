@@ -68,8 +68,8 @@ def compute_threshold(job):
     weight = 1 if data.has_weights else 256
     if data.weight_sums:
         weight = min(s // max(n, 1) for s, n in zip(data.weight_sums, class_counts, strict=True))
-    unit_threshold = math.isqrt(2**14 * job.global_batch_size * min(class_counts) // count)
-    return min(unit_threshold, 2**12) * weight // 256
+    square = math.isqrt(2**40 * job.global_batch_size * min(class_counts) // count)
+    return min(math.isqrt(square), 6144) * weight // 256
 
 
 def multiply_vectors(left, right):

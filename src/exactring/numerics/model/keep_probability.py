@@ -14,9 +14,10 @@ from exactring.job.spec import Job
 from exactring.kernels.jit import inline_kernel
 from exactring.kernels.random import draw_bits
 
-# Sampling adds about this share to the gradient's variance (journal/backward-sampling.md).
-_MAX_UNIT_THRESHOLD = 1 << ERROR_FRACTION - 2
-_RARE_COUNT_SCALE = 1 << 14  # the unit threshold is sqrt(rare samples per step * this)
+# A threshold t raises the log loss by about t * 0.1% with 2,000 samples of the rarer class in a
+# step, and by t * 0.3% with 3. These keep it below 0.05% (journal/backward-sampling.md).
+_MAX_UNIT_THRESHOLD = 3 << ERROR_FRACTION - 3
+_BASE_UNIT_THRESHOLD = 1 << ERROR_FRACTION - 4  # times the fourth root of that count
 
 
 def compute_threshold(job: Job) -> int:
@@ -26,8 +27,8 @@ def compute_threshold(job: Job) -> int:
     """
     data = job.data
     rare_count = min(data.positive_count, _count_included_records(job) - data.positive_count)
-    scaled_count = _RARE_COUNT_SCALE * job.global_batch_size * rare_count
-    unit_threshold = math.isqrt(scaled_count // _count_included_records(job))
+    scaled_count = _BASE_UNIT_THRESHOLD**4 * job.global_batch_size * rare_count
+    unit_threshold = math.isqrt(math.isqrt(scaled_count // _count_included_records(job)))
     return (
         min(unit_threshold, _MAX_UNIT_THRESHOLD) * _get_reference_weight(job) // UNIT_SAMPLE_WEIGHT
     )
