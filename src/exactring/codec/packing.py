@@ -22,6 +22,7 @@ from exactring.codec.blocks import (
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.random import draw_bits
+from exactring.kernels.vectors import count_trailing_zeros, shift_right_logical, store_lanes
 
 _EMPTY, _FULL, _MASKED = range(3)
 _MODES_PER_BYTE = 4
@@ -78,8 +79,8 @@ def _locate_block(values: Pointer, index: int, whole_count: int, tail: Pointer) 
 @inline_kernel
 def _write_planes(packed: Pointer, offset: int, codes: Block, width: int) -> None:
     for _ in range((width - 1) >> 3):
-        blocks.store_block(packed, offset, codes)
-        codes, offset = blocks.drop_low_byte(codes), offset + BLOCK_SIZE
+        store_lanes(packed, offset, codes)
+        codes, offset = shift_right_logical(codes, 8), offset + BLOCK_SIZE
     blocks.store_bit_planes(packed, offset, codes)
 
 
@@ -98,7 +99,7 @@ def _write_block(packed: Pointer, offset: int, codes: Block, width: int) -> int:
 def _write_pool(packed: Pointer, offset: int, pool: Pointer) -> int:
     """Write the first block of pool, and move the second one into its place."""
     codes = blocks.encode_zigzag(blocks.load_block(pool, 0))
-    blocks.store_block(pool, 0, blocks.load_block(pool, BLOCK_SIZE))
+    store_lanes(pool, 0, blocks.load_block(pool, BLOCK_SIZE))
     return _write_block(packed, offset, codes, blocks.measure_bit_width(codes))
 
 
@@ -109,7 +110,7 @@ def _read_planes(packed: Pointer, offset: int, width: int, like: Block) -> Block
     codes = blocks.widen_block(blocks.load_bit_planes(packed, offset, width - 8 * byte_count), like)
     for _ in range(byte_count):
         offset -= BLOCK_SIZE
-        codes = blocks.append_low_byte(codes, blocks.load_block(packed, offset))
+        codes = codes << 8 | blocks.widen_block(blocks.load_block(packed, offset), like)
     return blocks.decode_zigzag(codes)
 
 
@@ -122,19 +123,19 @@ def _add_block(target: Pointer, packed: Pointer, offset: int, stop: int, max_wid
         return -1
     sums: Block = blocks.load_block(target, 0)
     if width > 32:
-        sums = blocks.add_blocks(sums, _read_planes(packed, offset + 1, width, sums))  # type: ignore[arg-type]
+        sums += _read_planes(packed, offset + 1, width, sums)  # type: ignore[arg-type]
     else:
         narrow = blocks.narrow_block(sums)
-        sums = blocks.add_blocks(sums, _read_planes(packed, offset + 1, width, narrow))  # type: ignore[arg-type]
-    blocks.store_block(target, 0, sums)
+        sums += _read_planes(packed, offset + 1, width, narrow)  # type: ignore[arg-type]
+    store_lanes(target, 0, sums)
     return next_offset  # type: ignore[return-value]
 
 
 @inline_kernel
 def _read_pool(packed: Pointer, offset: int, stop: int, max_width: int, pool: Pointer) -> int:
     """Move the second block of pool to the front, and read a new one into its position."""
-    blocks.store_block(pool, 0, blocks.load_block(pool, BLOCK_SIZE))
-    blocks.store_block(pool, BLOCK_SIZE, blocks.load_block(pool, 2 * BLOCK_SIZE))  # zeros
+    store_lanes(pool, 0, blocks.load_block(pool, BLOCK_SIZE))
+    store_lanes(pool, BLOCK_SIZE, blocks.load_block(pool, 2 * BLOCK_SIZE))  # zeros
     return _add_block(blocks.advance_pointer(pool, BLOCK_SIZE), packed, offset, stop, max_width)
 
 
@@ -144,7 +145,7 @@ def _gather_lanes(target: Pointer, source: Pointer, mask: int) -> None:
         blocks.store_compressed(target, blocks.load_block(source, 0), mask)
         return
     for index in range(blocks.count_ones(mask)):
-        target[index], mask = source[blocks.find_lowest_one(mask)], blocks.clear_lowest_one(mask)
+        target[index], mask = source[count_trailing_zeros(mask)], blocks.clear_lowest_one(mask)
 
 
 @inline_kernel
@@ -153,7 +154,7 @@ def _scatter_lanes(target: Pointer, source: Pointer, mask: int) -> None:
         blocks.add_expanded(target, source, mask)
         return
     for index in range(blocks.count_ones(mask)):
-        target[blocks.find_lowest_one(mask)] += source[index]
+        target[count_trailing_zeros(mask)] += source[index]
         mask = blocks.clear_lowest_one(mask)
 
 

@@ -24,9 +24,11 @@ class CallSite(NamedTuple):
     def get_pointer(self, array: Value, index: Value) -> Value:
         """Return the pointer to array[index], where both are the call's first two arguments.
 
-        index is a tuple or a flat index. It is neither checked nor wrapped around.
+        array may be a pointer. index is a tuple or a flat index. It is not checked or wrapped.
         """
         array_type, index_type = self.argument_types[:2]
+        if isinstance(array_type, types.CPointer):
+            return self.builder.gep(array, [index])
         fields = self.context.make_array(array_type)(self.context, self.builder, array)
         if not isinstance(index_type, types.BaseTuple):
             if array_type.layout != "C":
@@ -58,7 +60,9 @@ def define_intrinsic(result_type: Any) -> Callable[[Callable[..., Value]], Calla
 
 
 def to_pointer(builder: Any, address: Any, value_type: Any) -> Any:
-    return builder.inttoptr(address, value_type.as_pointer())
+    """Return an integer address, or a pointer, as a pointer to value_type."""
+    convert = builder.inttoptr if isinstance(address.type, ir.IntType) else builder.bitcast
+    return convert(address, value_type.as_pointer())
 
 
 def call_llvm(builder: Any, name: str, return_type: Any, *operands: Any) -> Any:

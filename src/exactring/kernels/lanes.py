@@ -1,4 +1,4 @@
-"""Operators on generic LLVM vectors, for writing Numba intrinsics.
+"""The one definition of every vector operation. kernels.vectors makes them callable in kernels.
 
 LLVM lowers the vectors to AVX-512, AVX2, SSE or NEON, so every target runs the same definition.
 Arithmetic wraps modulo the lane width. A shift count must be below the lane width.
@@ -6,29 +6,41 @@ Arithmetic wraps modulo the lane width. A shift count must be below the lane wid
 
 import itertools
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, Literal, TypeAlias
 
 from llvmlite import ir
 
-from exactring.kernels.intrinsics import INT32, call_llvm, emit_broadcast, emit_shuffle, to_pointer
+from exactring.kernels.intrinsics import (
+    INT32,
+    INT64,
+    Value,
+    call_llvm,
+    emit_broadcast,
+    emit_resize,
+    emit_shuffle,
+    to_pointer,
+)
 from exactring.kernels.memory import CACHE_LINE_BYTES
 
 LANE_COUNT = 16  # 32-bit lanes of a cache line and of an AVX-512 register
 
 _FLOAT_EXPONENT_BIAS = 127
 
+Operand: TypeAlias = Any  # Lanes (resized if necessary), a Python integer or an LLVM scalar
+
 
 class Lanes:
-    """A vector of signed integers under construction. Python integers are broadcast."""
+    """A vector of signed integers under construction. Scalar operands are broadcast."""
 
     def __init__(self, builder: Any, value: Any) -> None:
         self.builder, self.value = builder, value
         self.lane_count: int = value.type.count
+        self.bit_count: int = value.type.element.width
 
-    def __add__(self, other: "Lanes | int") -> "Lanes":
+    def __add__(self, other: Operand) -> "Lanes":
         return self._combine(self.builder.add, other)
 
-    def __sub__(self, other: "Lanes | int") -> "Lanes":
+    def __sub__(self, other: Operand) -> "Lanes":
         return self._combine(self.builder.sub, other)
 
     def __rsub__(self, other: int) -> "Lanes":
@@ -37,28 +49,28 @@ class Lanes:
     def __neg__(self) -> "Lanes":
         return 0 - self
 
-    def __mul__(self, other: "Lanes | int") -> "Lanes":
+    def __mul__(self, other: Operand) -> "Lanes":
         return self._combine(self.builder.mul, other)
 
-    def __and__(self, other: "Lanes | int") -> "Lanes":
+    def __and__(self, other: Operand) -> "Lanes":
         return self._combine(self.builder.and_, other)
 
-    def __or__(self, other: "Lanes | int") -> "Lanes":
+    def __or__(self, other: Operand) -> "Lanes":
         return self._combine(self.builder.or_, other)
 
-    def __xor__(self, other: "Lanes | int") -> "Lanes":
+    def __xor__(self, other: Operand) -> "Lanes":
         return self._combine(self.builder.xor, other)
 
-    def __lshift__(self, count: "Lanes | int") -> "Lanes":
+    def __lshift__(self, count: Operand) -> "Lanes":
         return self._combine(self.builder.shl, count)
 
-    def __rshift__(self, count: "Lanes | int") -> "Lanes":
+    def __rshift__(self, count: Operand) -> "Lanes":
         return self._combine(self.builder.ashr, count)
 
     def __abs__(self) -> "Lanes":
         return self.compare("<", 0).select(-self, self)
 
-    def shift_right_unsigned(self, count: "Lanes | int") -> "Lanes":
+    def shift_right_unsigned(self, count: Operand) -> "Lanes":
         return self._combine(self.builder.lshr, count)
 
     def rotate_right(self, count: int) -> "Lanes":
@@ -67,44 +79,60 @@ class Lanes:
     def swap_bytes(self) -> "Lanes":
         return self._call("bswap")
 
-    def take_maximum(self, other: "Lanes | int") -> "Lanes":
+    def take_maximum(self, other: Operand) -> "Lanes":
         return self._call("smax", other)
 
-    def take_minimum(self, other: "Lanes | int") -> "Lanes":
+    def take_minimum(self, other: Operand) -> "Lanes":
         return self._call("smin", other)
 
     def subtract_saturating(self, other: "Lanes") -> "Lanes":
         return self._call("ssub.sat", other)
 
-    def compare(self, operator: str, other: "Lanes | int") -> "Lanes":
+    def compare(self, operator: str, other: Operand) -> "Lanes":
         """Return the mask of lanes for which the signed comparison holds."""
         return self._combine(lambda a, b: self.builder.icmp_signed(operator, a, b), other)
 
-    def compare_unsigned(self, operator: str, other: "Lanes | int") -> "Lanes":
+    def compare_unsigned(self, operator: str, other: Operand) -> "Lanes":
         return self._combine(lambda a, b: self.builder.icmp_unsigned(operator, a, b), other)
 
-    def select(self, if_set: "Lanes", if_clear: "Lanes | int") -> "Lanes":
+    def select(self, if_set: "Lanes", if_clear: Operand) -> "Lanes":
         """Choose lanes by this mask."""
         return if_set._combine(lambda a, b: self.builder.select(self.value, a, b), if_clear)
 
-    def count_set_lanes(self) -> Any:
-        """Return the number of set lanes of this mask, as an int64 scalar."""
+    def to_bits(self) -> Value:
+        """Return this mask as an int64 scalar, with lane i in bit i."""
         bits = self.builder.bitcast(self.value, ir.IntType(self.lane_count))
-        return self.builder.ctpop(self.builder.zext(bits, ir.IntType(64)))
+        return emit_resize(self.builder, bits, INT64)
 
-    def truncate(self, bit_count: int) -> "Lanes":
-        return Lanes(
-            self.builder,
-            self.builder.trunc(self.value, _get_vector_type(bit_count, self.lane_count)),
-        )
+    def count_set_lanes(self) -> Value:
+        """Return the number of set lanes of this mask, as an int64 scalar."""
+        return self.builder.ctpop(self.to_bits())
+
+    def reduce(self, operation: str) -> Value:
+        """Combine all lanes into a scalar. operation names an llvm.vector.reduce intrinsic."""
+        name = f"llvm.vector.reduce.{operation}.{_get_suffix(self.value.type)}"
+        return call_llvm(self.builder, name, self.value.type.element, self.value)
+
+    def resize(self, bit_count: int, is_signed: bool = True) -> "Lanes":
+        """Truncate or extend each lane to bit_count."""
+        target = get_vector_type(bit_count, self.lane_count)
+        return Lanes(self.builder, emit_resize(self.builder, self.value, target, is_signed))
+
+    def reinterpret(self, bit_count: int) -> "Lanes":
+        """Return the same bits as lanes of bit_count."""
+        target = get_vector_type(bit_count, self.lane_count * self.bit_count // bit_count)
+        return Lanes(self.builder, self.builder.bitcast(self.value, target))
+
+    def move_masked(self, operation: Literal["compress", "expand"], mask: "Lanes") -> "Lanes":
+        """Move the lanes of mask to the front, or the front lanes to mask. Needs AVX-512 VBMI2."""
+        name = f"llvm.x86.avx512.mask.{operation}.{_get_suffix(self.value.type)}"
+        operands = self.value, self.value.type(None), mask.value
+        return Lanes(self.builder, call_llvm(self.builder, name, self.value.type, *operands))
 
     def take_low_halves(self) -> "Lanes":
         """Truncate 64-bit lanes to 32 bits with one permutation for each two registers."""
-        half_count = 2 * self.lane_count
-        halves = Lanes(
-            self.builder, self.builder.bitcast(self.value, _get_vector_type(32, half_count))
-        )
-        return halves.shuffle(halves, range(0, half_count, 2))
+        halves = self.reinterpret(32)
+        return halves.shuffle(halves, range(0, halves.lane_count, 2))
 
     def normalize(self) -> "Lanes":
         """Return (p << 23) + (x << 23 >> p) - 2**23, where p = x.bit_length() - 1.
@@ -121,9 +149,11 @@ class Lanes:
         """Return the lanes at indices of the concatenation of self and other."""
         return Lanes(self.builder, emit_shuffle(self.builder, self.value, other.value, indices))
 
-    def broadcast(self, constant: int) -> "Lanes":
-        """Return constant in every lane of a vector of this type."""
-        return Lanes(self.builder, ir.Constant(self.value.type, [constant] * self.lane_count))
+    def broadcast(self, scalar: int | Value) -> "Lanes":
+        """Return a Python integer or a signed LLVM scalar in every lane of this vector's type."""
+        if isinstance(scalar, int):
+            return Lanes(self.builder, ir.Constant(self.value.type, [scalar] * self.lane_count))
+        return broadcast_scalar(self.builder, scalar, self.bit_count, self.lane_count)
 
     def store(self, address: Any) -> Any:
         return self.builder.store(self.value, to_pointer(self.builder, address, self.value.type), 1)
@@ -139,13 +169,14 @@ class Lanes:
         name = f"llvm.masked.store.{_get_suffix(self.value.type)}.p0"
         call_llvm(self.builder, name, ir.VoidType(), self.value, pointer, INT32(1), mask.value)
 
-    def _get_operand(self, other: "Lanes | int") -> Any:
-        return (other if isinstance(other, Lanes) else self.broadcast(other)).value
+    def _get_operand(self, other: Operand) -> Any:
+        is_vector = isinstance(other, Lanes)
+        return (other.resize(self.bit_count) if is_vector else self.broadcast(other)).value
 
-    def _combine(self, operation: Any, other: "Lanes | int") -> "Lanes":
+    def _combine(self, operation: Any, other: Operand) -> "Lanes":
         return Lanes(self.builder, operation(self.value, self._get_operand(other)))
 
-    def _call(self, name: str, *others: "Lanes | int") -> "Lanes":
+    def _call(self, name: str, *others: Operand) -> "Lanes":
         operands = [self.value, *map(self._get_operand, others)]
         name = f"llvm.{name}.{_get_suffix(self.value.type)}"
         return Lanes(self.builder, call_llvm(self.builder, name, self.value.type, *operands))
@@ -153,12 +184,12 @@ class Lanes:
 
 def build_constant(builder: Any, values: Sequence[int]) -> Lanes:
     """Return values as 32-bit lanes."""
-    return Lanes(builder, ir.Constant(_get_vector_type(32, len(values)), list(values)))
+    return Lanes(builder, ir.Constant(get_vector_type(32, len(values)), list(values)))
 
 
 def broadcast_scalar(builder: Any, scalar: Any, bit_count: int, lane_count: int) -> Lanes:
     """Return the low bit_count bits of an int64 scalar in every lane."""
-    return Lanes(builder, emit_broadcast(builder, scalar, _get_vector_type(bit_count, lane_count)))
+    return Lanes(builder, emit_broadcast(builder, scalar, get_vector_type(bit_count, lane_count)))
 
 
 def build_prefix_mask(builder: Any, set_count: Any, lane_count: int) -> Lanes:
@@ -167,14 +198,20 @@ def build_prefix_mask(builder: Any, set_count: Any, lane_count: int) -> Lanes:
     return indices.compare("<", broadcast_scalar(builder, set_count, 32, lane_count))
 
 
-def load_lanes(builder: Any, address: Any, lane_count: int) -> Lanes:
-    pointer = to_pointer(builder, address, _get_vector_type(32, lane_count))
+def build_mask(builder: Any, bits: Value, lane_count: int) -> Lanes:
+    """Return the mask whose lane i is bit i of an int64 scalar."""
+    low_bits = builder.trunc(bits, ir.IntType(lane_count))
+    return Lanes(builder, builder.bitcast(low_bits, get_vector_type(1, lane_count)))
+
+
+def load_vector(builder: Any, address: Value, lane_count: int, bit_count: int = 32) -> Lanes:
+    pointer = to_pointer(builder, address, get_vector_type(bit_count, lane_count))
     return Lanes(builder, builder.load(pointer, align=1))
 
 
 def load_masked_lanes(address: Any, bit_count: int, mask: Lanes) -> Lanes:
     """Load the lanes of mask. The others are zero, and their memory is not accessed."""
-    vector_type = _get_vector_type(bit_count, mask.lane_count)
+    vector_type = get_vector_type(bit_count, mask.lane_count)
     pointer = to_pointer(mask.builder, address, vector_type)
     name = f"llvm.masked.load.{_get_suffix(vector_type)}.p0"
     operands = pointer, INT32(1), mask.value, vector_type(None)
@@ -193,7 +230,7 @@ def transpose_lanes(rows: list[Lanes]) -> list[Lanes]:
     return rows
 
 
-def _get_vector_type(bit_count: int, lane_count: int) -> Any:
+def get_vector_type(bit_count: int, lane_count: int) -> Any:
     return ir.VectorType(ir.IntType(bit_count), lane_count)
 
 

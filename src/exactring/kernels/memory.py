@@ -6,6 +6,8 @@ from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 
+from exactring.job.arrays import Int64Array
+from exactring.kernels.atomics import add_to_word
 from exactring.kernels.intrinsics import (
     INT8,
     INT32,
@@ -16,6 +18,7 @@ from exactring.kernels.intrinsics import (
     define_intrinsic,
     to_pointer,
 )
+from exactring.kernels.jit import inline_kernel
 
 CACHE_LINE_BYTES = 64
 
@@ -51,10 +54,11 @@ def copy_bytes(site: CallSite, target: Value, source: Value, byte_count: Value) 
     cgutils.raw_memcpy(site.builder, *pointers, byte_count, 1)
 
 
-@define_intrinsic(types.int64)
-def fetch_and_add(site: CallSite, counters: Value, index: Value, amount: Value) -> Value:
+@inline_kernel
+def fetch_and_add(counters: Int64Array, index: int | tuple[int, ...], amount: Any) -> int:
     """Add amount to counters[index] atomically, and return the value before."""
-    return site.builder.atomic_rmw("add", site.get_pointer(counters, index), amount, "monotonic")
+    previous: int = add_to_word(get_address(counters, index), amount)
+    return previous
 
 
 @define_intrinsic(types.CPointer(types.uint8))

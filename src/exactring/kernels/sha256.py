@@ -11,7 +11,7 @@ from numba.extending import intrinsic
 
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel, helper_kernel
-from exactring.kernels.lanes import LANE_COUNT, Lanes, build_constant, load_lanes, transpose_lanes
+from exactring.kernels.lanes import LANE_COUNT, Lanes, build_constant, load_vector, transpose_lanes
 from exactring.kernels.memory import copy_bytes, emit_prefetch, get_address
 
 DIGEST_BYTES = 32
@@ -79,7 +79,7 @@ def _define_hash_group(
             tail = builder.add(builder.sub(tails, body_size), int64(lane * _MAX_TAIL_BYTES))
             is_body = builder.icmp_signed("<", offset, body_size)
             base = builder.select(is_body, load_address(sources, lane), tail)
-            return load_lanes(builder, builder.add(base, offset), LANE_COUNT).swap_bytes()
+            return load_vector(builder, builder.add(base, offset), LANE_COUNT).swap_bytes()
 
         variables = [
             cgutils.alloca_once_value(builder, build_constant(builder, [word] * LANE_COUNT).value)

@@ -1,211 +1,221 @@
-"""A Numba type for 16 int32 lanes, so that per-value work is vectorized by construction.
+"""The Numba type of kernels.lanes.Lanes, so that ordinary kernel code can compute on vectors.
 
 Numba widens scalar arithmetic to int64, and LLVM's loop vectorizer does not always undo that.
-Unlike kernels.lanes, which builds the body of an intrinsic, these operations are called from
-ordinary kernel code. They are target-independent LLVM IR. They wrap modulo 2**32, and a scalar
-operand is broadcast. An index is an integer or a tuple, and no bound is checked.
+With this type, per-value work is vectorized by construction. The operators are those of Lanes:
+they wrap modulo the lane width, and a scalar operand is broadcast. An index into an array or a
+pointer is an integer or a tuple, and no bound is checked.
 """
 
+import functools
 import operator
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
-from llvmlite import ir
 from numba import types
-from numba.extending import lower_builtin, models, register_model, type_callable
+from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
 
-from exactring.kernels.intrinsics import (
-    INT8,
-    INT32,
-    INT64,
-    CallSite,
-    Value,
-    call_llvm,
-    define_intrinsic,
-    emit_broadcast,
-    emit_resize,
+from exactring.kernels.intrinsics import INT64, CallSite, Value
+from exactring.kernels.lanes import (
+    LANE_COUNT,
+    Lanes,
+    broadcast_scalar,
+    build_constant,
+    get_vector_type,
+    load_vector,
+    transpose_lanes,
 )
-from exactring.kernels.lanes import LANE_COUNT, Lanes, transpose_lanes
 
 Vector: TypeAlias = Any  # exists only inside kernels
 
-_LANES = ir.VectorType(INT32, LANE_COUNT)
-_WIDE_LANES = ir.VectorType(INT64, LANE_COUNT)
+_BYTE_COUNT = 4 * LANE_COUNT
 
 
-class _LanesType(types.Type):  # type: ignore[misc]
-    def __init__(self) -> None:
-        super().__init__(name="Lanes")
+class VectorType(types.Type):  # type: ignore[misc]
+    def __init__(self, bit_count: int, lane_count: int) -> None:
+        self.bit_count, self.lane_count = bit_count, lane_count
+        super().__init__(f"vector({bit_count}, {lane_count})")
 
 
-_lanes_type = _LanesType()
-register_model(_LanesType)(lambda manager, kind: models.PrimitiveModel(manager, kind, _LANES))
+@register_model(VectorType)
+class _VectorModel(models.PrimitiveModel):  # type: ignore[misc]
+    def __init__(self, manager: Any, vector: VectorType) -> None:
+        super().__init__(manager, vector, get_vector_type(vector.bit_count, vector.lane_count))
 
 
-def _get_vector_pointer(site: CallSite, array: Value, index: Value) -> tuple[Value, Any]:
-    vector_type = ir.VectorType(ir.IntType(site.argument_types[0].dtype.bitwidth), LANE_COUNT)
-    pointer = site.builder.bitcast(site.get_pointer(array, index), vector_type.as_pointer())
-    return pointer, vector_type
+_INT32_LANES = VectorType(32, LANE_COUNT)
 
 
-def _register_operator(function: Callable[..., Any], instruction: str) -> None:
+def _get_first_type(first: Any, *_others: Any) -> Any:
+    return first
+
+
+def _generate_call(emit: Callable[..., Any], *call: Any) -> Value:
+    context, builder, signature, values = call
+    # This attribute keeps LLVM from splitting 512-bit vectors on Intel cores.
+    set.add(builder.function.attributes, '"min-legal-vector-width"="512"')
+    arguments = [
+        Lanes(builder, value) if isinstance(value_type, VectorType) else value
+        for value_type, value in zip(signature.args, values, strict=True)
+    ]
+    result = emit(CallSite(context, builder, signature.args), *arguments)
+    if result is None:
+        return context.get_dummy_value()
+    return result.value if isinstance(result, Lanes) else result
+
+
+def define_vector_function(
+    result_type: Any = _get_first_type,
+) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
+    """Turn emit(site, *arguments) into a function that kernels call as emit(*arguments).
+
+    emit receives and returns vectors as Lanes, and receives integers as int64. result_type is a
+    Numba type or a function of the argument types; by default it is the first argument's type.
+    """
+
+    def decorate(emit: Callable[..., Any]) -> Callable[..., Any]:
+        @functools.wraps(emit)
+        def resolve_signature(_typing_context: Any, *arguments: Any) -> Any:
+            result = result_type if isinstance(result_type, types.Type) else result_type(*arguments)
+            parameters = (types.int64 if isinstance(t, types.Integer) else t for t in arguments)
+            return result(*parameters), functools.partial(_generate_call, emit)
+
+        function: Callable[..., Any] = intrinsic(resolve_signature)
+        return function
+
+    return decorate
+
+
+def _register_operator(function: Callable[..., Any]) -> None:
     def resolve_type(left: Any, right: Any) -> Any:
-        is_supported = left == _lanes_type and isinstance(right, _LanesType | types.Integer)
-        return _lanes_type if is_supported else None
-
-    def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Value:
-        return getattr(builder, instruction)(
-            arguments[0], emit_broadcast(builder, arguments[1], _LANES)
-        )
+        is_vector = isinstance(left, VectorType)
+        return left if is_vector and isinstance(right, VectorType | types.Integer) else None
 
     type_callable(function)(lambda _context: resolve_type)
-    lower_builtin(function, _LanesType, types.Any)(generate_code)
+    generate_code = functools.partial(_generate_call, lambda _site, *operands: function(*operands))
+    lower_builtin(function, VectorType, types.Any)(generate_code)
 
 
-for _functions, _instruction in (
-    ((operator.add, operator.iadd), "add"),
-    ((operator.sub,), "sub"),
-    ((operator.mul,), "mul"),
-    ((operator.and_,), "and_"),
-    ((operator.or_, operator.ior), "or_"),
-    ((operator.xor,), "xor"),
-    ((operator.lshift,), "shl"),
-    ((operator.rshift,), "ashr"),
-):
-    for _function in _functions:
-        _register_operator(_function, _instruction)
+for _name in ("add", "sub", "mul", "and", "or", "xor", "lshift", "rshift"):
+    _register_operator(getattr(operator, f"__{_name}__"))
+    _register_operator(getattr(operator, f"__i{_name}__"))
 
 
-@define_intrinsic(_lanes_type)
-def broadcast_lanes(site: CallSite, value: Value) -> Value:
-    return emit_broadcast(site.builder, value, _LANES)
+@define_vector_function(_INT32_LANES)
+def broadcast_lanes(site: CallSite, value: Value) -> Lanes:
+    return broadcast_scalar(site.builder, value, 32, LANE_COUNT)
 
 
-@define_intrinsic(_lanes_type)
-def get_lane_indices(site: CallSite) -> Value:
-    return _LANES(list(range(LANE_COUNT)))
+@define_vector_function(_INT32_LANES)
+def get_lane_indices(site: CallSite) -> Lanes:
+    return build_constant(site.builder, range(LANE_COUNT))
 
 
-@define_intrinsic(_lanes_type)
-def load_lanes(site: CallSite, array: Value, index: Value) -> Value:
+def emit_load(site: CallSite, array: Value, index: Value, lane_count: int) -> Lanes:
+    """Load lane_count elements from array[index] on, where both are the call's first arguments."""
+    bit_count = site.argument_types[0].dtype.bitwidth
+    return load_vector(site.builder, site.get_pointer(array, index), lane_count, bit_count)
+
+
+@define_vector_function(_INT32_LANES)
+def load_lanes(site: CallSite, array: Value, index: Value) -> Lanes:
     """Load LANE_COUNT consecutive elements and extend them to int32."""
-    pointer, _ = _get_vector_pointer(site, array, index)
-    is_signed = site.argument_types[0].dtype.signed
-    return emit_resize(site.builder, site.builder.load(pointer, align=1), _LANES, is_signed)
+    return emit_load(site, array, index, LANE_COUNT).resize(32, site.argument_types[0].dtype.signed)
 
 
-@define_intrinsic(types.void)
-def store_lanes(site: CallSite, array: Value, index: Value, lanes: Value) -> None:
-    """Store lanes as LANE_COUNT consecutive elements, truncated to the element type."""
-    pointer, vector_type = _get_vector_pointer(site, array, index)
-    site.builder.store(emit_resize(site.builder, lanes, vector_type, True), pointer, align=1)
+@define_vector_function(types.void)
+def store_lanes(site: CallSite, array: Value, index: Value, lanes: Lanes) -> None:
+    """Store lanes as consecutive elements, truncated to the element type."""
+    lanes.resize(site.argument_types[0].dtype.bitwidth).store(site.get_pointer(array, index))
 
 
-@define_intrinsic(types.void)
+@define_vector_function(types.void)
 def store_wide_lanes(
-    site: CallSite, sums: Value, index: Value, lanes: Value, shift: Value, offset: Value, add: Value
+    site: CallSite, sums: Value, index: Value, lanes: Lanes, shift: Value, offset: Value, add: Value
 ) -> None:
     """Store (lanes << shift) + offset to the int64 array sums; if add is true, add it instead."""
-    builder = site.builder
-    pointer, _ = _get_vector_pointer(site, sums, index)
-    shift, offset = (emit_broadcast(builder, scalar, _WIDE_LANES) for scalar in (shift, offset))
-    values = builder.add(builder.shl(builder.sext(lanes, _WIDE_LANES), shift), offset)
+    builder, pointer = site.builder, site.get_pointer(sums, index)
+    values = (lanes.resize(64) << shift) + offset
     with builder.if_else(add) as (when_adding, when_overwriting):
         with when_adding:
-            builder.store(builder.add(builder.load(pointer, align=1), values), pointer, align=1)
+            (load_vector(builder, pointer, lanes.lane_count, 64) + values).store(pointer)
         with when_overwriting:
-            builder.store(values, pointer, align=1)
+            values.store(pointer)
 
 
-@define_intrinsic(_lanes_type)
-def shift_right_logical(site: CallSite, lanes: Value, shift: Value) -> Value:
-    return site.builder.lshr(lanes, emit_broadcast(site.builder, shift, _LANES))
+@define_vector_function()
+def shift_right_logical(site: CallSite, lanes: Lanes, shift: Value) -> Lanes:
+    return lanes.shift_right_unsigned(shift)
 
 
-@define_intrinsic(_lanes_type)
-def take_minimum(site: CallSite, lanes: Value, other: Value) -> Value:
-    other = emit_broadcast(site.builder, other, _LANES)
-    return call_llvm(site.builder, "llvm.smin.v16i32", _LANES, lanes, other)
+@define_vector_function()
+def take_minimum(site: CallSite, lanes: Lanes, other: Value) -> Lanes:
+    return lanes.take_minimum(other)
 
 
-@define_intrinsic(_lanes_type)
-def take_maximum(site: CallSite, lanes: Value, other: Value) -> Value:
-    other = emit_broadcast(site.builder, other, _LANES)
-    return call_llvm(site.builder, "llvm.smax.v16i32", _LANES, lanes, other)
+@define_vector_function()
+def take_maximum(site: CallSite, lanes: Lanes, other: Value) -> Lanes:
+    return lanes.take_maximum(other)
 
 
-@define_intrinsic(_lanes_type)
-def take_magnitude(site: CallSite, lanes: Value) -> Value:
-    return call_llvm(site.builder, "llvm.abs.v16i32", _LANES, lanes, ir.IntType(1)(0))
+@define_vector_function()
+def take_magnitude(site: CallSite, lanes: Lanes) -> Lanes:
+    return abs(lanes)
 
 
-@define_intrinsic(_lanes_type)
-def keep_where_below(site: CallSite, lanes: Value, keys: Value, limit: Value) -> Value:
+@define_vector_function()
+def keep_where_below(site: CallSite, lanes: Lanes, keys: Lanes, limit: Value) -> Lanes:
     """Return lanes where keys < limit as unsigned numbers, and 0 elsewhere."""
-    is_below = site.builder.icmp_unsigned("<", keys, emit_broadcast(site.builder, limit, _LANES))
-    return site.builder.select(is_below, lanes, _LANES(None))
+    return keys.compare_unsigned("<", limit).select(lanes, 0)
 
 
-@define_intrinsic(_lanes_type)
-def scale_lanes(site: CallSite, lanes: Value, factor: Value, shift: Value) -> Value:
+@define_vector_function()
+def scale_lanes(site: CallSite, lanes: Lanes, factor: Value, shift: Value) -> Lanes:
     """Return lanes * factor / 2**shift, rounded half up, for an int32 factor and shift >= 1."""
-    builder = site.builder
-    vectors = (emit_broadcast(builder, value, _LANES) for value in (lanes, factor))
-    operands = (builder.sext(vector, _WIDE_LANES) for vector in vectors)
-    half = builder.shl(INT64(1), builder.sub(shift, INT64(1)))
-    product = builder.add(builder.mul(*operands), emit_broadcast(builder, half, _WIDE_LANES))
-    return builder.trunc(builder.ashr(product, emit_broadcast(builder, shift, _WIDE_LANES)), _LANES)
+    half = site.builder.shl(INT64(1), site.builder.sub(shift, INT64(1)))
+    products: Lanes = lanes.resize(64) * lanes.broadcast(factor) + half
+    scaled: Lanes = products >> shift
+    return scaled.resize(32)
 
 
-@define_intrinsic(_lanes_type)
-def add_bytes(site: CallSite, lanes: Value, other: Value) -> Value:
-    """Add the 64 bytes of both operands modulo 256, with no carry between bytes."""
-    byte_vector = ir.VectorType(INT8, 4 * LANE_COUNT)
-    operands = (site.builder.bitcast(value, byte_vector) for value in (lanes, other))
-    return site.builder.bitcast(site.builder.add(*operands), _LANES)
+@define_vector_function()
+def add_bytes(site: CallSite, lanes: Lanes, other: Lanes) -> Lanes:
+    """Add the bytes of both operands modulo 256, with no carry between bytes."""
+    return (lanes.reinterpret(8) + other.reinterpret(8)).reinterpret(lanes.bit_count)
 
 
-@define_intrinsic(types.int64)
+@define_vector_function(types.int64)
 def find_nonzero_bytes(site: CallSite, array: Value, index: Value) -> Value:
     """Return a mask whose bit i is set if byte i of the 64 from array[index] on is not zero."""
-    builder, byte_vector = site.builder, ir.VectorType(INT8, 64)
-    pointer = builder.bitcast(site.get_pointer(array, index), byte_vector.as_pointer())
-    are_nonzero = builder.icmp_unsigned("!=", builder.load(pointer, align=1), byte_vector(None))
-    return builder.bitcast(are_nonzero, INT64)
+    return emit_load(site, array, index, _BYTE_COUNT).compare("!=", 0).to_bits()
 
 
-@define_intrinsic(types.int64)
+@define_vector_function(types.int64)
 def count_trailing_zeros(site: CallSite, mask: Value) -> Value:
-    return site.builder.cttz(mask, ir.IntType(1)(0))
+    return site.builder.cttz(mask, site.context.get_constant(types.boolean, False))
 
 
-@define_intrinsic(types.int32)
-def sum_lanes(site: CallSite, lanes: Value) -> Value:
-    return call_llvm(site.builder, "llvm.vector.reduce.add.v16i32", INT32, lanes)
+@define_vector_function(types.int32)
+def sum_lanes(site: CallSite, lanes: Lanes) -> Value:
+    return lanes.reduce("add")
 
 
-@define_intrinsic(types.int32)
-def find_largest_lane(site: CallSite, lanes: Value) -> Value:
-    return call_llvm(site.builder, "llvm.vector.reduce.smax.v16i32", INT32, lanes)
+@define_vector_function(types.int32)
+def find_largest_lane(site: CallSite, lanes: Lanes) -> Value:
+    return lanes.reduce("smax")
 
 
-@define_intrinsic(types.void)
+@define_vector_function(types.void)
 def add_transposed_bytes(
     site: CallSite, target: Value, target_stride: Value, source: Value, source_stride: Value
 ) -> None:
     """Transpose 16 x 16 int32 at address source, and add them to target as add_bytes does."""
     builder = site.builder
-    byte_vector = ir.VectorType(INT8, 4 * LANE_COUNT)
 
-    def get_row_pointer(base: Value, stride: Value, row: int, vector_type: Any) -> Value:
-        address = builder.add(base, builder.mul(stride, INT64(row)))
-        return builder.inttoptr(address, vector_type.as_pointer())
+    def locate_row(base: Value, stride: Value, row: int) -> Value:
+        return builder.add(base, builder.mul(stride, INT64(row)))
 
-    pointers = (get_row_pointer(source, source_stride, row, _LANES) for row in range(LANE_COUNT))
-    rows = [Lanes(builder, builder.load(pointer, align=1)) for pointer in pointers]
+    addresses = (locate_row(source, source_stride, row) for row in range(LANE_COUNT))
+    rows = [load_vector(builder, address, LANE_COUNT) for address in addresses]
     for row, lanes in enumerate(transpose_lanes(rows)):
-        pointer = get_row_pointer(target, target_stride, row, byte_vector)
-        total = builder.add(
-            builder.load(pointer, align=1), builder.bitcast(lanes.value, byte_vector)
-        )
-        builder.store(total, pointer, align=1)
+        address = locate_row(target, target_stride, row)
+        (load_vector(builder, address, _BYTE_COUNT, 8) + lanes.reinterpret(8)).store(address)

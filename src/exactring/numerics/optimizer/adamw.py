@@ -158,7 +158,7 @@ def _build_update(is_streaming: bool) -> Any:
             with builder.if_then(cgutils.is_not_null(builder, bases[-1])):
                 shift = coefficients.get_lanes("compute_shift")
                 difference = _round_shift(master, shift) - _round_shift(old_master, shift)
-                difference.truncate(8).store_masked(differences, mask)
+                difference.resize(8).store_masked(differences, mask)
             counts = [is_overflow.count_set_lanes(), is_constrained.count_set_lanes()]
             return context.make_tuple(builder, signature.return_type, counts)
 
