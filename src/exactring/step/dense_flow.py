@@ -10,7 +10,7 @@ import numpy as np
 from exactring import failpoints
 from exactring.codec.packing import MalformedFrame, compute_packed_limit
 from exactring.collective.dataflow import Graph
-from exactring.collective.routes import NO_PEER, Hops, Phase
+from exactring.collective.routes import NO_PEER, Hops, Mask, Phase
 from exactring.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
@@ -18,7 +18,8 @@ from exactring.step.context import PEERS_READY, RingContext, get_layer_event
 from exactring.step.dense_pipeline import Action, ChunkBatch, Total, process_chunks
 from exactring.step.factor_flow import FACTORS_READY, FactorFlow
 from exactring.step.frame_coalescer import FrameCoalescer
-from exactring.step.tiling import describe_cluster
+from exactring.step.replica_factors import ReplicaFactorFlow
+from exactring.step.tiling import choose_mirrored_chunks, describe_cluster
 from exactring.transport.frames import FrameKey, Kind
 
 # More waves overlap the wire with more computation, and fewer need fewer frames
@@ -67,6 +68,13 @@ class _Task(NamedTuple):
     update_count: int
 
 
+def _omit_chunks(phase: Phase, is_omitted: Mask) -> Phase:
+    return Phase._make(
+        [Hops(np.where(is_omitted, NO_PEER, peers), stages) for peers, stages in hops_list]
+        for hops_list in phase
+    )
+
+
 class DenseFlow:
     def __init__(self, context: RingContext, tiling: Tiling) -> None:
         self._context, self._tiling, layout = context, tiling, context.layout
@@ -74,6 +82,7 @@ class DenseFlow:
         self._layers = tensor_layers[layout.chunk_table[: layout.dense_chunk_count, 0]].tolist()
         self._value_counts = layout.chunk_value_counts[: layout.dense_chunk_count].tolist()
         self._is_tile = (tiling.positions != NO_TILE).tolist()
+        self._is_mirrored = choose_mirrored_chunks(context.plan, layout, context.trainer.job)
         cluster = describe_cluster(context.plan)
         batch_size = cluster.thread_count * _BATCH_VALUES_PER_THREAD
         self._max_frame_size = max(_MAX_FRAME_VALUE_COUNT, batch_size)
@@ -92,7 +101,15 @@ class DenseFlow:
         if context.computes and any(self._is_tile):
             self._factors = FactorFlow(context, coalescer, self._tiling)
             self._factors.add_tasks()
-        phases = routes.reduce, routes.replicate, routes.differences
+        elif self._is_mirrored.any():
+            context.trainer.keeps_factors = True
+            self._factors = ReplicaFactorFlow(context, coalescer, self._is_mirrored)
+            self._factors.add_tasks()
+        phases = (
+            routes.reduce,
+            _omit_chunks(routes.replicate, self._is_mirrored),
+            routes.differences,
+        )
         outgoing = {
             kind: self._add_receivers(kind, phase)
             for kind, phase in zip(_FAILPOINTS, phases, strict=True)
@@ -177,6 +194,9 @@ class DenseFlow:
             if is_root and routes.is_holder[chunk]:
                 actions |= self._choose_update_actions(chunk)
             tasks.append((_TaskKey(Kind.DENSE_PARTIAL, is_tile, inputs, priority), actions))
+        elif self._is_mirrored[chunk] and routes.is_holder[chunk]:
+            key = _TaskKey(Kind.DENSE_TOTAL, True, (), (_PRIORITY, wave, True))
+            tasks.append((key, Action.COMPUTE_GRADIENTS | self._choose_update_actions(chunk)))
         if inputs := self._list_events(Kind.DENSE_TOTAL, chunk):
             key = _TaskKey(Kind.DENSE_TOTAL, False, inputs, (_PRIORITY, wave, True))
             tasks.append((key, self._choose_update_actions(chunk)))
@@ -266,6 +286,8 @@ class DenseFlow:
         context, chunks = self._context, task.batch.chunk_indices
         if totals[Total.MALFORMED_COUNT]:
             raise MalformedFrame(f"a payload of chunks {chunks} is not packed values")
+        if task.key.kind == Kind.DENSE_TOTAL:  # the source of a mirrored chunk has counted it
+            totals[Total.GRADIENT_CHECKSUM] = 0
         *checksums, gradient_time_ns, _ = totals.tolist()
         for values, checksum in zip(context.records.list_checksums(), checksums, strict=True):
             values.append(checksum)

@@ -43,7 +43,6 @@ class FactorFlow:
     """One computing worker's part. A strip of one worker is the part (its rank, the strip)."""
 
     def __init__(self, context: RingContext, coalescer: FrameCoalescer, tiling: Tiling) -> None:
-        self._context, self._coalescer = context, coalescer
         self._topology = topology = Topology(context.plan.members)
         self._machine = int(topology.machines[context.rank])
         group = int(topology.find_groups(tiling.group_count, np.array([self._machine]))[0])
@@ -51,21 +50,32 @@ class FactorFlow:
             machine: topology.get_machine_ranks(machine).tolist()
             for machine in topology.list_group_machines(tiling.group_count, group)
         }
-        self._sources = [rank for ranks in self._machine_ranks.values() for rank in ranks]
+        sources = [rank for ranks in self._machine_ranks.values() for rank in ranks]
         tiles = np.flatnonzero(tiling.positions != NO_TILE)
         workers = topology.find_tile_workers(tiling.group_count, tiling.positions[tiles], group)
-        self._own_tiles = tiles[workers == context.rank]
-        self._needed_strips: dict[int, set[_Strip]] = {rank: set() for rank in self._sources}
-        for chunk, rank in zip(tiles.tolist(), workers.tolist(), strict=True):
-            self._needed_strips[rank].update(_list_strips(context.layout, chunk))
+        self._assign_tiles(context, coalescer, sources, {r: tiles[workers == r] for r in sources})
+
+    def _assign_tiles(
+        self,
+        context: RingContext,
+        coalescer: FrameCoalescer,
+        sources: list[int],
+        tiles: dict[int, Int64Array],
+    ) -> None:
+        """tiles has, by rank, the chunks to compute from the factors of the ranks in sources."""
+        self._context, self._coalescer, self._sources = context, coalescer, sources
+        self._own_tiles = tiles.get(context.rank, np.empty(0, np.int64))
+        self._needed_strips = {
+            rank: {s for chunk in chunks.tolist() for s in _list_strips(context.layout, chunk)}
+            for rank, chunks in tiles.items()
+        }
         self._strips = sorted(set().union(*self._needed_strips.values()))
         self._strip_indices = {strip: index for index, strip in enumerate(self._strips)}
         self._capacity = -1  # of the operands, in quads
 
     def add_tasks(self) -> None:
         rank, coalescer = self._context.rank, self._coalescer
-        for layer_index in sorted({strip.layer_index for strip in self._strips}):
-            self._add_packing_task(layer_index)
+        self._add_packing_tasks()
         local_ranks = self._machine_ranks[self._machine]
         relayed_sources: dict[int, list[int]] = {relay: [] for relay in local_ranks}
         for ranks in self._machine_ranks.values():
@@ -104,6 +114,10 @@ class FactorFlow:
 
     def _get_checksum_key(self, source: int, strip: _Strip) -> int:
         return source * len(self._strips) + self._strip_indices[strip]
+
+    def _add_packing_tasks(self) -> None:
+        for layer_index in sorted({strip.layer_index for strip in self._strips}):
+            self._add_packing_task(layer_index)
 
     def _add_packing_task(self, layer_index: int) -> None:
         context, event = self._context, ("factors packed", layer_index)

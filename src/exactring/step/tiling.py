@@ -12,9 +12,12 @@ from typing import NamedTuple
 import numpy as np
 
 from exactring.collective.plan import RingPlan
+from exactring.collective.routes import Mask
 from exactring.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import TILE_SIZE, Layout
+from exactring.job.spec import Job
+from exactring.numerics.model.keep_probability import estimate_backward_share
 
 # A worker links to each machine of its group, and sends it a frame in each step.
 GROUP_SIZES = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32)
@@ -71,13 +74,37 @@ def choose_plan_tiling(plan: RingPlan, layout: Layout, row_count: int) -> Tiling
     return _cut_tiles(layout, cluster, group_count, _list_matrix_layers(layout))
 
 
+def choose_mirrored_chunks(plan: RingPlan, layout: Layout, job: Job) -> Mask:
+    """Return the chunks whose holders get a lone computing worker's factors, and not its totals."""
+    cluster, is_mirrored = describe_cluster(plan), np.zeros(layout.chunk_count, np.bool_)
+    if plan.collective == "flat-ring" or plan.factor_group_size == 0 or cluster.worker_count > 1:
+        return is_mirrored
+    max_bytes = _MAX_FACTOR_BYTES_PER_THREAD * cluster.thread_count
+    if _count_factor_bytes(layout, job.global_batch_size) > max_bytes:
+        return is_mirrored
+    row_count, thread_count = (
+        job.global_batch_size * estimate_backward_share(job),
+        cluster.thread_count,
+    )
+    byte_ns = _LOCAL_BYTE_NS if len({m.host for m in plan.members}) == 1 else _REMOTE_BYTE_NS
+    saved_ns = 0.0
+    for layer_index in _list_matrix_layers(layout):
+        chunks = _list_layer_chunks(layout, layer_index)
+        value_count = int(layout.chunk_value_counts[chunks].sum())
+        factor_count = row_count * _count_factor_columns(layout, chunks, np.zeros_like(chunks))
+        total_ns = value_count * (_SUM_NS / 2 / thread_count + PACKED_SUM_BYTES * byte_ns)
+        factor_ns = factor_count * (2 * _FACTOR_NS / thread_count + PACKED_FACTOR_BYTES * byte_ns)
+        factor_ns += value_count * row_count * _PRODUCT_NS / thread_count
+        is_mirrored[chunks] = factor_ns < total_ns or plan.factor_group_size is not None
+        saved_ns += max(0.0, total_ns - factor_ns)
+    return is_mirrored & (saved_ns > _EXCHANGE_NS or plan.factor_group_size is not None)
+
+
 def choose_tiling(layout: Layout, cluster: ClusterShape, row_count: int) -> TilingCost:
     """Return the cheapest tiling. Each layer takes part only if that is cheaper for it."""
     layers = _list_matrix_layers(layout)
     best = _estimate_costs(layout, cluster, row_count, _cut_tiles(layout, cluster, 1, []))
-    factor_bytes = row_count * sum(
-        t.row_count + t.column_count for t in layout.tensors if t.kind == "weight"
-    )
+    factor_bytes = _count_factor_bytes(layout, row_count)
     thread_count = cluster.worker_count * cluster.thread_count
     if cluster.worker_count == 1 or factor_bytes > _MAX_FACTOR_BYTES_PER_THREAD * thread_count:
         return best[0]
@@ -92,6 +119,11 @@ def choose_tiling(layout: Layout, cluster: ClusterShape, row_count: int) -> Tili
         if candidate[0].time_ns < best[0].time_ns:
             best = candidate
     return best[0]
+
+
+def _count_factor_bytes(layout: Layout, row_count: int) -> int:
+    matrices = (tensor for tensor in layout.tensors if tensor.kind == "weight")
+    return row_count * sum(matrix.row_count + matrix.column_count for matrix in matrices)
 
 
 def _count_groups(cluster: ClusterShape, group_size: int) -> int:
