@@ -64,3 +64,29 @@ Importing httpx took 0.24 s, half of what `status` may take, so the client uses 
 `--help` takes 0.2 s and `status` 0.35 to 0.39 s. A test checks that neither imports NumPy, Numba,
 PyArrow, aiohttp or httpx. On the directory of a stopped 40,000-step run `status` took 0.59 s, because
 it decoded the whole ledger for its last entry. It now decodes the last line only.
+
+## A cache that can be copied
+
+Numba keys its cache by the source's path and modification time, so a second installation, or a copy of the cache on
+another machine, compiled everything again. A read-only cache was ignored, because loading took a lock. And the marker
+that `compile` wrote named its list of modules, which differed from a worker's. Now each kernel is one checksummed file,
+keyed by source content, processor and compiler versions, and the marker is per module. The helpers are forks of one
+importing process, and only as many as there are missing kernels, cores and 700 MiB shares of the cgroup's memory. One
+process that compiled everything peaked at 560 MB.
+
+First start on one core of an idle AMD EPYC host, with an empty cache
+(`taskset -c 3 exactring train tiny.toml --run-dir run --until-step 1`), in alternating runs:
+
+| Variant | Time |
+|---|---|
+| Numba's defaults | 80 s, 82 s, over 85 s |
+| No C wrappers, and rare garbage collection | 75 s, 80 s, 81 s |
+| A filled cache (one run, busy host) | 4 s |
+
+The target of a minute is missed. The gain was expected to exceed 8%, the collector's share in a profile, but it is
+within the noise. In that profile, optimizing and emitting the entry points took 24%, and the same for helper functions
+28%, although those are compiled again inside each caller. Most of the rest is Numba's typing and lowering. Skipping the
+helpers' machine code would save 11%, but needs changes to Numba's internals and would not reach the target either.
+
+So small machines use a copy of a peer's cache. Fetching it automatically was rejected: the entries are pickles with
+machine code, and nothing from the network is unpickled or evaluated.
