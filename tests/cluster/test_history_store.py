@@ -3,12 +3,15 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from exactring.checkpoint.manifest import hash_manifest
+from exactring.checkpoint.chunk_file import ChunkState
+from exactring.checkpoint.manifest import hash_chunk_state, hash_manifest
+from exactring.cluster.chunk_listing import ChunkListing
 from exactring.cluster.disk.history import DamagedHistoryError, HistoryStore
 from exactring.cluster.protocol import Commit, Promise
-from exactring.cluster.record import CheckpointId, CommitRecord
+from exactring.cluster.record import CheckpointId, CommitRecord, MachineId, Retention
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.job.spec import Exclusion, hash_job, hash_job_settings
+from exactring.ledger.entry import decode_entries
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 
@@ -17,13 +20,13 @@ LEDGER = build_ledger(JOB)
 MANIFEST = bytes(64)
 
 
-def commit_entries(store, sequence, entries, epoch=1, leader_id="leader", jobs=(JOB,)):
+def commit_entries(store, sequence, entries, epoch=1, leader_id="leader", jobs=(JOB,), members=()):
     """Return whether the store accepted a record that ends with entries."""
     record = CommitRecord(
         run_id="run",
         epoch=epoch,
         sequence=sequence,
-        members=(),
+        members=members,
         settings_hash=hash_job_settings(JOB),
         job_hashes=tuple(map(hash_job, jobs)),
         step=entries[-1].step,
@@ -73,6 +76,67 @@ def test_reader_sees_only_the_published_job_revision(store, tmp_path):
         assert store.read_history(is_published=False).job == jobs[-1]
     store.mark_published((1, 3))
     assert reader.read_history().job == jobs[-1]
+
+
+@pytest.fixture
+def non_voter(tmp_path):
+    store = HistoryStore(tmp_path / "non-voter")
+    store.open_for_writing()
+    store.store_promise(Promise(1, "leader"))
+    return store
+
+
+def test_non_voter_copies_only_published_entries_that_it_lacks(store, non_voter):
+    assert commit_entries(store, 2, LEDGER[5:9])
+    assert non_voter.store_delta(store.read_delta(0, "", ()), "leader")
+    assert non_voter.read_history(is_published=False).entries == LEDGER[:5]
+    store.mark_published((1, 2))
+    delta = store.read_delta(non_voter.read_ledger_size(), hash_job(JOB), ())
+    assert (delta.job, decode_entries(delta.ledger)) == (None, LEDGER[5:9])
+    assert non_voter.store_delta(delta, "leader")
+    assert non_voter.read_history(is_published=True) == store.read_history(is_published=True)
+
+
+def test_non_voter_refuses_a_damaged_or_stale_copy(store, non_voter):
+    delta = store.read_delta(0, "", ())
+    damaged_ledger = delta.ledger.replace(b'"sample_count":0', b'"sample_count":1', 1)
+    assert not non_voter.store_delta(replace(delta, ledger=damaged_ledger), "leader")
+    assert not non_voter.store_delta(store.read_delta(7, "", ()), "leader")
+    assert not non_voter.store_delta(replace(delta, job=build_job(seed=8)), "leader")
+    non_voter.store_promise(Promise(2, "successor"))
+    assert not non_voter.store_delta(delta, "leader")
+    assert non_voter.read_machine_state().record is None
+
+
+def test_chunks_are_listed_without_their_manifest(non_voter):
+    states = [b"first", b"second", b"of another revision"]
+    hashes = [hash_chunk_state(state) for state in states]
+    non_voter.checkpoints.write_chunks(7, map(ChunkState, (0, 1, 2), hashes, states))
+    listing, manifest = ChunkListing(), hashes[0] + hashes[1] + bytes(32)
+    listing.finish_probe(non_voter.read_machine_state(has_listing=True).listing)
+    assert listing.list_chunks(CheckpointId(7, hash_manifest(manifest)), manifest) == [0, 1]
+
+
+def test_checkpoint_is_deleted_only_after_a_newer_one_is_complete(non_voter):
+    def save_and_list_steps(step):
+        non_voter.checkpoints.write_chunks(step, [ChunkState(0, hash_chunk_state(b"x"), b"x")])
+        non_voter.delete_checkpoints(Retention(30, (30, 40)))
+        return sorted(non_voter.checkpoints.list_states())
+
+    assert save_and_list_steps(10) == [10]
+    assert save_and_list_steps(20) == [20]
+    assert save_and_list_steps(50) == [20, 50]  # it is not published, and may be abandoned
+    assert save_and_list_steps(40) == [40, 50]
+
+
+def test_directory_without_its_voters_names_no_saved_step(tmp_path):
+    store = HistoryStore(tmp_path / "machines/machine-20")
+    store.open_for_writing()
+    store.store_promise(Promise(1, "leader"))
+    voters = tuple(MachineId(f"machine-{index}", f"disk-{index}") for index in range(15))
+    assert commit_entries(store, 1, LEDGER[:5], members=voters)
+    store.mark_published((1, 1))
+    assert DirectoryReader(tmp_path).read_status().saved_step is None
 
 
 def test_stale_or_unlinked_commits_are_refused(store):

@@ -46,6 +46,7 @@ class Record(NamedTuple):
     run_id: int = 0
     retired_disk_ids: frozenset[str] = frozenset()
 
+    head_step = property(lambda self: self.step)
     epoch = property(lambda self: self.order[0])
     job_hashes = property(lambda self: [self.revisions[:i] for i in range(len(self.revisions) + 1)])
     entries = property(lambda self: _build_revised_ledger(self.revisions)[: self.step + 1])

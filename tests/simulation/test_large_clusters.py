@@ -157,6 +157,25 @@ def test_loss_of_all_voters_and_of_the_store_needs_the_flag():
     assert read_saved_step(world) == 20
 
 
+def test_ledger_that_is_lost_with_all_voters_is_recomputed_before_any_read():
+    """Only the store knows the head. World checks that no status shows an earlier step."""
+    world = create_large_world(40)
+    world.clock.run_until(10, lambda: world.published and world.published.record.step > 40)
+    head_step, lost = world.published.record.step, list_voters(world)
+    kill_machines(world, lost)
+    assert max(len(d.entries) for name, d in world.disks.items() if name not in lost) <= head_step
+    world.mirrors.clear()
+    restart_coordinator(world)
+    run_for(world, 3)
+    retire_machines(world, lost)
+    world.clock.run_until(60, lambda: world.published.record.lost_head)
+    assert world.published.record.step < world.published.record.lost_head.step == head_step
+    restart_coordinator(world)
+    run_for(world, 60)
+    assert world.final_status.saved_step == STEP_COUNT
+    assert world.published.record.lost_head is None
+
+
 def test_record_whose_members_are_all_machines_shrinks_to_voters(monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(voters, "MAX_VOTER_COUNT", 1000)

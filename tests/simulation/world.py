@@ -160,7 +160,7 @@ class World:
             assert archive_step in archive_steps or archive_step < self.scenario.origin_step
         if self.published:
             earlier = self.published.record
-            assert step >= earlier.step, f"the head went back to {step}"
+            assert history.record.head_step >= earlier.head_step, f"the head went back to {step}"
             assert set(history.record.job_hashes) >= set(earlier.job_hashes), "a revision is lost"
         self.published = history
         for chunk in range(self.chunk_count):

@@ -24,6 +24,13 @@ class CheckpointId(Struct, frozen=True):
     manifest_hash: Hash
 
 
+class LostHead(Struct, frozen=True):
+    """A published step whose ledger entries were lost with all voters, and are being recomputed."""
+
+    step: Natural
+    chain_hash: Hash
+
+
 class Failure(Struct, frozen=True):
     exit_code: int
     message: str
@@ -57,12 +64,18 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     # The last two saves and the head's, in step order.
     recent_saves: Annotated[tuple[CheckpointId, ...], Meta(min_length=1)]
     archives: tuple[CheckpointId, ...] = ()
+    lost_head: LostHead | None = None  # readers get no head until step has reached it
     stopped_at_unix_s: float | None = None  # set by `stop`; a coordinator started later resumes
     failure: Failure | None = None  # an overflow, which every rerun would repeat
 
     @property
     def order(self) -> tuple[int, int]:
         return self.epoch, self.sequence
+
+    @property
+    def head_step(self) -> int:
+        """The step below which no reader may be answered once this record is published."""
+        return self.lost_head.step if self.lost_head else self.step
 
     @property
     def checkpoints(self) -> list[CheckpointId]:
@@ -94,4 +107,5 @@ def find_first_missing_step(stored: CommitRecord | None, entries: list[LedgerEnt
 def continues_record(history: History, record: CommitRecord) -> bool:
     """Return whether history includes record's job revision and its ledger."""
     has_revision = record.job_hashes[-1] in history.record.job_hashes
-    return has_revision and find_first_missing_step(record, history.entries) > 0
+    is_recomputing = history.record.step < record.step <= history.record.head_step
+    return has_revision and (is_recomputing or find_first_missing_step(record, history.entries) > 0)

@@ -11,6 +11,7 @@ from exactring.cluster.client import (
     UnavailableError,
     UnreachableError,
 )
+from exactring.cluster.control.quorum import count_required_readers
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.preprocessing_files import find_dataset_path, find_preprocessing_file
 from exactring.cluster.disk.run_directory import (
@@ -21,7 +22,7 @@ from exactring.cluster.disk.run_directory import (
     read_cluster_info,
     read_event_log,
 )
-from exactring.cluster.record import History
+from exactring.cluster.record import CommitRecord, History
 from exactring.cluster.status import Status
 from exactring.errors import InputError
 from exactring.ledger.entry import encode_entries
@@ -73,7 +74,7 @@ class DirectoryReader:
             return Status(state="stopped", reason="no step has been published")
         record, entry = history.record, history.entries[-1]
         is_final = record.failure is not None or record.step == history.job.steps
-        if not is_final and not self._is_head_known(record.step):
+        if not is_final and not self._is_head_known(record):
             return Status(state="stopped", reason=UNKNOWN_HEAD_REASON, run_id=record.run_id)
         reason = None if is_final else "no coordinator is running"
         return Status(
@@ -142,22 +143,29 @@ class DirectoryReader:
             raise InputError(f"{self.directory} holds the data directories of different runs")
         for _, store in sorted(copies, key=lambda copy: copy[0].order, reverse=True):
             if history := store.read_history(is_published=True, is_head_only=is_head_only):
-                return history
+                return None if history.record.lost_head else history
         return None
 
-    def _is_head_known(self, step: int) -> bool:
-        """Return whether no later step can have been published."""
+    def _is_head_known(self, record: CommitRecord) -> bool:
+        """Return whether no later step than that of record can have been published from here."""
         if not self._is_local_cluster:
-            return (self.directory / STORE_FILE).exists()  # no other coordinator can exist
+            return (self.directory / STORE_FILE).exists()  # no other coordinator shares the store
         # The coordinator stores its copy before it publishes; the machines learn of it afterwards.
         mirrored = HistoryStore(self._coordinator_directory).read_published_record()
-        if mirrored is not None and mirrored.step == step:
+        if mirrored is not None and mirrored.step == record.step:
             return True
-        stored_histories = (
-            HistoryStore(directory).read_history(is_published=False)
+        steps = {
+            directory.name: history.record.step
             for directory in list_machine_directories(self.directory)
-        )
-        return all(history is None or history.record.step <= step for history in stored_histories)
+            if (
+                history := HistoryStore(directory).read_history(
+                    is_published=False, is_head_only=True
+                )
+            )
+        }
+        voter_count = sum(member.name in steps for member in record.members)
+        has_quorum = voter_count >= count_required_readers(len(record.members), False)
+        return has_quorum and max(steps.values(), default=0) <= record.step
 
 
 RunReader = CoordinatorClient | DirectoryReader

@@ -3,13 +3,15 @@
 from collections.abc import Collection
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from exactring.cluster import protocol
 from exactring.cluster.control import quorum
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import RecordEpoch, Resign
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.protocol import MachineState
-from exactring.cluster.record import CommitRecord, History, Membership, continues_record
+from exactring.cluster.record import CommitRecord, History, LostHead, Membership, continues_record
 from exactring.job.spec import hash_job
 from exactring.ledger.entry import find_broken_link
 
@@ -133,7 +135,7 @@ class Discovery:
         if self.newest is None:
             self.run_id, self.head = context.term.leader_id, Head(None, ())
             self.is_run_tentative = True
-        elif history := self._load_history(self.newest, promised):
+        elif history := self._load_newest_history(self.newest, promised):
             continuations = (continues_record(history, record) for record in self._published)
             if self.newest in self._published or all(continuations):
                 self.run_id, self.head = history.record.run_id, Head(history, memberships)
@@ -196,6 +198,26 @@ class Discovery:
         shortage = f"a new run needs 2 machines, and {connected_count} connected"
         self.reason = shortage if connected_count < 2 else "checking the machines for a saved run"
         return len(machines) >= 2 and (is_quiet or bool(context.run.expected_machines))
+
+    def _load_newest_history(self, newest: CommitRecord, machines: list[Machine]) -> History | None:
+        """Load newest or, if its ledger is gone with all its members, a non-voter's older copy."""
+        history = self._load_history(newest, machines)
+        disk_ids = {machine.id.disk_id for machine in machines}
+        if not self.lacks_ledger or any(member.disk_id in disk_ids for member in newest.members):
+            return history
+        states = (machine.state for machine in machines if machine.state)
+        copies = [s.record for s in states if s.record and s.record == s.published]
+        copies = [record for record in copies if record.job_hashes == newest.job_hashes]
+        copy = max(copies, key=lambda record: record.step, default=None)
+        if copy is None or (history := self._load_history(copy, machines)) is None:
+            return None
+        lost_head = newest.lost_head or LostHead(newest.step, newest.chain_hash)
+        record = replace(
+            copy,
+            retired_disk_ids=newest.retired_disk_ids,
+            lost_head=lost_head if lost_head.step > copy.step else None,
+        )
+        return replace(history, record=record)
 
     def _load_history(self, record: CommitRecord, machines: list[Machine]) -> History | None:
         history = self._history

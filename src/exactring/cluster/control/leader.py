@@ -161,7 +161,9 @@ class Leader:
             return
         latest = self._state.publisher.latest
         entries = latest.entries if latest else []
-        if state.published.step >= len(entries):
+        if latest and latest.record.step < state.published.step <= latest.record.head_step:
+            self._roster.quarantine(machine, "its ledger is ahead of the one being recomputed")
+        elif state.published.step >= len(entries):
             # Only faults beyond the fault model lead here. The next term adopts that record.
             self._context.actions.append(events.Resign(f"{machine.id.name} knows a later step"))
         elif find_first_missing_step(state.published, entries) == 0:

@@ -26,7 +26,7 @@ from exactring.cluster.record import (
     Membership,
     find_first_missing_step,
 )
-from exactring.errors import InputError
+from exactring.errors import InputError, MismatchError
 from exactring.job.revision import find_revision_problem
 from exactring.job.spec import hash_job
 from exactring.ledger.entry import LedgerEntry
@@ -109,10 +109,18 @@ class Publisher:
         older = [item for item in record.recent_saves if item.step < step][-1:]
         # During a recomputation the head's checkpoint stays listed, in case its disks come back.
         newer = [item for item in record.recent_saves if item.step == head.step != step]
+        lost_head = record.lost_head
+        if lost_head and head.step >= lost_head.step:
+            if entries[lost_head.step].chain_hash != lost_head.chain_hash:
+                message = f"the recomputed step {lost_head.step} differs from the published one"
+                self._context.fail(MismatchError.exit_code, message)
+                return
+            lost_head = None
         archives = {*record.archives, checkpoint} if is_archive else record.archives
         record = replace(
             record,
             machine_count=len(self._roster.list_usable()),
+            lost_head=lost_head,
             step=head.step,
             data_cursor=head.data_cursor,
             chain_hash=head.chain_hash,

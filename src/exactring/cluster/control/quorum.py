@@ -103,8 +103,8 @@ def choose_newest_record(
     stored: Iterable[CommitRecord], published: Collection[CommitRecord]
 ) -> CommitRecord | None:
     """Return the record to continue from. It is never behind a step known to be published."""
-    published_step = max((record.step for record in published), default=0)
-    candidates = (record for record in (*published, *stored) if record.step >= published_step)
+    published_step = max((record.head_step for record in published), default=0)
+    candidates = (record for record in (*published, *stored) if record.head_step >= published_step)
     return max(candidates, key=lambda record: record.order, default=None)
 
 

@@ -20,7 +20,9 @@ class TermState:
 
     @property
     def published(self) -> History | None:
-        return self.publisher.published if self.publisher else None
+        """What readers may see."""
+        history = self.publisher.published if self.publisher else None
+        return None if history is None or history.record.lost_head else history
 
     @property
     def failure(self) -> Failure | None:
