@@ -146,13 +146,13 @@ def _unpack_strip(
         if not add_packed(values, part):
             fetch_and_add(totals, _MALFORMED_COUNT, 1)
             return
-        checksum += checksum_bytes(values, key)
-        address = get_address(values, 0)
+        start = 0
         for panel in range(first_panel, first_panel + panel_count):
             for quad in range(position, position + quad_count):
                 target = get_address(operands.deltas, (panel, quad_indices[layer_index, quad], 0))
-                copy_bytes(target, address, QUAD_BYTES)
-                address += QUAD_BYTES
+                copy_bytes(target, get_address(values, start), QUAD_BYTES)
+                start += QUAD_BYTES
+        checksum += checksum_bytes(values, key)
         position += quad_count
     fetch_and_add(totals, _CHECKSUM, np.int64(checksum))
     if layer_index == 0 and side == Side.DELTAS:
