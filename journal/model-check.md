@@ -22,8 +22,8 @@ Invariants, checked in each state for every leader that could be elected next:
 
 Reductions: operations on different disks commute, so promises and writes go to a subset in one transition.
 `MarkPublished` is omitted, because the witness carries the same knowledge. Machines that no record
-distinguishes are chosen by count. These are arguments, not proofs. Not modelled: the first record of a run,
-`retire`, job revisions, and which disks still hold the ledger; the simulator covers those.
+distinguishes are chosen by count. These are arguments, not proofs. Not modelled: which disks still hold the
+ledger, and so `lost_head`; the simulator covers those. First records, `retire` and revisions were added later (see below).
 
 ## State counts
 
@@ -59,7 +59,32 @@ write quorum. An empty disk's vote shows only together with a store fault, since
 | **"Five machines survive both rollbacks" was false.** After two membership changes, 5 to 2 to 2, the quorums are those of two machines. | The claim now requires five *members*. Refusing to publish on fewer than five would keep the old claim, but tolerates no crash among five machines. |
 
 The root cause of the first three is that a rollback lets epochs repeat. Writing each epoch to the store under the
-lease, before its first use, would remove it. Not built: it adds a store round trip and an event to every term.
+lease, before its first use, would remove it. It was built later, at one store round trip for each term. The fixes stay, because
+the store can be rolled back too, and the model still lets epochs repeat.
+
+## Lost stores, first records, retirement and revisions
+
+Two histories found from outside moved the head back, and the model could show neither. It gave every store confirmed reads,
+although the product skipped them on SQLite. And it checked a faulty store with a faulty disk only from five members on.
+
+It now also has: a store that is lost but never old; SQLite's confirmation quorum; a start without any record; a revision in a
+leader's first record, with real ledgers; and one destruction and retirement of any machines. The invariant compares run ids and
+revisions as well as steps.
+
+| Case | Machines | Elections | Records | States |
+|---|---|---|---|---|
+| Two SQLite stores | 3 | 1 | 2 | 3,534 |
+| Lost SQLite store, and disk rollback or wipe; 3 members or more | 4 | 0 | 2 | 12,934 |
+| First record | 4 | 1 | 2 | 206,345 |
+| First record, and disk rollback or wipe | 3 | 1 | 2 | 134,056 |
+| Revision, and disk rollback | 3 | 1 | 2 | 45,806 |
+| Up to 3 of 5 retired, lost store | 5 | 0 | 1 | 642 |
+
+| Finding | Fix |
+|---|---|
+| **Stale read after `retire`** (2 transitions): with all members retired, zero confirmations sufficed. Requiring one was not enough (4 machines, 4 transitions): a deposed leader of A, C, D confirmed with A alone, after its successor had published on C, D and both were retired. | Retired members count in confirmations. The leader writes a record without them first. |
+| An old disk with a lost store defeats a membership of two that was replaced. | Stated in the fault model, and kept as a test. |
+| An old disk defeats the only machine that `retire` leaves. | Stated in the fault model. |
 
 ## Review findings
 

@@ -190,6 +190,49 @@ def test_record_whose_members_are_all_machines_shrinks_to_voters(monkeypatch):
     assert [len(members) for members in world.proposals[0].predecessors] == [60]
 
 
+def test_machines_that_boot_one_by_one_resume_together_from_the_saved_step():
+    world = create_large_world(150)
+    world.clock.run_until(10, lambda: world.published and world.published.record.step > 30)
+    saved_step = world.published.record.step
+    kill_machines(world, world.workers)
+    restart_coordinator(world)
+    for index, name in enumerate(sorted(world.workers)):
+        world.clock.call_later(index / 5, world.start_workers, name)
+    run_until_event(world, "generation_started")
+    run_for(world, 1)
+    plans = [worker.plan for (worker,) in world.workers.values()]
+    assert {plan and (len(plan.members), plan.step) for plan in plans} == {(150, saved_step)}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(4))
+def test_hundreds_of_machines_resume_after_each_fault(seed):
+    world = create_large_world(300, seed)
+    random, names = world.clock.random, sorted(world.workers)
+    run_until_event(world, "saved")
+    restart_coordinator(world)
+    run_until_event(world, "saved")
+    holders = [name for name in names if 0 in world.workers[name][0].list_held_chunks()]
+    destroyed = {*holders, *list_voters(world)[:4], *random.sample(names, 25)}
+    for name in destroyed:  # silently: their connections stay open
+        world.workers[name][0].is_paused = True
+    run_until_event(world, "generation_started")
+    run_until_event(world, "saved")
+    side = set(random.sample(names, 180))
+    rest = {*names, *world.coordinators} - side
+    world.cut_links |= {*product(side, rest), *product(rest, side)}
+    run_for(world, 30)
+    world.cut_links.clear()
+    run_until_event(world, "saved")
+    kill_machines(world, set(names) - destroyed)
+    restart_coordinator(world)
+    for name in sorted(set(names) - destroyed):
+        world.clock.call_later(random.uniform(0, 10), world.start_workers, name)
+    world.final_status = None
+    world.clock.run_until(world.clock.now_s + 120, lambda: world.final_status)
+    assert world.final_status.saved_step == STEP_COUNT
+
+
 def test_leader_that_is_behind_evicts_nobody():
     world = create_large_world(40)
     run_until_event(world, "saved")

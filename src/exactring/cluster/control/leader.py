@@ -239,6 +239,10 @@ class Leader:
         for machine in list(self._roster.machines.values()):
             if machine.id.disk_id in context.retired_disk_ids:
                 self._roster.refuse(machine, f"machine {machine.id.name} was retired")
+        if head.history and head.history.record.machine_count > len(head.history.record.members):
+            # A quorum of voters says little about how many of the others are still starting.
+            machine_count = head.history.record.machine_count
+            self._roster.largest_ring_size = max(self._roster.largest_ring_size, machine_count)
         self._state.publisher = publisher
         self._state.recovery = Recovery(context, self._roster, publisher)
         context.log("leader_elected", epoch=context.epoch)
