@@ -129,6 +129,8 @@ class Worker(Process):
             case protocol.Adopt(_, step):
                 self.reporter.redirect(connection.send)
                 self.is_saving &= self._saved.step > step or self._saved.is_last
+            case protocol.Prepare():
+                self._prepare_generation(message, connection)
             case protocol.Halt():
                 self.is_halting = self._is_start_halted = True
             case protocol.Published(number, step) if self.start and self.start.generation == number:
@@ -142,6 +144,25 @@ class Worker(Process):
             case _ if isinstance(message, protocol.MachineRequest):
                 self._use_disk(self._answer_request, connection, message, connection.pages)
                 connection.pages = []
+
+    def _prepare_generation(self, request, connection):
+        if request.probation:
+            self.start = self.step = self.pending_generation = None
+            self.chunks = set()
+        errors = tuple(
+            (address, "timed out")
+            for address in request.probed_addresses
+            if not self._world.can_talk(self, self._world.ports[address[1]])
+        )
+        is_full = request.probation and self.host in self._world.full_disks
+        report = protocol.Prepared(
+            generation=request.generation,
+            number=request.number,
+            problem="disk: full" if is_full else None,
+            probe_errors=errors,
+        )
+        delay_s = request.timeout_s if errors else self.clock.draw_delay_s()
+        self.call_later(delay_s, connection.send, report)
 
     def _fetch_plan(self, message, attempt_count):
         source = self._world.ports[message.source[1]]

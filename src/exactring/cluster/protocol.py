@@ -189,6 +189,29 @@ class Adopt(Message, frozen=True):
     published_step: Natural
 
 
+class Probation(Struct, frozen=True):
+    """What a joiner needs to check that it can take part in the next generation."""
+
+    plan: Plan  # of the running generation, without members and holders
+    chunk_indices: list[Natural]  # all that the joiner will hold
+    member_count: Positive
+
+
+class Prepare(Message, frozen=True, kw_only=True):
+    """Get ready for the successor of generation, which trains on. Answered by Prepared."""
+
+    generation: Natural
+    number: Natural  # counts the leader's preparations
+    fetches: list[Fetch]  # embedding chunks to prefetch from memory
+    probed_addresses: list[tuple[str, int]]
+    timeout_s: float  # of each wait for a peer
+    probation: Probation | None  # None for a member of generation
+
+
+class CancelPreparation(Message, frozen=True):
+    """Drop the chunks that the last Prepare fetched."""
+
+
 class Halt(Message, frozen=True):
     """Save at the next step boundary and stop there."""
 
@@ -278,6 +301,15 @@ class Ready(Message, frozen=True):
     generation: Natural
 
 
+class Prepared(Message, frozen=True, kw_only=True):
+    """The probes are done, and the prefetched chunks are a few steps behind their holders."""
+
+    generation: Natural
+    number: Natural
+    problem: str | None = None  # the check of the probation that failed
+    probe_errors: tuple[tuple[tuple[str, int], str], ...] = ()  # address, error
+
+
 class Timings(Struct, frozen=True):
     """Rank 0's measurements since its previous save."""
 
@@ -328,7 +360,7 @@ class RequestPlan(Message, frozen=True):
 
 
 MachineRequest = Probe | Promise | Commit | MarkPublished | ReadHistory
-GenerationMessage = MemoryReport | EntriesSent | Ready | Saved | GenerationFailed
+GenerationMessage = MemoryReport | EntriesSent | Ready | Prepared | Saved | GenerationFailed
 CoordinatorMessage = (
     MachineRequest
     | LedgerPage
@@ -342,6 +374,8 @@ CoordinatorMessage = (
     | PlanContent
     | CopyHistory
     | Adopt
+    | Prepare
+    | CancelPreparation
     | Halt
     | Published
     | CopyChunks

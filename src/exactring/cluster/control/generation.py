@@ -6,19 +6,29 @@ import numpy as np
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.known_ledger import KnownLedger
-from exactring.cluster.control.placement import place_on_workers
+from exactring.cluster.control.placement import (
+    MIN_HOLDER_COUNT,
+    defer_moves,
+    list_held_chunks,
+    place_on_workers,
+)
 from exactring.cluster.control.plan_tree import send_starts
 from exactring.cluster.control.publisher import Publisher
 from exactring.cluster.control.restore import FetchPlanner, RestorePoint, Source
 from exactring.cluster.control.roster import Worker
 from exactring.cluster.control.saves import SaveCollector, get_archive_interval
 from exactring.cluster.protocol import Member, Saved
+from exactring.collective.routes import NO_PEER
 from exactring.job.arrays import Int32Array
 from exactring.job.spec import Job
 
 # Beyond this many machines, a first packet to a new peer can take seconds. The timeout of ring
 # links then grows in proportion; lost machines are still noticed by their heartbeats.
 LARGE_CLUSTER_MACHINE_COUNT = 256
+# The bytes, per second of the failure timeout, that a machine may send or receive before a
+# generation's first step. Larger moves of embedding chunks happen while the generation trains, at
+# the price of one more generation (journal/membership-changes.md).
+BLOCKING_BYTES_PER_TIMEOUT_S = 4_000_000
 
 
 class Generation:
@@ -35,14 +45,19 @@ class Generation:
         self.ranks = {worker: rank for rank, worker in enumerate(workers)}
         self.started_at_s = context.now_s
         self.job: Job = publisher.latest.job if publisher.latest else context.run.job
-        self.members = [_describe_member(worker.hello) for worker in workers]
+        self.members = describe_members(workers)
+        machine_count = len({member.machine for member in self.members})
+        timeout_factor = max(1.0, machine_count / LARGE_CLUSTER_MACHINE_COUNT)
+        self.link_timeout_s = timeout_factor * context.timeout_s
+        self.plan: protocol.Plan | None = None  # set by start or adopt
+        self.has_deferred_moves = False  # the holders are not yet those of a balanced placement
         self.is_training = False
         self.is_halting = False
         self.is_complete = False  # its last save is published
         self.uses_memory = False
         self.save_count = 0
         self.slow_machines: list[str] = []
-        self._held_chunks: list[list[int]] = [[] for _ in workers]
+        self.held_chunks: list[list[int]] = []  # by rank
         self.saves = SaveCollector(
             context,
             publisher,
@@ -50,22 +65,27 @@ class Generation:
             number=number,
             job=self.job,
             workers=workers,
-            held_chunks=self._held_chunks,
+            held_chunks=self.held_chunks,
         )
 
-    def start(self, point: RestorePoint, last_step: int, waits_for_first_save: bool) -> None:
-        layout, options = self._context.layout, self._context.run.options
-        holders = place_on_workers(layout, self.members, point.in_memory, point.on_disk, options)
-        self._assign_chunks(holders)
+    def start(
+        self,
+        point: RestorePoint,
+        last_step: int,
+        waits_for_first_save: bool,
+        prepared_holders: Int32Array | None,
+    ) -> None:
+        """Send the plan. prepared_holders is the placement that the workers have prefetched."""
+        holders = self._place_chunks(point) if prepared_holders is None else prepared_holders
+        self.held_chunks += list_held_chunks(holders, len(self.workers))
         self.uses_memory = any(point.in_memory)
         self.saves.checked_step = min(point.step, len(self._ledger.entries) - 1)
-        plan = protocol.encode_message(
-            self._build_plan(point.step, last_step, waits_for_first_save, holders)
-        )
+        self.plan = self._build_plan(point.step, last_step, waits_for_first_save, holders)
+        plan = protocol.encode_message(self.plan)
         planner, starts = self._create_fetch_planner(point), []
         for rank, worker in enumerate(self.workers):
             missing = [
-                chunk for chunk in self._held_chunks[rank] if chunk not in point.in_memory[rank]
+                chunk for chunk in self.held_chunks[rank] if chunk not in point.in_memory[rank]
             ]
             fetches = planner.plan_fetches(worker.hello.machine.name, missing)
             action = point.memory_actions[rank]
@@ -87,10 +107,14 @@ class Generation:
         except (msgspec.DecodeError, ValueError):
             return False
         expected = self._build_plan(plan.step, last_step, plan.waits_for_first_save, holders)
-        are_ranks_valid = 0 <= holders.min() <= holders.max() < len(self.members)
+        are_ranks_valid = (
+            NO_PEER <= holders.min() <= holders.max() < len(self.members)
+            and holders[:, :MIN_HOLDER_COUNT].min() >= 0
+        )
         if not are_ranks_valid or plan != msgspec.structs.replace(expected, entry=plan.entry):
             return False
-        self._assign_chunks(holders)
+        self.held_chunks += list_held_chunks(holders, len(self.workers))
+        self.plan, self.has_deferred_moves = plan, NO_PEER in holders
         self.saves.adopt(published_step)
         self.is_training, self.save_count = True, 1
         self._broadcast(protocol.Adopt(self.number, published_step))
@@ -113,10 +137,16 @@ class Generation:
             self.is_complete = saved.is_last
             self.slow_machines = saved.timings.slow_machines if saved.timings else []
 
-    def _assign_chunks(self, holders: Int32Array) -> None:
-        for chunk, ranks in enumerate(holders.tolist()):
-            for rank in ranks:
-                self._held_chunks[rank].append(chunk)
+    def _place_chunks(self, point: RestorePoint) -> Int32Array:
+        context, options = self._context, self._context.run.options
+        layout, members = context.layout, self.members
+        target = place_on_workers(layout, members, point.in_memory, point.on_disk, options)
+        if options.replicas == "all":
+            return target
+        max_byte_count = BLOCKING_BYTES_PER_TIMEOUT_S * context.timeout_s
+        holders = defer_moves(layout, target, members, point.in_memory, max_byte_count)
+        self.has_deferred_moves = not np.array_equal(holders, target)
+        return holders
 
     def _create_fetch_planner(self, point: RestorePoint) -> FetchPlanner:
         planner = FetchPlanner(point.manifest, point.fallback)
@@ -132,8 +162,6 @@ class Generation:
         self, step: int, last_step: int, waits_for_first_save: bool, holders: Int32Array
     ) -> protocol.Plan:
         run, entries = self._context.run, self._ledger.entries
-        machine_count = len({member.machine for member in self.members})
-        timeout_factor = max(1.0, machine_count / LARGE_CLUSTER_MACHINE_COUNT)
         return protocol.Plan(
             run_id=self._publisher.run_id,
             job=self.job,
@@ -150,7 +178,7 @@ class Generation:
             waits_for_first_save=waits_for_first_save,
             archive_interval=get_archive_interval(self._context, self.job),
             save_interval_s=run.options.save_interval_s,
-            failure_timeout_s=timeout_factor * run.options.failure_timeout_s,
+            failure_timeout_s=self.link_timeout_s,
         )
 
     def _broadcast(self, message: protocol.CoordinatorMessage) -> None:
@@ -158,5 +186,6 @@ class Generation:
             self._context.send(worker.connection_id, message)
 
 
-def _describe_member(hello: protocol.Hello) -> Member:
-    return Member(hello.machine.name, hello.host, hello.port, hello.thread_count, hello.computes)
+def describe_members(workers: list[Worker]) -> list[Member]:
+    hellos = (worker.hello for worker in workers)
+    return [Member(h.machine.name, h.host, h.port, h.thread_count, h.computes) for h in hellos]

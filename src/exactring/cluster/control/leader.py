@@ -6,8 +6,6 @@ in a *pass*, which a large cluster runs once per tick (journal/voters.md).
 
 from weakref import WeakSet
 
-from msgspec.structs import replace
-
 from exactring.cluster import protocol
 from exactring.cluster.control import events, reporting
 from exactring.cluster.control.context import Context
@@ -266,8 +264,7 @@ class Leader:
             return
         self._history_copies.advance(published.record, is_final)
         if publisher.is_idle and (is_quiet or is_final):
-            unwritten_steps = generation.saves.list_unwritten_steps() if generation else []
-            self._repair.advance(_omit_manifests(published, unwritten_steps))
+            self._repair.advance_repair(published, None if is_final else generation)
 
     def _announce_state(self) -> None:
         state, reason = reporting.describe_state(self._state)
@@ -291,13 +288,6 @@ class Leader:
             if worker not in self._notified_workers:
                 self._notified_workers.add(worker)
                 self._context.send(worker.connection_id, protocol.Done(self._state.exit_code))
-
-
-def _omit_manifests(history: History, steps: list[int]) -> History:
-    """Hide the checkpoints of steps from the repair: their last copies are being written."""
-    omitted = {item.manifest_hash for item in history.record.recent_saves if item.step in steps}
-    manifests = {key: value for key, value in history.manifests.items() if key not in omitted}
-    return replace(history, manifests=manifests)
 
 
 def _concerns_reads(event: Event) -> bool:

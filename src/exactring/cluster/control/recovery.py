@@ -1,10 +1,14 @@
 """The succession of generations. Start, rejoin, resize and recovery are this one code path."""
 
+import dataclasses
+
 from exactring.cluster import protocol
+from exactring.cluster.control.admission import Admission
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.failure_policy import FailurePolicy, find_shortage
-from exactring.cluster.control.generation import Generation
+from exactring.cluster.control.generation import Generation, describe_members
 from exactring.cluster.control.known_ledger import KnownLedger
+from exactring.cluster.control.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.publisher import Publisher
 from exactring.cluster.control.recovery_timers import RecoveryTimers
 from exactring.cluster.control.restore import RestorePoint, choose_restore_point
@@ -28,6 +32,7 @@ class Recovery:
         job_hash = hash_job(publisher.latest.job if publisher.latest else context.run.job)
         self._survey = Survey(context, roster, self._ledger, job_hash)
         self._timers = RecoveryTimers(context, roster)
+        self._admission = Admission(context, roster)
         self.generation: Generation | None = None
         self.has_started = False
         self.is_complete = False  # the last step, or the step of a requested stop, is published
@@ -48,6 +53,8 @@ class Recovery:
                 worker.take_pages()
         elif generation is None:
             self._survey.receive_answer(worker, message)
+        elif isinstance(message, protocol.Prepared):
+            self._admission.receive_report(worker, message)
         elif worker in generation.ranks:
             try:
                 self._receive_progress(generation, worker, message)
@@ -66,7 +73,8 @@ class Recovery:
             self._supervise_generation(self.generation, workers)
         if self.generation is None and not (self.is_complete or self._may_adopt):
             self.send_surveys()
-            self._start_generation(usable, workers)
+            if not (self._survey.is_loading_entries or self._timers.is_backing_off):
+                self._start_generation(usable, workers)
 
     def send_surveys(self) -> None:
         """Take every worker that follows this leader out of whatever generation it is in."""
@@ -85,6 +93,7 @@ class Recovery:
             return
         self._context.log("generation_ended", reason=reason)
         self._timers.record_generation_end(generation)
+        self._admission.end_generation()
         if generation.save_count:
             self._abandoned_save_count = 0
         elif generation.is_training:
@@ -155,17 +164,22 @@ class Recovery:
             self.end_generation(f"{_describe_worker(lost)} was lost")
         elif self.is_stop_requested:
             generation.halt()
-        elif len(workers) > len(generation.workers) and self._may_admit_joiners(generation):
-            self.end_generation("workers joined")
+        else:
+            self._prepare_successor(generation, workers)
+        if self.is_complete or generation.is_halting:
+            self._admission.cancel_preparation()
 
-    def _may_admit_joiners(self, generation: Generation) -> bool:
+    def _prepare_successor(self, generation: Generation, workers: list[Worker]) -> None:
         """Admit in batches, and only after a save, so that a flapping worker is harmless."""
         has_saved = generation.save_count > 0 or bool(self._publisher.missing_machines)
-        return has_saved and self._timers.is_join_due(generation)
+        may_start = (generation.is_training or has_saved) and self._timers.is_join_due(generation)
+        if self._admission.advance_preparation(generation, workers, may_start) and has_saved:
+            has_joiners = bool(self._admission.list_admitted_joiners())
+            self.end_generation("workers joined" if has_joiners else "chunks were moved")
 
     def _start_generation(self, usable: list[Machine], workers: list[Worker]) -> None:
         survey = self._survey
-        if survey.is_loading_entries or not self._is_settled(len(workers)):
+        if self._resume_from_memory(usable, workers) or not self._is_settled(len(workers)):
             return
         self.pause_reason = find_shortage(self._context, usable)
         if self.pause_reason:
@@ -178,9 +192,45 @@ class Recovery:
             memories = [survey.get_usable_memory(worker, last_step) for worker in workers]
             point = self._choose_point(usable, memories)
             if self._is_ready(point, usable) and not self._expects_later_step(point, memories):
-                survey.request_missing_entries(self._number, point.step, workers, memories)
-                if not survey.is_loading_entries:
-                    self._launch_generation(point, workers)
+                self._launch_generation(point, workers, memories)
+
+    def _resume_from_memory(self, usable: list[Machine], workers: list[Worker]) -> bool:
+        """Start at once with the proven workers, if they suffice and have every chunk twice.
+
+        The others then pass their probation beside that generation. Return False if they are
+        needed now, or if state must come from disks.
+        """
+        survey, latest = self._survey, self._publisher.latest
+        proven = self._list_proven_workers(workers)
+        if not proven or find_shortage(self._context, _restrict_machines(usable, set(proven))):
+            return False
+        if not survey.has_answers(proven) or self._failure_policy.avoid_silent_links():
+            return True
+        last_step = self._get_last_step()
+        memories = [survey.get_usable_memory(worker, last_step) for worker in proven]
+        point = self._choose_point([], memories)
+        copy_count = point.count_memory_copies(self._context.layout.chunk_count)
+        is_behind = latest is not None and point.step < latest.record.step
+        if copy_count < MIN_HOLDER_COUNT or is_behind or self._expects_later_step(point, memories):
+            return False
+        self.pause_reason = None
+        self._launch_generation(point, proven, memories)
+        return True
+
+    def _list_proven_workers(self, workers: list[Worker]) -> list[Worker]:
+        """Return the last generation's workers, also if they reconnected, and admitted joiners."""
+        previous = self._previous
+        if previous is None or previous.plan is None:
+            return []
+        admitted, step = set(self._admission.list_admitted_joiners()), previous.plan.step
+        members = set(previous.members)
+        return [
+            worker
+            for worker, member in zip(workers, describe_members(workers), strict=True)
+            if worker in previous.ranks
+            or worker in admitted
+            or (member in members and self._survey.has_reported_step(worker, step))
+        ]
 
     def _is_settled(self, worker_count: int) -> bool:
         return self._timers.is_settled(worker_count, self.has_started)
@@ -233,10 +283,18 @@ class Recovery:
         has_later_step = any(memory and memory.step > point.step for memory in memories)
         return has_later_step and not self._timers.may_discard_unsaved_steps(len(memories))
 
-    def _launch_generation(self, point: RestorePoint, workers: list[Worker]) -> None:
+    def _launch_generation(
+        self, point: RestorePoint, workers: list[Worker], memories: list[MemoryState | None]
+    ) -> None:
+        """Start workers at point, unless the ledger entries up to it must be loaded first."""
+        self._survey.request_missing_entries(self._number, point.step, workers, memories)
+        if self._survey.is_loading_entries:
+            return
         generation = Generation(self._context, self._publisher, self._ledger, self._number, workers)
         last_step = point.step if self.is_stop_requested else max(point.step, self._get_last_step())
-        generation.start(point, last_step, self._abandoned_save_count >= MAX_ABANDONED_SAVES)
+        waits_for_first_save = self._abandoned_save_count >= MAX_ABANDONED_SAVES
+        holders = self._admission.take_placement(workers)
+        generation.start(point, last_step, waits_for_first_save, holders)
         self.generation, self.has_started = generation, True
         self._survey.trusts_memory = True
         self._timers.reset_missing_chunk_timeout()
@@ -246,6 +304,15 @@ class Recovery:
             machine_count=len({member.machine for member in generation.members}),
             source="memory" if generation.uses_memory else "disk" if point.step else "initial",
         )
+
+
+def _restrict_machines(machines: list[Machine], workers: set[Worker]) -> list[Machine]:
+    """Return copies of machines that have only their members of workers, if they have any."""
+    return [
+        dataclasses.replace(machine, workers=kept)
+        for machine in machines
+        if (kept := {index: w for index, w in machine.workers.items() if w in workers})
+    ]
 
 
 def _describe_worker(worker: Worker) -> str:

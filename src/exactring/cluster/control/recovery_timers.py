@@ -5,7 +5,7 @@ from exactring.cluster.control.generation import Generation
 from exactring.cluster.control.roster import Roster
 
 # Durations, as multiples of the failure timeout.
-RESTART_WAIT = 0.1  # for a killed worker to come back, or for more joiners
+RESTART_WAIT = 0.1  # for more joiners, or for a killed worker that the others cannot do without
 RECONNECT_WAIT = 0.5  # the same before a term's first generation, or to keep unsaved steps
 MAX_SETTLE_WAIT = 12
 MISSING_CHUNK_WAIT = 2  # before recomputing
@@ -23,16 +23,20 @@ class RecoveryTimers:
         self._idle_since_s = self._context.now_s
         self._failed_start_count = 0 if generation.is_training else self._failed_start_count + 1
 
+    @property
+    def is_backing_off(self) -> bool:
+        """Generations keep failing before their first step, and the next must wait."""
+        waited = (self._context.now_s - self._idle_since_s) / self._context.timeout_s
+        retry_delay = min(1, FIRST_RETRY_DELAY * 2 ** min(self._failed_start_count, 9))
+        return self._failed_start_count > 1 and waited < retry_delay
+
     def is_settled(self, worker_count: int, has_started: bool) -> bool:
         """Return whether to start with worker_count workers instead of waiting for more."""
         context, roster = self._context, self._roster
         waited = (context.now_s - self._idle_since_s) / context.timeout_s
-        retry_delay = min(1, FIRST_RETRY_DELAY * 2 ** min(self._failed_start_count, 9))
-        if self._failed_start_count > 1 and waited < retry_delay:
-            return False
         quiet = (context.now_s - roster.changed_at_s) / context.timeout_s
         is_quiet = quiet >= (RESTART_WAIT if has_started else RECONNECT_WAIT)
-        return self._has_all_workers(worker_count) or is_quiet or waited >= MAX_SETTLE_WAIT
+        return is_quiet or waited >= MAX_SETTLE_WAIT or self._has_all_workers(worker_count)
 
     def may_discard_unsaved_steps(self, worker_count: int) -> bool:
         """Return whether to stop waiting for the workers that hold the rest of an unsaved step.
@@ -61,6 +65,8 @@ class RecoveryTimers:
         self._incomplete_since_s = None
 
     def _has_all_workers(self, worker_count: int) -> bool:
+        if worker_count < self._roster.largest_ring_size:
+            return False
         machines = self._roster.machines.values()
         declared_count = sum(m.choose_worker().hello.machine_worker_count for m in machines)
-        return worker_count >= max(declared_count, self._roster.largest_ring_size)
+        return worker_count >= declared_count

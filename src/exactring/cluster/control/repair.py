@@ -2,10 +2,11 @@
 
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.generation import Generation
 from exactring.cluster.control.placement import place_on_machines
 from exactring.cluster.control.restore import FetchPlanner, Source, list_disk_chunks
 from exactring.cluster.control.roster import Machine, Roster, Worker
-from exactring.cluster.record import CheckpointId, History
+from exactring.cluster.record import CheckpointId, CommitRecord, History
 
 PROMPT_ROUND_COUNT = 3  # after a change of machines; later rounds follow at RETRY_INTERVAL
 RETRY_INTERVAL = 12  # failure timeouts
@@ -15,7 +16,9 @@ class Repair:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         self._copying: set[Worker] = set()
+        self._has_finished_copies = False
         self._machines: list[Machine] = []
+        self._generation: Generation | None = None
         self._prompt_round_count = PROMPT_ROUND_COUNT
         self._next_round_at_s = context.now_s
 
@@ -25,18 +28,20 @@ class Repair:
 
     def finish_copy(self, worker: Worker) -> None:
         self._copying.discard(worker)
-        for machine in self._roster.machines.values():
-            machine.is_stale = True  # a source may have found its copy damaged
+        self._has_finished_copies = True
 
-    def advance(self, published: History) -> None:
-        context, machines = self._context, self._roster.list_usable()
-        self._copying = {
-            worker
-            for worker in self._copying
-            if self._roster.is_connected(worker) and self._roster.get_machine(worker) in machines
-        }
-        if machines != self._machines:
-            self._machines, self._prompt_round_count = machines, PROMPT_ROUND_COUNT
+    def advance_repair(self, published: History, generation: Generation | None) -> None:
+        """generation is the one that still trains, if there is one."""
+        context, roster, machines = self._context, self._roster, self._roster.list_usable()
+        connected = filter(roster.is_connected, self._copying)
+        self._copying = {w for w in connected if roster.is_usable(roster.get_machine(w))}
+        if self._has_finished_copies and not self._copying:
+            self._has_finished_copies = False
+            for machine in machines:
+                machine.is_stale = True  # a source may have found its copy damaged
+        if machines != self._machines or generation is not self._generation:
+            self._machines, self._generation = machines, generation
+            self._prompt_round_count = PROMPT_ROUND_COUNT
         if self.is_idle and context.now_s >= self._next_round_at_s:
             self._prompt_round_count = 1
             for machine in machines:
@@ -45,7 +50,7 @@ class Repair:
         if not is_due or self._copying or not all(machine.is_current for machine in machines):
             return
         fetches: dict[Machine, list[tuple[int, protocol.Fetch]]] = {}
-        for checkpoint in published.record.checkpoints:
+        for checkpoint in _list_repaired_checkpoints(published.record, generation):
             manifest = published.manifests.get(checkpoint.manifest_hash)
             if manifest and len(machines) >= 2:
                 for machine, fetch in self._plan_copies(checkpoint, manifest):
@@ -86,3 +91,19 @@ class Repair:
             for machine, chunks in zip(machines, missing, strict=True)
             for fetch in planner.plan_fetches(machine.id.name, chunks)
         ]
+
+
+def _list_repaired_checkpoints(
+    record: CommitRecord, generation: Generation | None
+) -> list[CheckpointId]:
+    """Leave out the copies that the next saves of generation make unnecessary.
+
+    The older save is about to be deleted. The newest lacks copies only until its slowest holders
+    have written theirs, or until the lost replicas are back in memory.
+    """
+    if generation is None:
+        return record.checkpoints
+    unwritten_steps = generation.saves.list_unwritten_steps()
+    newest = () if generation.has_deferred_moves else record.recent_saves[-1:]
+    checkpoints = sorted({*record.archives, *newest}, key=lambda item: item.step)
+    return [item for item in checkpoints if item.step not in unwritten_steps]

@@ -1,5 +1,6 @@
 """Choosing the step at which a generation starts, and where each worker gets its chunks."""
 
+import itertools
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -30,6 +31,11 @@ class RestorePoint:
     on_disk: dict[str, list[int]] = field(default_factory=dict)  # by machine name
     manifest: bytes = b""
     fallback: Source | None = None  # has every chunk
+
+    def count_memory_copies(self, chunk_count: int) -> int:
+        """Return the copies in memory of the chunk, among chunk_count, that has the fewest."""
+        counts = Counter(itertools.chain.from_iterable(self.in_memory))
+        return min(counts.values()) if len(counts) == chunk_count else 0
 
     def count_chunks(self) -> int:
         return len(frozenset().union(*self.in_memory, *self.on_disk.values()))

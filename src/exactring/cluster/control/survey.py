@@ -46,12 +46,17 @@ class Survey:
     def has_answers(self, workers: list[Worker]) -> bool:
         return all(worker in self._memories for worker in workers)
 
+    def has_reported_step(self, worker: Worker, step: int) -> bool:
+        """Return whether worker has answered, with a state at step or later."""
+        memory = self._memories.get(worker)
+        return memory is not None and memory.step >= step
+
     def get_usable_memory(self, worker: Worker, last_step: int) -> MemoryState | None:
         memory = self._memories[worker]
         if memory is None or not self.trusts_memory or memory.job_hash != self._job_hash:
             return None
         chunk_count = self._context.layout.chunk_count
-        is_in_range = all(index < chunk_count for index in memory.chunk_indices)
+        is_in_range = max(memory.chunk_indices, default=0) < chunk_count
         is_usable = is_in_range and memory.step <= last_step
         return memory if is_usable and self._ledger.is_consistent(memory) else None
 

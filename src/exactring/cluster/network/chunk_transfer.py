@@ -22,6 +22,13 @@ class MemoryRequest(msgspec.Struct, frozen=True, tag=True):
     chunk_indices: list[Natural]
 
 
+class DeltaRequest(msgspec.Struct, frozen=True, tag=True):
+    """What has changed in chunks in memory since the last such request on the connection."""
+
+    generation: int | None  # as in MemoryRequest; None reads the chunks while they change
+    chunk_indices: list[Natural]
+
+
 class DiskRequest(msgspec.Struct, frozen=True, tag=True):
     step: Natural
     chunks: list[tuple[Natural, bytes]]  # chunk index, state hash
@@ -45,7 +52,9 @@ class PageRequest(msgspec.Struct, frozen=True, tag=True):
     page_numbers: list[Natural]
 
 
-PeerRequest = MemoryRequest | DiskRequest | PlanRequest | HistoryRequest | PageRequest
+PeerRequest = (
+    MemoryRequest | DeltaRequest | DiskRequest | PlanRequest | HistoryRequest | PageRequest
+)
 
 
 def send_request(connection: Connection, request: PeerRequest) -> None:

@@ -14,6 +14,7 @@ from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.loading import ChunkLoader, ChunksUnavailableError
 from exactring.cluster.worker.page_exchange import Peers
 from exactring.cluster.worker.page_prefetch import PagePrefetcher
+from exactring.cluster.worker.prefetch import Prefetch
 from exactring.cluster.worker.reporter import Reporter
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.retained_state import RetainedTrainingState
@@ -31,11 +32,16 @@ _logger = logging.getLogger(__name__)
 
 
 class WorkerGeneration:
-    def __init__(self, resources: Resources, start: Start, send: Send) -> None:
+    def __init__(
+        self, resources: Resources, start: Start, send: Send, prefetch: Prefetch | None
+    ) -> None:
+        """prefetch has the chunks that this worker copied during the previous generation."""
         self._resources, self._start, self._reporter = resources, start, Reporter(send)
         self.number = start.generation
         self.plan = decode_plan(start.plan)
         self.cancellation = Cancellation()
+        self._prefetch = prefetch or Prefetch(resources, self.plan.failure_timeout_s)
+        self.cancellation.add_callback(self._prefetch.close)
         self.saver = Saver(
             resources, self._reporter.send, self.cancellation, self.plan.save_interval_s
         )
@@ -70,6 +76,7 @@ class WorkerGeneration:
         except Exception as error:
             self._report_failure(error)
         finally:
+            self._prefetch.close()
             self.has_ended = True
 
     def _run_training(
@@ -114,7 +121,7 @@ class WorkerGeneration:
             failpoints.hit("recovery.connect")
             ring.connect()
             loader = ChunkLoader(resources, start, plan, self.cancellation)
-            loader.load_chunks(layout, held_state, memory.loaded_chunks)
+            loader.load_chunks(layout, held_state, memory.loaded_chunks, self._prefetch)
             loop.check_weights()
             memory.release_chunks(chunks)
             loop.run_steps()

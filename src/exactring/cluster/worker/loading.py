@@ -4,6 +4,8 @@ import contextlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
+from msgspec.structs import replace
+
 from exactring import failpoints
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import split_hashes
@@ -17,6 +19,7 @@ from exactring.cluster.network.chunk_transfer import (
 )
 from exactring.cluster.protocol import CopyChunks, Fetch, Plan, Start
 from exactring.cluster.worker.cancellation import Cancellation
+from exactring.cluster.worker.prefetch import MAX_PARALLEL_FETCHES, ChunkStream, Prefetch
 from exactring.cluster.worker.resources import Resources
 from exactring.errors import InputError
 from exactring.job.layout import Layout
@@ -24,8 +27,6 @@ from exactring.numerics.held_state import HeldState
 from exactring.object_store import parse_path
 from exactring.transport.endpoint import open_request_connection
 from exactring.transport.errors import LinkError
-
-MAX_PARALLEL_FETCHES = 4
 
 
 class ChunksUnavailableError(Exception):
@@ -39,10 +40,29 @@ class ChunkLoader:
         self._resources, self._start, self._plan = resources, start, plan
         self._cancellation = cancellation
 
-    def load_chunks(self, layout: Layout, held_state: HeldState, loaded_chunks: set[int]) -> None:
-        """Perform the generation's fetches, adding each chunk to loaded_chunks as it arrives."""
+    def load_chunks(
+        self, layout: Layout, held_state: HeldState, loaded_chunks: set[int], prefetch: Prefetch
+    ) -> None:
+        """Perform the generation's fetches, adding each chunk to loaded_chunks as it arrives.
+
+        A chunk that prefetch has needs only its latest changes. This closes prefetch.
+        """
+        fetches, streams = self._start.fetches, prefetch.list_streams()
+        in_memory = {
+            c for fetch in fetches if fetch.source == "memory" for c in fetch.chunk_indices
+        }
+
+        def finish_stream(stream: ChunkStream) -> None:
+            for chunk, state in stream.take_chunks(self._start.generation, in_memory):
+                held_state.load_chunk(chunk, state)
+                loaded_chunks.add(chunk)
 
         def run_fetch(fetch: Fetch) -> None:
+            if fetch.source == "memory":
+                missing = [chunk for chunk in fetch.chunk_indices if chunk not in loaded_chunks]
+                if not missing:
+                    return
+                fetch = replace(fetch, chunk_indices=missing)
             if fetch.source == "initial":
                 self._initialize_chunks(layout, held_state, fetch.chunk_indices)
                 loaded_chunks.update(fetch.chunk_indices)
@@ -59,7 +79,9 @@ class ChunkLoader:
                 raise ChunksUnavailableError("a source has no intact copy of some chunks")
 
         with ThreadPoolExecutor(MAX_PARALLEL_FETCHES, "fetch") as executor:
-            futures = [executor.submit(run_fetch, fetch) for fetch in self._start.fetches]
+            list(executor.map(finish_stream, streams))
+            prefetch.close()
+            futures = [executor.submit(run_fetch, fetch) for fetch in fetches]
         for future in futures:
             future.result()
 

@@ -112,6 +112,7 @@ class _WorkerProcess:
         entries: list[LedgerEntry] = []
         plan_relay = self._training.plan_relay
         plan_relay.observe_message(None)
+        self._training.cancel_preparation()
 
         def receive(message: protocol.CoordinatorMessage) -> None:
             nonlocal entries
@@ -144,6 +145,10 @@ class _WorkerProcess:
                 self._training.survey(number, send)
             case protocol.Start():
                 self._training.start(message, send)
+            case protocol.Prepare():
+                self._training.prepare_generation(message, send)
+            case protocol.CancelPreparation():
+                self._training.cancel_preparation()
             case protocol.SendEntries():
                 self._training.send_entries(message, send)
             case protocol.Adopt(number, step) if generation and generation.number == number:

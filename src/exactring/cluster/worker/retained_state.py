@@ -7,6 +7,7 @@ import numpy as np
 
 from exactring import failpoints
 from exactring.cluster.protocol import MemoryState, Plan, Start
+from exactring.job.arrays import Bytes
 from exactring.job.layout import Layout
 from exactring.job.spec import Job, hash_job
 from exactring.ledger.entry import LedgerEntry
@@ -14,7 +15,7 @@ from exactring.numerics.held_state import HeldState
 
 
 class RetainedTrainingState:
-    """The training thread owns it. Other threads only call export_chunks and list_entries."""
+    """The training thread owns it. Others call only export_chunks, list_entries, get_layout."""
 
     def __init__(self) -> None:
         self._condition = threading.Condition()
@@ -56,18 +57,36 @@ class RetainedTrainingState:
                 self.loaded_chunks, self._step_generation = set(), -1
                 self.entries = [plan.entry] if plan.entry else []
             self.pending_generation = None
-            held_state.set_chunks(np.array(sorted(self.loaded_chunks.union(chunks)), np.int64))
+            self._set_chunks(sorted(self.loaded_chunks.union(chunks)))
             self._serving_generation, self._is_serving = start.generation, True
             self._condition.notify_all()
         return layout, held_state
 
+    def reserve_chunks(self, job: Job, chunks: list[int]) -> Layout:
+        """Drop the state, and take the memory for chunks, so that loading them needs no more."""
+        with self._condition:
+            self.drop_state()
+            layout, held_state = self._get_state(job)
+            self._set_chunks(chunks)
+        for chunk in chunks:  # a page is allocated by its first write
+            held_state.load_chunk(chunk, held_state.export_chunk(chunk))
+        return layout
+
+    def drop_state(self) -> None:
+        with self._condition:
+            self._state, self.entries, self.loaded_chunks = None, [], set()
+            self._is_serving, self._step_generation, self.pending_generation = False, -1, None
+
+    def get_layout(self) -> Layout | None:
+        state = self._state
+        return state[0] if state else None
+
     def release_chunks(self, kept_chunks: list[int]) -> None:
         """Stop serving and drop the other chunks, once every worker has its own."""
-        assert self._state is not None
         with self._condition:
             self._is_serving = False
             self.loaded_chunks = set(kept_chunks)
-            self._state[1].set_chunks(np.array(kept_chunks, np.int64))
+            self._set_chunks(kept_chunks)
 
     def commit_step(self, entry: LedgerEntry, generation: int) -> None:
         assert self._state is not None and entry.step == self.entries[-1].step + 1
@@ -82,24 +101,36 @@ class RetainedTrainingState:
         return [entry for entry in self.entries.copy() if first_step <= entry.step <= last_step]
 
     def export_chunks(
-        self, generation: int, chunks: Iterable[int], timeout_s: float
-    ) -> Iterator[memoryview | None]:
-        """Yield the states at which generation starts. A peer may ask before it has begun here."""
+        self, generation: int | None, chunks: Iterable[int], timeout_s: float
+    ) -> Iterator[Bytes | None]:
+        """Yield the states at which generation starts. A peer may ask before it has begun here.
+
+        Without a generation, steps go on changing the chunks, so a state may mix several steps.
+        """
         with self._condition:
-            self._condition.wait_for(lambda: self._serving_generation >= generation, timeout_s)
+            self._condition.wait_for(
+                lambda: generation is None or self._serving_generation >= generation, timeout_s
+            )
         for chunk in chunks:
-            failpoints.hit("recovery.serve")
+            failpoints.hit("prefetch.serve" if generation is None else "recovery.serve")
             with self._condition:
                 is_current = self._is_serving and self._serving_generation == generation
-                held_state = self._state[1] if self._state and is_current else None
-                has_chunk = held_state and chunk in self.loaded_chunks
-                state = held_state.export_chunk(chunk).data if held_state and has_chunk else None
+                has_chunk = chunk in self.loaded_chunks and (is_current or generation is None)
+                state = self._state[1].export_chunk(chunk) if self._state and has_chunk else None
             yield state
+
+    def _set_chunks(self, chunks: list[int]) -> None:
+        assert self._state is not None
+        try:
+            self._state[1].set_chunks(np.array(chunks, np.int64))
+        except MemoryError:
+            self.drop_state()  # it is half changed, and must not be reported or served
+            raise
 
     def _get_state(self, job: Job) -> tuple[Layout, HeldState]:
         job_hash = hash_job(job)
         if self._state is None or job_hash != self._job_hash:
-            self._state, self.entries = None, []  # free the old state before allocating
+            self.drop_state()  # before allocating
             layout = Layout(job)
             self._job_hash, self._state = job_hash, (layout, HeldState(job, layout))
         return self._state

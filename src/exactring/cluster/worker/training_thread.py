@@ -3,6 +3,7 @@
 from exactring import failpoints
 from exactring.cluster import protocol
 from exactring.cluster.network.chunk_transfer import (
+    DeltaRequest,
     HistoryRequest,
     MemoryRequest,
     PageRequest,
@@ -15,6 +16,8 @@ from exactring.cluster.worker.generation import WorkerGeneration
 from exactring.cluster.worker.history_copy import serve_history
 from exactring.cluster.worker.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.plan_relay import PlanRelay
+from exactring.cluster.worker.prefetch import serve_deltas
+from exactring.cluster.worker.preparation import WorkerPreparation
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.retained_state import RetainedTrainingState
 from exactring.cluster.worker.threads import SerialThread
@@ -29,6 +32,8 @@ class TrainingThread:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._thread = SerialThread("training")
+        self._prefetch_thread = SerialThread("prefetch")
+        self._preparation: WorkerPreparation | None = None
         self._memory = RetainedTrainingState()
         self._engine: Engine | None = None
         self.generation: WorkerGeneration | None = None
@@ -42,11 +47,35 @@ class TrainingThread:
             send(protocol.MemoryReport(number, self._memory.describe()))
 
         self._cancel_generation()
+        if self._preparation:
+            self._preparation.prefetch.stop_rounds()
         self._thread.submit(report_memory)
+
+    def prepare_generation(self, request: protocol.Prepare, send: Send) -> None:
+        self.cancel_preparation()
+        preparation = WorkerPreparation(self._resources, request, self._memory, send)
+        self._preparation = preparation
+
+        def run_probation() -> None:
+            if preparation.pass_probation(self._get_engine):
+                self._prefetch_thread.submit(preparation.run_prefetch)
+
+        if request.probation is None:
+            self._prefetch_thread.submit(preparation.run_prefetch)
+        else:
+            self._cancel_generation()
+            self._thread.submit(run_probation)
+
+    def cancel_preparation(self) -> None:
+        if self._preparation:
+            self._preparation.prefetch.close()
+        self._preparation = None
 
     def start(self, start: protocol.Start, send: Send) -> None:
         self._cancel_generation()
-        self.generation = generation = WorkerGeneration(self._resources, start, send)
+        prefetch = self._preparation.prefetch if self._preparation else None
+        self.generation = generation = WorkerGeneration(self._resources, start, send, prefetch)
+        self._preparation = None
         self._thread.submit(lambda: generation.run(self.endpoint, self._memory, self._get_engine))
 
     def send_entries(self, request: protocol.SendEntries, send: Send) -> None:
@@ -76,9 +105,10 @@ class TrainingThread:
                 engine.source.serve_request(connection, request)
         elif isinstance(request, MemoryRequest):
             chunks, timeout_s = request.chunk_indices, resources.failure_timeout_s
-            send_chunks(
-                connection, self._memory.export_chunks(request.generation, chunks, timeout_s)
-            )
+            arrays = self._memory.export_chunks(request.generation, chunks, timeout_s)
+            send_chunks(connection, (None if array is None else array.data for array in arrays))
+        elif isinstance(request, DeltaRequest):
+            serve_deltas(connection, request, self._memory, resources.failure_timeout_s)
         else:
             states = resources.history.checkpoints.read_chunks(request.step, request.chunks)
             send_chunks(connection, resources.watchdog.watch_items(states))

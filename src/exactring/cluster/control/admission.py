@@ -1,0 +1,87 @@
+"""When a running generation is prepared for its successor, and which joiners enter that."""
+
+import itertools
+
+from exactring.cluster import protocol
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.generation import Generation
+from exactring.cluster.control.preparation import Preparation
+from exactring.cluster.control.roster import Roster, Worker
+from exactring.job.arrays import Int32Array
+
+
+class Admission:
+    """At most one preparation runs. Workers that connect meanwhile wait for the next one."""
+
+    def __init__(self, context: Context, roster: Roster) -> None:
+        self._context, self._roster = context, roster
+        self._numbers = itertools.count()
+        self._running: Preparation | None = None
+        self._passed: Preparation | None = None  # finished, and all its joiners have passed
+        # A joiner of these machines was lost during its probation. So that a crash loop delays
+        # nobody else, they are prepared only when there is no other work.
+        self._unstable_machines: set[str] = set()
+
+    def receive_report(self, worker: Worker, report: protocol.Prepared) -> None:
+        if self._running:
+            self._running.receive_report(worker, report)
+
+    def advance_preparation(
+        self, generation: Generation, workers: list[Worker], may_start: bool
+    ) -> bool:
+        """Return whether the successor of generation is prepared.
+
+        workers are all that are usable now. may_start allows a new preparation to start.
+        """
+        joiners = [worker for worker in workers if worker not in generation.ranks]
+        stable = [w for w in joiners if w.hello.machine.name not in self._unstable_machines]
+        if current := self._running or self._passed:
+            lost = set(current.joiners).difference(joiners)
+            self._unstable_machines.update(worker.hello.machine.name for worker in lost)
+            # A machine that comes back takes its lost replicas, so no other needs to copy them.
+            if lost or (may_start and stable and not current.joiners):
+                self.cancel_preparation()
+            elif self._running and self._running.is_finished:
+                self._finish_preparation(self._running)
+        elif may_start and (joiners or generation.has_deferred_moves):
+            joiners = stable if stable or generation.has_deferred_moves else joiners
+            self._running = Preparation(self._context, generation, joiners, next(self._numbers))
+            self._context.log("preparation_started", joiner_count=len(joiners))
+        return self._passed is not None
+
+    def cancel_preparation(self) -> None:
+        if current := self._running or self._passed:
+            current.cancel()
+        self._running = self._passed = None
+
+    def end_generation(self) -> None:
+        """Drop an unfinished preparation. A finished one serves the next generation."""
+        if self._running:
+            self.cancel_preparation()
+
+    def list_admitted_joiners(self) -> list[Worker]:
+        return self._passed.joiners if self._passed else []
+
+    def take_placement(self, workers: list[Worker]) -> Int32Array | None:
+        """Return the prepared holders, if the next generation has the workers that they are for."""
+        passed, self._passed = self._passed, None
+        return passed.holders if passed and passed.workers == workers else None
+
+    def _finish_preparation(self, preparation: Preparation) -> None:
+        problems = {
+            joiner: problem
+            for joiner in preparation.joiners
+            if (problem := preparation.find_probation_problem(joiner))
+        }
+        for joiner, problem in problems.items():
+            machine = self._roster.get_machine(joiner)
+            self._roster.quarantine(machine, f"it failed its probation: {problem}")
+        if problems:
+            self._unstable_machines.update(joiner.hello.machine.name for joiner in problems)
+            self.cancel_preparation()
+        else:
+            self._running, self._passed = None, preparation
+            self._unstable_machines.difference_update(
+                joiner.hello.machine.name for joiner in preparation.joiners
+            )
+            self._context.log("preparation_finished", joiner_count=len(preparation.joiners))
