@@ -1,6 +1,6 @@
 """What follows from the failures that workers report: quarantine, a retry, or the job's end."""
 
-from collections import Counter
+import heapq
 
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Machine, Roster, Worker
@@ -12,8 +12,7 @@ MAX_ERRORS_WITHOUT_PROGRESS = 8
 
 def find_shortage(context: Context, machines: list[Machine]) -> str | None:
     """Return why machines are too few to train, or None if they suffice."""
-    workers = [worker for machine in machines for worker in machine.workers.values()]
-    computing_count = sum(worker.hello.computes for worker in workers)
+    computing_count = sum(map(_count_computing_workers, machines))
     min_workers = context.run.options.min_workers
     if computing_count < min_workers:
         return f"{computing_count} workers are available, fewer than min_workers = {min_workers}"
@@ -56,26 +55,45 @@ class FailurePolicy:
         Call it when every worker has answered the survey or timed out: a link to a lost worker
         was not broken.
         """
-        roster = self._roster
-        links = {
-            frozenset((roster.get_machine(left), roster.get_machine(right)))
-            for left, right in self._silent_links
-            if roster.is_connected(left) and roster.is_connected(right)
-        }
-        self._silent_links = []
-        usable = list(roster.list_usable())
-        usable_count = len(usable)
-        while links := {link for link in links if len(link) == 2 and link.issubset(usable)}:
-            counts = Counter(machine for link in links for machine in link)
-            spare = [
-                m
-                for m in counts
-                if not find_shortage(self._context, [u for u in usable if u is not m])
-            ]
-            if not spare:
-                break
-            machine = min(spare, key=lambda m: (-counts[m], len(m.workers), m.id))
-            peers = sorted(m.id.name for link in links if machine in link for m in link - {machine})
-            roster.quarantine(machine, f"its link to {', '.join(peers)} is broken")
-            usable.remove(machine)
-        return len(usable) < usable_count
+        roster, peers = self._roster, self._take_broken_links()
+        if not peers:
+            return False
+        machine_count = len(roster.list_usable())
+        worker_count = sum(map(_count_computing_workers, roster.list_usable()))
+        min_workers, has_quarantined = self._context.run.options.min_workers, False
+        # The machine with the most broken links goes first. An entry whose count is out of date
+        # is queued again.
+        queue = [(-len(others), len(m.workers), m.id) for m, others in peers.items()]
+        heapq.heapify(queue)
+        while queue and machine_count > 2:
+            negated_count, _, machine_id = heapq.heappop(queue)
+            machine = roster.machines[machine_id.name]
+            others, lost_count = peers[machine], _count_computing_workers(machine)
+            if not others or worker_count - lost_count < min_workers:
+                continue
+            if len(others) != -negated_count:
+                heapq.heappush(queue, (-len(others), len(machine.workers), machine.id))
+                continue
+            names = ", ".join(sorted(other.id.name for other in others))
+            roster.quarantine(machine, f"its link to {names} is broken")
+            for other in others:
+                peers[other].remove(machine)
+            machine_count, worker_count = machine_count - 1, worker_count - lost_count
+            has_quarantined = True
+        return has_quarantined
+
+    def _take_broken_links(self) -> dict[Machine, set[Machine]]:
+        """Return, for each usable machine, the usable ones to which its link was silent."""
+        roster, links, self._silent_links = self._roster, self._silent_links, []
+        peers: dict[Machine, set[Machine]] = {}
+        for link in links:
+            if all(map(roster.is_connected, link)):
+                left, right = map(roster.get_machine, link)
+                if left is not right and roster.is_usable(left) and roster.is_usable(right):
+                    peers.setdefault(left, set()).add(right)
+                    peers.setdefault(right, set()).add(left)
+        return peers
+
+
+def _count_computing_workers(machine: Machine) -> int:
+    return sum(worker.hello.computes for worker in machine.workers.values())
