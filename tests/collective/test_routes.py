@@ -8,7 +8,6 @@ from exactring.collective.offset_trees import RING_SIZE, build_offset_trees
 from exactring.collective.routes import (
     NO_PEER,
     compute_routes,
-    find_tree_neighbours,
     list_all_peers,
 )
 from exactring.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling, Topology
@@ -168,11 +167,3 @@ def test_most_links_survive_the_loss_of_one_of_a_thousand_machines():
         after = list_target_machines(survivors, rank, "ring")
         kept_count, link_count = kept_count + len({*before} & {*after}), link_count + len(after)
     assert kept_count > 0.85 * link_count
-
-
-@pytest.mark.parametrize("member_count", [1, 2, 9, 10, 97, 1000])
-def test_the_summary_tree_spans_all_ranks(member_count):
-    neighbours = [find_tree_neighbours(member_count, rank) for rank in range(member_count)]
-    edges = [(child, rank) for rank, (_, children) in enumerate(neighbours) for child in children]
-    assert sorted(edges) == [(rank, neighbours[rank][0]) for rank in range(1, member_count)]
-    assert all(parent < child for child, parent in edges)

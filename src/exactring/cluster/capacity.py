@@ -10,7 +10,7 @@ import numpy as np
 from msgspec import Struct
 
 from exactring.collective.offset_trees import choose_group_sizes
-from exactring.collective.routes import MACHINE_GROUP_SIZE, TREE_FAN_IN
+from exactring.collective.routes import MACHINE_GROUP_SIZE
 from exactring.errors import InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
@@ -148,7 +148,7 @@ def _estimate_slowdown(hardware: Hardware) -> float:
 def _count_hops(hardware: Hardware) -> int:
     """Return the hops between machines on a step's longest path: reduce, copy, gather, summary."""
     level_count = len(choose_group_sizes(hardware.machine_count, MACHINE_GROUP_SIZE))
-    tree_depth = math.ceil(math.log(hardware.machine_count, TREE_FAN_IN))
+    tree_depth = math.ceil(math.log(hardware.machine_count, 32))
     return 2 * level_count + (hardware.copy_count > 1) + 2 * tree_depth
 
 

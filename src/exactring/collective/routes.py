@@ -1,7 +1,7 @@
 """The path of every chunk, seen from one worker.
 
 A chunk's partial sums flow through its machines' workers, and then through the machines, to its
-root. The total flows to its holders, and its differences flow from the owner to everybody else.
+root. The total flows to its holders, and its differences flow from one of them to everybody else.
 All of it is a pure function of the plan, computed for all chunks at once.
 """
 
@@ -11,13 +11,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from exactring.collective.offset_trees import OffsetTrees, build_offset_trees, choose_group_sizes
+from exactring.collective.offset_trees import OffsetTrees, build_offset_trees
 from exactring.collective.plan import RingPlan
 from exactring.collective.topology import NO_TILE, Tiling, Topology
 from exactring.job.arrays import Int64Array
 
 MACHINE_GROUP_SIZE = 8  # the most holders to which a root sends directly
-TREE_FAN_IN = 8
+# Differences are much smaller than sums, so they need fewer links, and fewer stripes save frames.
+GATHER_STRIPE_COUNT = 2
 NO_PEER = -1
 
 _STAGES_PER_TIER = 1 << 20
@@ -230,8 +231,14 @@ def compute_routes(
     reporters = _order_holders(holders, owners, member_count)[:, 0]
     is_tile, is_holder = tiling.positions != NO_TILE, (holders == rank).any(axis=1)
     roots = np.where(is_tile, _choose_tile_roots(topology, tiling, holders), owners)
-    stripes = np.zeros_like(owners)
-    stripes[:striped_count] = _deal_stripes(owners[:striped_count])
+    # The gather starts at the holder that has the total first.
+    is_nearest = topology.machines[holders] == topology.machines[roots][:, None]
+    nearest_holders = holders[np.arange(len(holders)), is_nearest.argmax(axis=1)]
+    origins = np.where(is_nearest.any(axis=1), nearest_holders, owners)
+    origins = np.where((holders == roots[:, None]).any(axis=1), roots, origins)
+    stripes = np.zeros_like(origins)
+    stripes[:striped_count] = _deal_stripes(origins[:striped_count])
+    gather_stripes = stripes % GATHER_STRIPE_COUNT
 
     # An owner that holds nothing gets the differences from the reporter.
     is_proxied, first_stage = ~has_computing_holder, np.zeros_like(owners)
@@ -249,8 +256,10 @@ def compute_routes(
         tiers = *_describe_tiers(plan, topology, rank, stripes, owners[:, None], ~is_tile), groups
         reduce = _join_phases(*(_route_tier(tier, n, True) for n, tier in enumerate(tiers)))
         computes_sums = ~is_tile | groups.takes_part
-        preferred = np.column_stack([owners, holders])
-        workers, machines = _describe_tiers(plan, topology, rank, stripes, preferred, computes)
+        preferred = np.column_stack([origins, holders])
+        workers, machines = _describe_tiers(
+            plan, topology, rank, gather_stripes, preferred, computes
+        )
         remote, local = (
             _skip_holders(_route_tier(tier, number, False), holders, is_holder)
             for number, tier in enumerate((machines, workers), 1)
@@ -260,9 +269,8 @@ def compute_routes(
         if plan.shares_weights:
             own_machines = np.full_like(owners, sharing_topology.machines[rank])
             applies_differences = (
-                sharing_topology.find_gateways(own_machines, owners, preferred) == rank
+                sharing_topology.find_gateways(own_machines, origins, preferred) == rank
             )
-    stripe_count = len(build_offset_trees(plan.collective, topology.machine_count).strides)
     is_direct = not is_flat and holders.shape[1] <= MACHINE_GROUP_SIZE
     route_totals = _route_totals if is_direct else _route_total_chains
     return Routes(
@@ -276,23 +284,8 @@ def compute_routes(
         is_reporter=reporters == rank,
         applies_differences=applies_differences,
         applier_count=applier_count,
-        gather_keys=np.column_stack([holders, stripes % stripe_count]),
+        gather_keys=np.column_stack([holders, origins, gather_stripes]),
     )
-
-
-def find_tree_neighbours(member_count: int, rank: int) -> tuple[int, list[int]]:
-    """Return the parent (NO_PEER for rank 0) and the children of rank in the summary tree.
-
-    Summaries are small, so only their latency counts, and a tree has fewer hops than rings.
-    """
-    children: list[int] = []
-    stride = 1
-    for size in choose_group_sizes(member_count, TREE_FAN_IN):
-        if rank % (stride * size):
-            return rank - rank % (stride * size), children
-        children += range(rank + stride, min(rank + stride * size, member_count), stride)
-        stride *= size
-    return NO_PEER, children
 
 
 def list_peers(hops_list: list[Hops], chunk_index: int) -> list[int]:
