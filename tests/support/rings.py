@@ -97,7 +97,7 @@ class RingWorker:
             if self.ring.fetches_rows:
                 self.ring.fetch_rows(step, self.slice[2])
 
-    def run_step(self, step):
+    def run_step(self, step, start_next=None):
         self.fetch_rows(step)
         first, batch, _ = self.slice
         if batch is not None:
@@ -108,7 +108,7 @@ class RingWorker:
             self.trainer.start_slice(step, first, first + len(batch.labels), read_batch)
         self.fetched_step, self.slice = step + 1, self.read_slice(step + 1)
         outcome = self.ring.run_step(
-            step, lambda: np.array([self.rank, step]), next_request=self.slice[2]
+            step, lambda: np.array([self.rank, step]), start_next, self.slice[2]
         )
         self.held_state.commit()
         return outcome

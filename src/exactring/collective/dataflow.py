@@ -29,12 +29,14 @@ class Task(NamedTuple):
 
 
 class Graph:
-    """Tasks, one of which may be a barrier: it runs after all those added before it."""
+    """Tasks, some of which may be barriers: a barrier runs after all those added before it."""
 
     def __init__(self) -> None:
         self.tasks: list[Task] = []
         self.consumers: dict[Hashable, list[int]] = {}
-        self.barrier_index: int | None = None
+        self.input_counts: list[int] = []
+        self.next_barriers: dict[int, int] = {}  # by task
+        self.barrier_index: int | None = None  # of the last
         self.payload_limits: dict[tuple[int, int], int] = {}
 
     def add_task(
@@ -52,10 +54,14 @@ class Graph:
                     payload_limit, self.payload_limits.get(key[:2], 0)
                 )
         self.tasks.append(task)
+        self.input_counts.append(len(task.inputs))
 
     def add_barrier(self, run: Callable[[list[Any]], None]) -> None:
-        self.barrier_index = len(self.tasks)
+        awaited = range(self.barrier_index or 0, len(self.tasks))
+        self.barrier_index = awaited.stop
+        self.next_barriers |= dict.fromkeys(awaited, awaited.stop)
         self.add_task(run, ())
+        self.input_counts[-1] = len(awaited)
 
 
 class Dataflow:
@@ -95,7 +101,7 @@ class Dataflow:
     ) -> None:
         """Run graph. caller_tasks run in order on this thread, whenever few tasks are ready.
 
-        after_barrier runs on this thread too, once the graph's barrier has run.
+        after_barrier runs on this thread too, once the graph's last barrier has run.
         """
         try:
             self._start_graph(step, graph)
@@ -168,9 +174,7 @@ class Dataflow:
                 raise self._deferred_error[1]
             self._received, self._values, self._has_passed_barrier = set(), {}, False
             self._unfinished_count, self.idle_seconds = len(graph.tasks), 0.0
-            self._missing_counts = [len(task.inputs) for task in graph.tasks]
-            if graph.barrier_index is not None:
-                self._missing_counts[graph.barrier_index] = graph.barrier_index
+            self._missing_counts = graph.input_counts.copy()
             for index, count in enumerate(self._missing_counts):
                 if not count:
                     self._schedule(index)
@@ -279,8 +283,8 @@ class Dataflow:
             raise LinkError(peers[0], f"{error} (from one of ranks {peers})") from error
         with self._changed:
             self._unfinished_count -= 1
-            if barrier_index is not None and index < barrier_index:
-                self._count_input(barrier_index)
+            if index in self._graph.next_barriers:
+                self._count_input(self._graph.next_barriers[index])
             self._has_passed_barrier |= index == barrier_index
             if not self._unfinished_count or index == barrier_index:
                 self._changed.notify_all()

@@ -7,6 +7,7 @@ Failpoints, each hit once per segment or hop:
     ring.update      after updating some chunks    ring.result    before passing the result down
     ring.gather      before adding differences     ring.repair    before repairing compute weights
     ring.factors     before packing or unpacking factors
+    ring.share       before a machine's workers share their weights
 """
 
 import functools
@@ -36,6 +37,7 @@ from exactring.numerics.weights_hash import WeightsDigest
 from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
 from exactring.step.dense_flow import DenseFlow
 from exactring.step.row_requests import RowRequest
+from exactring.step.shared_weights import SharedWeights, should_share_weights
 from exactring.step.sparse_flow import SparseFlow
 from exactring.step.summary import Review, Summary, SummaryTree, share_member_values
 from exactring.step.synchronization import Synchronizer
@@ -74,6 +76,7 @@ class Ring:
         pool: ThreadPool,
     ) -> None:
         """A holder-only worker never changes weights or runs trainer."""
+        plan = plan._replace(shares_weights=should_share_weights(plan))
         thread_count = 1 if plan.has_many_links else pool.thread_count
         self._dataflow = dataflow = Dataflow(pool, thread_count, lambda: self._links.interrupt())
         self._links = Links(endpoint, plan, rank, dataflow)
@@ -86,7 +89,7 @@ class Ring:
         )
         self._tree = SummaryTree(context)
         self._synchronizer = Synchronizer(context, self._tree)
-        self._sparse = SparseFlow(context)
+        self._sparse, self._shared_weights = SparseFlow(context), SharedWeights(context)
         self._ready_sources, self._ready_targets = _pair_holder_only_workers(plan, rank)
         self.review_reports: Review = share_member_values  # runs on rank 0, on all workers' notes
         self._step_graph = self._build_step_graph()
@@ -127,10 +130,11 @@ class Ring:
         repair, chunk_count = self._context.routes.gather, self._context.copied_chunk_count
         sources = list_all_peers(repair.incoming, chunk_count) | self._dense_sources
         targets = list_all_peers(repair.outgoing, chunk_count) | self._dense_targets
+        partners = {*self._tree.peers, *self._shared_weights.peers}
         with self._call_lock:
             self._links.connect(
-                {*sources, *self._tree.peers, *self._ready_sources, *self._sparse.sources},
-                {*targets, *self._tree.peers, *self._ready_targets, *self._sparse.targets},
+                {*sources, *partners, *self._ready_sources, *self._sparse.sources},
+                {*targets, *partners, *self._ready_targets, *self._sparse.targets},
             )
             self._dataflow.raise_error()
             self._dataflow.share_sockets(self._links.find_only_io_thread())
@@ -141,7 +145,9 @@ class Ring:
         The first call repairs what differs. Later a difference is a ChecksumError.
         """
         with self._call_lock:
-            return self._synchronizer.synchronize(step)
+            digest = self._synchronizer.synchronize(step)
+            self._shared_weights.start_sharing()
+            return digest
 
     def fetch_rows(self, step: int, request: RowRequest | None) -> None:
         """Fetch the rows of a generation's first step. A holder-only worker has no request."""
@@ -189,12 +195,14 @@ class Ring:
         self.abort()
         with self._call_lock:
             self._links.close(self._dataflow.finished_collective, wait_s)
+            self._shared_weights.stop_sharing()
 
     def _build_step_graph(self) -> Graph:
         context, graph = self._context, Graph()
         keys = [FrameKey(Kind.READY, 0, peer) for peer in self._ready_sources]
         graph.add_task(self._announce_readiness, keys)
         self._dense_sources, self._dense_targets = DenseFlow(context, self._tiling).add_tasks(graph)
+        self._shared_weights.add_tasks(graph)
         self._sparse.add_tasks(graph, updates=True)
         self._tree.add_tasks(
             graph,

@@ -8,6 +8,7 @@ was paused during an older one can only write into memory that nobody else reads
 A machine's workers are forks of one supervisor, so they have the same user and network namespace.
 """
 
+import ctypes
 import hashlib
 import mmap
 import os
@@ -17,28 +18,31 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
-import numpy as np
-
 from exactring.job.arrays import Bytes
 
 _CREDENTIALS = struct.Struct("iII")  # struct ucred: process, user, group
 _CANCELLATION_INTERVAL_S = 0.02
 _CONNECT_INTERVAL_S = 0.002
+_MAP_FIXED = 0x10  # from linux/mman.h; the mmap module cannot map at a given address
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_libc.mmap.restype = ctypes.c_void_p
+_libc.mmap.argtypes = ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long
+_libc.madvise.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
 
 
 def open_region(
     name: str,
-    byte_count: int,
+    content: Bytes,
     local_index: int,
     local_count: int,
     raise_if_cancelled: Callable[[], None],
-    content: Bytes | None = None,
 ) -> int:
     """Return a descriptor of the region that local_count workers open under the same name.
 
     name must be unique to the run, the generation, the machine and the purpose. The worker with
-    local_index 0 creates the region, which starts with its content and is zero after that, and
-    returns once all others have it. There is no deadline, because a worker may be loading state:
+    local_index 0 creates the region, as a copy of its content, and returns once all others have
+    it. There is no deadline, because the links notice a worker that is missing:
     raise_if_cancelled is polled, and ends the wait by raising. The caller closes the descriptor.
     """
     address = b"\0exactring-" + hashlib.sha256(name.encode()).hexdigest().encode()
@@ -47,9 +51,8 @@ def open_region(
     descriptor = os.memfd_create("exactring")
     try:
         os.fchmod(descriptor, 0o600)
-        os.ftruncate(descriptor, byte_count)
-        if content is not None:
-            _map_descriptor(descriptor, byte_count)[: len(content)] = content
+        with open(descriptor, "wb", closefd=False) as region:
+            region.write(content.data)
         _send_descriptor(address, descriptor, local_count - 1, raise_if_cancelled)
     except BaseException:
         os.close(descriptor)
@@ -57,27 +60,28 @@ def open_region(
     return descriptor
 
 
-def share_buffer(
-    name: str,
-    byte_count: int,
-    local_index: int,
-    local_count: int,
-    raise_if_cancelled: Callable[[], None],
-) -> Bytes:
-    """Return a zeroed, page-aligned region as an array; the arguments are those of open_region.
+def map_region_over(pages: Bytes, descriptor: int) -> None:
+    """Make pages show the region. Their addresses stay, so kernels need no new arguments.
 
-    The region stays mapped as long as the array or a view of it exists. It has no locks: a writer
-    sends a frame after writing, and the readers wait for that frame.
+    pages must be whole pages of an mmap object, which unmaps the region when it is freed.
     """
-    descriptor = open_region(name, byte_count, local_index, local_count, raise_if_cancelled)
-    try:
-        return _map_descriptor(descriptor, byte_count)
-    finally:
-        os.close(descriptor)
+    _map_fixed(pages, mmap.MAP_SHARED, descriptor)
 
 
-def _map_descriptor(descriptor: int, byte_count: int) -> Bytes:
-    return np.frombuffer(mmap.mmap(descriptor, byte_count), np.uint8)
+def replace_with_copy(pages: Bytes) -> None:
+    """Undo map_region_over, and keep the content in private memory."""
+    content = pages.copy()
+    _map_fixed(pages, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1)
+    _libc.madvise(pages.ctypes.data, len(pages), mmap.MADV_HUGEPAGE)  # a hint, which may fail
+    pages[:] = content
+
+
+def _map_fixed(pages: Bytes, flags: int, descriptor: int) -> None:
+    address, protection = pages.ctypes.data, mmap.PROT_READ | mmap.PROT_WRITE
+    assert address % mmap.PAGESIZE == len(pages) % mmap.PAGESIZE == 0, (address, len(pages))
+    if _libc.mmap(address, len(pages), protection, flags | _MAP_FIXED, descriptor, 0) != address:
+        code = ctypes.get_errno()
+        raise OSError(code, f"cannot map {len(pages)} bytes: {os.strerror(code)}")
 
 
 def _is_same_user(stream: socket.socket) -> bool:

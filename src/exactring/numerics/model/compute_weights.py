@@ -4,6 +4,7 @@ A hidden weight matrix is kept twice, packed along the summed dimension of the f
 backward GEMM. Differences are added to both copies directly, so a step never repacks a matrix.
 """
 
+import mmap
 from typing import Any
 
 import numpy as np
@@ -41,15 +42,20 @@ class ComputeWeights:
         self._layout = layout
         matrices = layout.tensors[: 2 * (layout.layer_count - 1) : 2]
         plain_tensors = [tensor for tensor in layout.tensors if tensor not in matrices]
+        vector_count = layout.dense_tensor_count - len(matrices)
         # Matrices lie in the order of their use, so a GEMM's prefetch runs on into the next layer.
         arrays = allocate_arrays(
             [
                 *(_describe_panels(t.row_count, t.column_count) for t in matrices),
                 *(_describe_panels(t.column_count, t.row_count) for t in reversed(matrices)),
-                *(_describe_plain(tensor) for tensor in plain_tensors),
-            ]
+                *(_describe_plain(tensor) for tensor in plain_tensors[:vector_count]),
+                ((mmap.PAGESIZE,), np.uint8),  # no page has both dense weights and a table
+                *(_describe_plain(tensor) for tensor in plain_tensors[vector_count:]),
+            ],
+            is_mapping=True,
         )
         count = len(matrices)
+        padding = arrays.pop(2 * count + vector_count)
         self.forward_panels: list[Int32Array] = arrays[:count]
         self.backward_panels: list[Int32Array] = arrays[count : 2 * count][::-1]
         # Deltas and first-layer inputs are signed, so the weights that they meet are unsigned.
@@ -62,6 +68,8 @@ class ComputeWeights:
 
         assert arrays[0].base is not None
         self.storage: Bytes = arrays[0].base
+        # The part that a machine's workers may share.
+        self.dense_pages: Bytes = self.storage[: round_up(self.get_offset(padding), mmap.PAGESIZE)]
         self.locations = self._locate_chunks(dict(zip(plain_tensors, plain_arrays, strict=True)))
         # Embedding table t is row-major at storage[embedding_offsets[t]].
         table_chunks = layout.tensor_chunk_starts[layout.dense_tensor_count : -1]

@@ -1,0 +1,35 @@
+"""One worker of a machine is killed or paused while it shares weights and fetches rows."""
+
+import signal
+
+import pytest
+
+from tests.faults.test_failpoints import trigger_failpoint
+from tests.faults.workloads import Workload
+
+pytestmark = pytest.mark.slow
+# A high rate changes compute weights in every step, so a stale one changes the ledger.
+WORKLOAD = Workload(optimizer="learning_rate = 0.01")
+
+
+@pytest.mark.parametrize("action", ["kill", "pause"])
+def test_one_worker_fails_while_its_machine_shares_weights(start_cluster, action):
+    """A paused worker resumes in the middle of its step, after the others have moved on."""
+    cluster = start_cluster(
+        WORKLOAD, machine_count=3, workers_per_machine=2, options=("--replicas", 2)
+    )
+    for failpoint in [
+        "ring.share@machine-1.0",
+        "ring.share@machine-1.1",
+        "ring.update@machine-1.1",
+        "ring.gather@machine-1.0",
+        "ring.sparse@machine-1.1",
+    ]:
+        cluster.arm_failpoint(failpoint, action)
+        if failpoint.startswith("ring.share"):  # it runs only when a generation starts
+            trigger_failpoint(cluster, "step.before_commit@machine-0.0")
+        cluster.wait_for_failpoint(failpoint)
+        cluster.wait_for_progress()
+        cluster.signal_hosts(signal.SIGCONT, ["machine-1"])
+        cluster.wait_for_all_machines()
+    cluster.finish()
