@@ -100,10 +100,16 @@ def train(
 
 
 def export(
-    run: PathName, output_directory: PathName, *, credentials: PathName | None = None
+    run: PathName,
+    output_directory: PathName,
+    *,
+    credentials: PathName | None = None,
+    signing_key: PathName | None = None,
 ) -> Verification:
     """Write the audit bundle of the saved step. run is a directory or coordinator URLs."""
-    return export_bundle(os.fspath(run), parse_path(output_directory), _to_path(credentials))
+    return export_bundle(
+        os.fspath(run), parse_path(output_directory), _to_path(credentials), _to_path(signing_key)
+    )
 
 
 def replay(
@@ -116,6 +122,7 @@ def replay(
     until_step: int | None = None,
     dataset: PathName | None = None,
     credentials: PathName | None = None,
+    signing_key: PathName | None = None,
     on_status: Callable[[Status], None] | None = None,
 ) -> ReplayResult:
     """Recompute the bundle's steps. Raises MismatchError at the first one that differs."""
@@ -128,6 +135,7 @@ def replay(
         worker_count=workers,
         thread_count=threads,
         credentials=_to_path(credentials),
+        signing_key_path=_to_path(signing_key),
         run_cluster=partial(run_local_cluster, on_status=on_status),
     )
     if result.verdict == "mismatch":

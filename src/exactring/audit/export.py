@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 import exactring
+from exactring.audit.signatures import SigningKey, encode_public_key, load_signing_key, sign_file
 from exactring.audit.verify import Verification, check_contents, verify_bundle
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import split_hashes
@@ -30,7 +31,7 @@ from exactring.saved_state.bundle import (
     Bundle,
     BundleSummary,
 )
-from exactring.saved_state.checksums import CHECKSUMS_NAME, hash_file, write_checksums
+from exactring.saved_state.checksums import CHECKSUMS_NAME, SIGNER_NAME, hash_file, write_checksums
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
 from exactring.saved_state.outputs import write_output_directory
 from exactring.saved_state.sources import BundleSource, ClusterSource, get_manifest, open_saved_run
@@ -43,16 +44,23 @@ _logger = logging.getLogger(__name__)
 
 
 def export_bundle(
-    run: str | Path, output_directory: Path, credentials: Path | None = None
+    run: str | Path,
+    output_directory: Path,
+    credentials: Path | None = None,
+    signing_key_path: Path | None = None,
 ) -> Verification:
     """Write the bundle of the run's saved step. It is verified before it gets its name."""
-    source = open_saved_run(run, credentials)
+    signing_key, source = load_signing_key(signing_key_path), open_saved_run(run, credentials)
     with write_output_directory(output_directory, CHECKSUMS_NAME) as directory:
         if isinstance(source, BundleSource):
-            verify_bundle(source.bundle.directory)
+            original = verify_bundle(source.bundle.directory)
             _copy_files(source.bundle.directory, directory)
-            return verify_bundle(directory)
-        _write_bundle(source, directory)
+            copy = verify_bundle(directory, original.bundle_hash)
+            if signing_key is None:
+                return copy
+        else:
+            _write_bundle(source, directory)
+        _seal_bundle(directory, signing_key)
         return check_contents(Bundle(directory))  # its checksums have just been read from disk
 
 
@@ -78,7 +86,14 @@ def _write_bundle(source: ClusterSource, directory: Path) -> None:
     write_durably(directory / EVENTS_NAME, source.read_events())
     summary = _summarize_history(history, checkpoints, dataset_path)
     write_durably(directory / SUMMARY_NAME, _encode_document(summary))
+
+
+def _seal_bundle(directory: Path, signing_key: SigningKey | None) -> None:
+    if signing_key is not None:
+        write_durably(directory / SIGNER_NAME, encode_public_key(signing_key))
     write_checksums(directory)
+    if signing_key is not None:
+        sign_file(directory / CHECKSUMS_NAME, signing_key)
 
 
 def _copy_archives(

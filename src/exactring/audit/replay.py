@@ -8,6 +8,14 @@ from typing import Literal
 import msgspec
 
 from exactring.audit.run_settings import load_run_settings
+from exactring.audit.signatures import (
+    SigningKey,
+    check_signature,
+    encode_public_key,
+    get_signature_path,
+    load_signing_key,
+    sign_file,
+)
 from exactring.cluster.client import UnavailableError
 from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import LocalClusterSettings
@@ -19,6 +27,7 @@ from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError, build_error
 from exactring.files import write_durably
 from exactring.saved_state.bundle import Bundle, BundleSummary
+from exactring.saved_state.checksums import CHECKSUMS_NAME, hash_file
 
 RESULT_NAME = "replay-result.json"
 
@@ -40,6 +49,8 @@ class ReplayResult(msgspec.Struct, frozen=True, kw_only=True):
     state: State
     weights_hash: str | None  # of saved_step
     chain_hash: str | None
+    bundle_hash: str | None = None
+    signer_public_key: str | None = None  # in PEM, if the result file has a signature
 
 
 def replay_bundle(
@@ -52,6 +63,7 @@ def replay_bundle(
     worker_count: int = 1,
     thread_count: int = 1,
     credentials: Path | None = None,
+    signing_key_path: Path | None = None,
     run_cluster: Callable[[LocalClusterSettings], Status] = run_local_cluster,
 ) -> ReplayResult:
     """Recompute the steps after from_step, or resume doing so.
@@ -61,6 +73,7 @@ def replay_bundle(
     """
     if run_directory.resolve().is_relative_to(bundle_directory.resolve()):
         raise InputError(f"--run-dir {run_directory} is inside the bundle, which must not change")
+    signing_key = load_signing_key(signing_key_path)
     run = load_run_settings(
         bundle_directory,
         RunOptions(until_step=until_step),
@@ -75,11 +88,15 @@ def replay_bundle(
         thread_count=thread_count,
         credentials=credentials,
     )
-    return conclude_replay(bundle_directory, run, run_directory, run_cluster(settings))
+    return conclude_replay(bundle_directory, run, run_directory, run_cluster(settings), signing_key)
 
 
 def conclude_replay(
-    bundle_directory: Path, run: RunSettings, run_directory: Path, status: Status
+    bundle_directory: Path,
+    run: RunSettings,
+    run_directory: Path,
+    status: Status,
+    signing_key: SigningKey | None = None,
 ) -> ReplayResult:
     """Judge a replay that has ended with status, and store the result in run_directory."""
     if status.state == "failed" and status.exit_code != MismatchError.exit_code:
@@ -110,16 +127,27 @@ def conclude_replay(
         state=status.state,
         weights_hash=status.weights_hash,
         chain_hash=status.chain_hash,
+        bundle_hash=hash_file(bundle_directory / CHECKSUMS_NAME),
+        signer_public_key=encode_public_key(signing_key).decode() if signing_key else None,
     )
+    get_signature_path(run_directory / RESULT_NAME).unlink(missing_ok=True)  # of an earlier result
     write_durably(run_directory / RESULT_NAME, msgspec.json.encode(result))
+    if signing_key is not None:
+        sign_file(run_directory / RESULT_NAME, signing_key)
     return result
 
 
-def read_replay_result(run_directory: Path) -> ReplayResult:
+def read_replay_result(run_directory: Path) -> tuple[ReplayResult, str | None]:
+    """Return the result and its signer's fingerprint. Raises MismatchError for a bad signature."""
+    path = run_directory / RESULT_NAME
     try:
-        return msgspec.json.decode((run_directory / RESULT_NAME).read_bytes(), type=ReplayResult)
+        content = path.read_bytes()
+        result = msgspec.json.decode(content, type=ReplayResult)
     except (OSError, *DECODE_ERRORS) as error:
         raise InputError(f"{run_directory} has no result of `replay`: {error}") from error
+    if result.signer_public_key is None and not get_signature_path(path).exists():
+        return result, None
+    return result, check_signature(path, content, (result.signer_public_key or "").encode())
 
 
 def _list_saved_checkpoints(run_directory: Path) -> list[CheckpointId]:

@@ -1,12 +1,14 @@
 """Checking a bundle offline, without recomputing any step."""
 
+import hashlib
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
+from exactring.audit.signatures import check_signature
 from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.model_file import MODEL_FILE_NAME
 from exactring.data.manifest import list_preprocessing_files, read_data_summary, read_manifest
@@ -19,11 +21,17 @@ from exactring.saved_state.bundle import EVENTS_NAME, PREPROCESSING_NAME, SUMMAR
 from exactring.saved_state.checksums import (
     CHECKSUMS_NAME,
     HASH_THREAD_COUNT,
+    SIGNER_NAME,
     check_all_files,
-    hash_file,
+    encode_checksums,
     require_file,
 )
 from exactring.saved_state.weights import check_masters, extract_master, read_bundle_masters
+
+UNCOVERED_CONTENT_NOTE = (
+    "Exclusion reasons and events are NOT verified: no ledger hash covers them. Only a trusted "
+    "bundle hash or a signature by a known key does."
+)
 
 
 class Verification(msgspec.Struct, frozen=True, kw_only=True):
@@ -37,13 +45,22 @@ class Verification(msgspec.Struct, frozen=True, kw_only=True):
     bundle_hash: str  # the SHA-256 of SHA256SUMS, which covers every byte of the bundle
     checkpoint_steps: list[int]
     file_count: int
+    signer: str | None = None  # the fingerprint of the key that signed SHA256SUMS
 
 
-def verify_bundle(directory: Path, expected_hash: str | None = None) -> Verification:
-    """Check all of a bundle. expected_hash is its last weights or chain hash, or its own hash."""
+def verify_bundle(
+    directory: Path, expected_hash: str | None = None, trusted_signers: Collection[str] = ()
+) -> Verification:
+    """Check all of a bundle. expected_hash is its last weights or chain hash, or its own hash.
+
+    If there are trusted_signers, which are fingerprints, one of them must have signed the bundle.
+    """
     bundle = Bundle(directory)
     verification = check_contents(bundle)  # first, because it names a differing step or tensor
     check_all_files(directory, bundle.checksums)
+    if trusted_signers and verification.signer not in trusted_signers:
+        signer = f"signed by key {verification.signer}" if verification.signer else "not signed"
+        raise MismatchError(f"{directory} is {signer}; --public-key has {sorted(trusted_signers)}")
     if expected_hash is not None:
         _check_expected_hash(verification, expected_hash.strip().lower())
     return verification
@@ -60,6 +77,10 @@ def check_contents(bundle: Bundle) -> Verification:
     _check_job(bundle, entries[0])
     _check_weights(bundle, entries, steps)
     require_file(directory / EVENTS_NAME)
+    checksums_content, signer = encode_checksums(bundle.checksums), None
+    if SIGNER_NAME in bundle.checksums:
+        public_key = bundle.read_file(SIGNER_NAME)
+        signer = check_signature(directory / CHECKSUMS_NAME, checksums_content, public_key)
     return Verification(
         step=summary.step,
         total_steps=summary.total_steps,
@@ -68,9 +89,10 @@ def check_contents(bundle: Bundle) -> Verification:
         job_hash=summary.job_hash,
         dataset_hash=bundle.job.data.dataset_hash,
         model_sha256=bundle.checksums.get(MODEL_FILE_NAME, ""),
-        bundle_hash=hash_file(directory / CHECKSUMS_NAME),
+        bundle_hash=hashlib.sha256(checksums_content).hexdigest(),
         checkpoint_steps=steps,
-        file_count=len(bundle.checksums) + 1,
+        file_count=len(bundle.checksums) + (2 if signer else 1),
+        signer=signer,
     )
 
 

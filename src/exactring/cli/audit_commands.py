@@ -23,6 +23,10 @@ BundleArgument = Annotated[Path, Argument(metavar="BUNDLE", help="The output of 
 InputsArgument = Annotated[
     list[Path], Argument(metavar="FILE_OR_DIR...", help="Parquet or CSV, as for `prepare`.")
 ]
+PublicKeysOption = Annotated[
+    list[Path] | None,
+    Option("--public-key", metavar="FILE", help="A trusted signer's key, in PEM; repeatable."),
+]
 ScoringThreadsOption = Annotated[
     int | None,
     Option("--threads", min=1, max=options.MAX_THREAD_COUNT, help="By default all cores."),
@@ -34,13 +38,14 @@ def run_export(
     output_directory: Annotated[
         Path, Option("--output", metavar="BUNDLE", help="An absent or empty directory.")
     ],
+    signing_key_path: options.SigningKeyOption = None,
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Write the audit bundle of the saved step, also while training goes on."""
     from exactring.audit.export import export_bundle
 
-    print_result(export_bundle(run, output_directory, credentials), as_json)
+    print_result(export_bundle(run, output_directory, credentials, signing_key_path), as_json)
 
 
 def run_verify(
@@ -49,14 +54,21 @@ def run_verify(
         str | None,
         Option("--expect", metavar="HASH", help="A trusted weights, chain or bundle hash."),
     ] = None,
+    public_key_paths: PublicKeysOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Check a bundle's hash chain and every file offline. It recomputes no step."""
-    from exactring.audit.verify import verify_bundle
+    from exactring.audit.signatures import describe_signer, load_fingerprints
+    from exactring.audit.verify import UNCOVERED_CONTENT_NOTE, verify_bundle
 
-    print_result(verify_bundle(bundle, expected_hash), as_json)
+    signers = load_fingerprints(public_key_paths or ())
+    verification = verify_bundle(bundle, expected_hash, signers)
+    print_result(verification, as_json)
     if not as_json:
         print("verified: every file is intact and matches the ledger; no step was recomputed")
+        print(f"The bundle is {describe_signer(verification.signer, signers)}.")
+        if not signers and (expected_hash or "").strip().lower() != verification.bundle_hash:
+            print(UNCOVERED_CONTENT_NOTE)
 
 
 def run_replay(
@@ -69,6 +81,7 @@ def run_replay(
         int, Option("--from-step", min=0, help="Start from this checkpoint of the bundle.")
     ] = 0,
     until_step: options.UntilStepOption = None,
+    signing_key_path: options.SigningKeyOption = None,
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
@@ -85,6 +98,7 @@ def run_replay(
         worker_count=worker_count,
         thread_count=thread_count,
         credentials=credentials,
+        signing_key_path=signing_key_path,
         run_cluster=run_with_progress,
     )
     print_replay_result(result, as_json)
@@ -172,6 +186,7 @@ def run_report(
         list[Path] | None,
         Option("--replay", metavar="DIR", help="The --run-dir of a `replay`; repeatable."),
     ] = None,
+    public_key_paths: PublicKeysOption = None,
     separator: SeparatorOption = None,
     decimal_mark: DecimalMarkOption = None,
     header_rows: HeaderRowsOption = 1,
@@ -189,6 +204,7 @@ def run_report(
         output_path,
         inputs=inputs or None,
         replay_directories=replay_directories or (),
+        public_key_paths=public_key_paths or (),
         dialect=dialect,
         credentials=credentials,
     )

@@ -110,6 +110,7 @@ def run_coordinator(
     resumes_bundle: Annotated[
         bool, Option("--resume", help="Continue a bundle's job instead of replaying it.")
     ] = False,
+    signing_key_path: options.SigningKeyOption = None,
     dataset: options.DatasetOption = None,
     credentials: options.CredentialsOption = None,
     exit_when_done: run_options.ExitWhenDoneOption = False,
@@ -118,6 +119,7 @@ def run_coordinator(
     """Run one coordinator of a real cluster. Given a bundle, it replays it."""
     from exactring.audit.replay import conclude_replay
     from exactring.audit.run_settings import load_run_settings
+    from exactring.audit.signatures import load_signing_key
     from exactring.cluster.coordinator import server
     from exactring.cluster.launch.logs import configure_logging
     from exactring.saved_state.bundle import is_bundle
@@ -125,8 +127,10 @@ def run_coordinator(
     configure_logging("coordinator")
     host, port = parse_listen_address(listen)
     is_replay = is_bundle(job) and not resumes_bundle
-    if from_step is not None and not is_replay:
-        raise InputError("--from-step applies only to the replay of a bundle")
+    for name, value in (("--from-step", from_step), ("--signing-key", signing_key_path)):
+        if value is not None and not is_replay:
+            raise InputError(f"{name} applies only to the replay of a bundle")
+    signing_key = load_signing_key(signing_key_path)
     execution = RunOptions(
         min_workers=min_workers,
         until_step=until_step,
@@ -150,7 +154,8 @@ def run_coordinator(
     )
     status = server.run_coordinator(settings, advertised_host=advertise)
     if is_replay:
-        print_replay_result(conclude_replay(job, settings.run, run_directory, status), as_json)
+        result = conclude_replay(job, settings.run, run_directory, status, signing_key)
+        print_replay_result(result, as_json)
     else:
         print_final_status(status, as_json)
 

@@ -19,6 +19,10 @@ JsonOption = Annotated[bool, Option("--json", help="Print JSON alone on standard
 CredentialsOption = Annotated[
     Path | None, Option("--credentials", metavar="DIR", help="The output of `credentials`.")
 ]
+SigningKeyOption = Annotated[
+    Path | None,
+    Option("--signing-key", metavar="FILE", help="Sign with this Ed25519 private key, in PEM."),
+]
 WorkersOption = Annotated[
     int, Option("--workers", min=1, max=MAX_WORKER_COUNT, help="Number of worker processes.")
 ]

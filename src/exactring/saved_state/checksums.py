@@ -9,6 +9,8 @@ from exactring.errors import MismatchError
 from exactring.files import write_durably
 
 CHECKSUMS_NAME = "SHA256SUMS"
+SIGNER_NAME = "signer.pem"  # only in a signed bundle
+SIGNATURE_SUFFIX = ".sig"
 HASH_THREAD_COUNT = 8
 _MAX_CHECKSUMS_BYTES = 256 << 20
 _LINE = re.compile(rb"^([0-9a-f]{64})  ([\w./-]+)\n", re.MULTILINE)
@@ -21,14 +23,14 @@ def hash_file(path: Path) -> str:
 
 def write_checksums(directory: Path) -> None:
     checksums = _hash_files(directory, _list_file_names(directory))
-    write_durably(directory / CHECKSUMS_NAME, _encode_checksums(checksums))
+    write_durably(directory / CHECKSUMS_NAME, encode_checksums(checksums))
 
 
 def read_checksums(directory: Path) -> dict[str, str]:
     """Return the hashes by file name. Only the canonical encoding is accepted."""
     content = read_limited_file(directory / CHECKSUMS_NAME, _MAX_CHECKSUMS_BYTES)
     checksums = {name.decode(): value.decode() for value, name in _LINE.findall(content)}
-    if _encode_checksums(checksums) != content:
+    if encode_checksums(checksums) != content:
         raise MismatchError(f"{directory / CHECKSUMS_NAME} is malformed")
     return checksums
 
@@ -70,7 +72,8 @@ def _list_file_names(directory: Path) -> set[str]:
             raise MismatchError(f"{path} is not a regular file or directory")
         if path.is_file():
             names.add(path.relative_to(directory).as_posix())
-    return names - {CHECKSUMS_NAME}
+    signature_names = {CHECKSUMS_NAME + SIGNATURE_SUFFIX} if SIGNER_NAME in names else set()
+    return names - {CHECKSUMS_NAME} - signature_names
 
 
 def _hash_files(directory: Path, names: set[str]) -> dict[str, str]:
@@ -80,5 +83,5 @@ def _hash_files(directory: Path, names: set[str]) -> dict[str, str]:
         return dict(zip(ordered_names, hashes, strict=True))
 
 
-def _encode_checksums(checksums: dict[str, str]) -> bytes:
+def encode_checksums(checksums: dict[str, str]) -> bytes:
     return "".join(f"{value}  {name}\n" for name, value in sorted(checksums.items())).encode()

@@ -62,6 +62,7 @@ class Facts(NamedTuple):
     replays: list[ReplayEvidence]
     events: list[Event]
     quality: Quality | None
+    trusted_signers: frozenset[str]  # the fingerprints of --public-key
 
 
 def collect_facts(
@@ -70,11 +71,14 @@ def collect_facts(
     replay_directories: list[Path],
     dialect: Dialect | None,
     credentials: Path | None,
+    trusted_signers: frozenset[str],
 ) -> Facts:
     """Raises MismatchError if the ledger, the weights or any file of a bundle is altered."""
     source = open_saved_run(run, credentials)
     bundle = source.bundle if isinstance(source, BundleSource) else None
-    verification = verify_bundle(bundle.directory) if bundle else None
+    if trusted_signers and bundle is None:
+        raise InputError(f"--public-key needs a bundle, but {run} is a run, which has no signature")
+    verification = verify_bundle(bundle.directory, None, trusted_signers) if bundle else None
     model = load_model(source)
     if bundle is None and (step := find_broken_link(None, model.entries)) is not None:
         raise MismatchError(f"the ledger's hash chain breaks at step {step}")
@@ -92,6 +96,7 @@ def collect_facts(
         ],
         events=[event for event, _ in _decode_events(event_log)],
         quality=_measure_quality(source, model, inputs, dialect, event_log),
+        trusted_signers=trusted_signers,
     )
 
 

@@ -11,6 +11,7 @@ import msgspec
 from exactring.audit.report import plots
 from exactring.audit.report.facts import Event, Facts, collect_facts
 from exactring.audit.report.verdict import decide_verdict
+from exactring.audit.signatures import load_fingerprints
 from exactring.ingest.options import Dialect
 from exactring.ingest.tables.sources import Inputs
 from exactring.job.layout import Layout
@@ -48,10 +49,12 @@ def write_report(
     replay_directories: Sequence[Path] = (),
     dialect: Dialect | None = None,
     credentials: Path | None = None,
+    public_key_paths: Sequence[Path] = (),
 ) -> str:
     """Write the page and return its verdict. inputs are labelled rows for ROC and calibration."""
     check_output_file(output_path, (".html", ".htm"))
-    facts = collect_facts(run, inputs, list(replay_directories), dialect, credentials)
+    signers = load_fingerprints(public_key_paths)
+    facts = collect_facts(run, inputs, list(replay_directories), dialect, credentials, signers)
     content = render_page(facts)
     with write_output_file(output_path) as file:
         file.write(content)

@@ -28,6 +28,7 @@ class ReplayEvidence(NamedTuple):
     origin: CheckpointId | None = None  # the checkpoint of from_step, whose moments were trusted
     checkpoints: Sequence[CheckpointId] = ()  # those after from_step
     has_chunks: bool = False  # False for a coordinator's directory
+    signer: str | None = None  # the fingerprint of the key that signed the result
 
 
 def read_replay_evidence(
@@ -37,7 +38,7 @@ def read_replay_evidence(
 
     Raises MismatchError if the directory does not hold what its result file claims.
     """
-    claim, chain_hash = read_replay_result(directory), entries[-1].chain_hash
+    (claim, signer), chain_hash = read_replay_result(directory), entries[-1].chain_hash
     if claim.bundle_chain_hash != chain_hash:
         raise InputError(f"--replay {directory} replayed another ledger than that of the run")
     from_step, step = claim.from_step, claim.saved_step or 0
@@ -69,7 +70,8 @@ def read_replay_evidence(
     if from_step:
         # Without a bundle only the claim names the origin; an unnamed one joins no interval.
         origin = expected.get(from_step) or claim.origin or CheckpointId(from_step, "")
-    return ReplayEvidence(from_step, history.record.step, None, origin, own_checkpoints, has_chunks)
+    last_step = step if signer else history.record.step  # a signature covers only the claim
+    return ReplayEvidence(from_step, last_step, None, origin, own_checkpoints, has_chunks, signer)
 
 
 def _check_chunks(directory: Path, history: History, checkpoints: Sequence[CheckpointId]) -> None:

@@ -3,6 +3,8 @@
 from typing import Literal, NamedTuple
 
 from exactring.audit.report.facts import Facts
+from exactring.audit.signatures import describe_signer
+from exactring.audit.verify import UNCOVERED_CONTENT_NOTE
 from exactring.numerics.sampling.ranges import count_indices, merge_ranges
 
 
@@ -40,6 +42,11 @@ def decide_verdict(facts: Facts) -> Verdict:
         for item in facts.replays
         if item.saved_step > item.from_step and not item.has_chunks
     ]
+    details += [
+        f"The result of the replay up to step {item.saved_step} is "
+        f"{describe_signer(item.signer, facts.trusted_signers)}."
+        for item in facts.replays
+    ]
     if step_count < last_step:
         title = f"Hashes verified; only {step_count} of {last_step} steps replayed"
         return Verdict("incomplete", title, details)
@@ -63,6 +70,11 @@ def _describe_ledger(facts: Facts) -> list[str]:
         ]
     else:
         details = ["The hash chain is unbroken, and the saved weights match the ledger."]
+    signer = facts.verification.signer if facts.verification else None
+    if facts.verification:
+        details.append(f"The bundle is {describe_signer(signer, facts.trusted_signers)}.")
+    if signer not in facts.trusted_signers:
+        details.append(UNCOVERED_CONTENT_NOTE)
     last_step = facts.entries[-1].step
     if last_step < facts.job.steps:
         reason = f": {facts.status.reason}" if facts.status.reason else ""
