@@ -2,6 +2,8 @@ import ctypes
 
 import pytest
 
+from exactring.step import sparse_routes
+
 M_PERTURB = -6  # from malloc.h
 
 
@@ -12,3 +14,9 @@ def overwrite_freed_memory():
     libc.mallopt(M_PERTURB, 0xA5)
     yield
     libc.mallopt(M_PERTURB, 0)
+
+
+@pytest.fixture(autouse=True)
+def fetch_small_tables(monkeypatch):
+    """Few workers with small tables then fetch rows, as large clusters do."""
+    monkeypatch.setattr(sparse_routes, "MAX_COPIED_VALUE_COUNT", 0)

@@ -8,6 +8,7 @@ import pytest
 from exactring.data.source import open_source
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.slice_trainer import SliceTrainer
+from exactring.step import sparse_routes
 from exactring.step.local_trainer import LocalTrainer
 from tests.support.jobs import build_job
 from tests.support.rings import RingCluster, build_members
@@ -51,7 +52,8 @@ def draw_cluster(generator, job):
 @pytest.mark.parametrize(
     "seed", [*range(3), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(3, 30))]
 )
-def test_a_random_cluster_equals_one_process(seed):
+def test_a_random_cluster_equals_one_process(monkeypatch, seed):
+    monkeypatch.setattr(sparse_routes, "MAX_COPIED_VALUE_COUNT", seed % 2 << 24)
     generator = random.Random(seed)
     job = draw_job(generator)
     reference, size = (

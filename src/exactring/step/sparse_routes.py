@@ -22,6 +22,9 @@ from exactring.job.layout import Layout
 MAX_PART_COUNT = 3
 # A worker reads the whole slice whose rows it requests, and keeps three slices in memory.
 MAX_FETCHING_SLICE_SIZE = 32_768
+# Up to both of these, keeping copies of the tables costs less than the requests do.
+MAX_COPY_COUNT = 4
+MAX_COPIED_VALUE_COUNT = 1 << 24
 
 Mask = NDArray[np.bool_]  # one flag per embedding chunk
 
@@ -57,8 +60,9 @@ def choose_row_delivery(plan: RingPlan, layout: Layout) -> RowDelivery:
         return RowDelivery.TOTALS
     thread_counts = [member.thread_count for member in plan.members if member.computes]
     slice_size = layout.global_batch_size * max(thread_counts) // sum(thread_counts)
-    has_tables = layout.chunk_count > layout.dense_chunk_count
-    if has_tables and len(thread_counts) > 1 and slice_size <= MAX_FETCHING_SLICE_SIZE:
+    value_count = layout.parameter_count - layout.dense_parameter_count
+    max_value_count = MAX_COPIED_VALUE_COUNT if len(thread_counts) <= MAX_COPY_COUNT else 0
+    if value_count > max_value_count and len(thread_counts) > 1 and slice_size <= MAX_FETCHING_SLICE_SIZE:
         return RowDelivery.FETCHED_ROWS
     return RowDelivery.DIFFERENCES
 
