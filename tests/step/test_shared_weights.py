@@ -38,12 +38,14 @@ def test_only_the_computing_workers_of_one_machine_share(collective, expected):
         assert list_changed_ranks(cluster, lambda: flip_bits(cluster.workers[2])) == expected
 
 
-def test_a_worker_of_an_old_generation_cannot_change_the_new_weights():
+@pytest.mark.parametrize("written_copy", ["forward_panels", "backward_panels"])
+def test_a_worker_of_an_old_generation_cannot_change_the_new_weights(written_copy):
     with start_cluster(JOB, ["cc", "c"]) as clean:
         expected = clean.run_all(lambda worker: worker.run_step(1))[0].digest
     with start_cluster(JOB, ["c", "ccc"]) as cluster:
         paused, plan = cluster.workers.pop(), cluster.plan
-        flip_bits(paused)  # it stopped while it was adding differences
+        # It stopped while it was adding differences, between the two copies of a matrix.
+        getattr(paused.weights, written_copy)[1][0, :4] ^= 0x10101010
         holders = np.where(plan.holders == paused.rank, 1, plan.holders)
         cluster.plan = plan._replace(members=plan.members[:-1], holders=holders)
         cluster.run_all(lambda worker: worker.initialize_state(cluster.plan))

@@ -10,7 +10,7 @@ import pytest
 
 from exactring.transport import shared_memory
 from exactring.transport.errors import RingAborted
-from exactring.transport.shared_memory import map_region_over, open_region, replace_with_copy
+from exactring.transport.shared_memory import map_region_over, map_zeros_over, open_region
 
 BYTE_COUNT = 3 * mmap.PAGESIZE
 
@@ -39,12 +39,12 @@ def test_a_write_reaches_the_same_region_and_no_later_one():
     assert [int(buffer.sum()) for buffer in old + new] == [7] * 4 + [0] * 3
 
 
-def test_a_copy_keeps_the_content_and_shares_nothing():
+def test_pages_that_leave_a_region_share_nothing():
     first, second = share_between_threads(uuid.uuid4().hex, 2)
     first[0] = 1
-    replace_with_copy(second)
+    map_zeros_over(second)
     first[1], second[2] = 2, 3
-    assert (first[:3].tolist(), second[:3].tolist()) == ([1, 2, 0], [1, 0, 3])
+    assert (first[:3].tolist(), second[:3].tolist()) == ([1, 2, 0], [0, 0, 3])
 
 
 def test_a_region_ends_with_its_arrays():

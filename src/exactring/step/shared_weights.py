@@ -18,7 +18,7 @@ from exactring.collective.plan import RingPlan
 from exactring.step.context import RingContext
 from exactring.transport.frames import FrameKey, Kind
 from exactring.transport.link_io import NO_PAYLOAD
-from exactring.transport.shared_memory import map_region_over, open_region, replace_with_copy
+from exactring.transport.shared_memory import map_region_over, map_zeros_over, open_region
 
 _DIFFERENCES_ADDED = "differences added"
 
@@ -67,7 +67,7 @@ class SharedWeights:
     def stop_sharing(self) -> None:
         """Keep a private copy. Others may still be writing; the next check repairs that."""
         if self._is_shared:
-            replace_with_copy(self._context.weights.dense_pages)
+            self._context.weights.rebuild_dense_pages(map_zeros_over)
             self._is_shared = False
 
     def add_tasks(self, graph: Graph) -> None:

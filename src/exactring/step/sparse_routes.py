@@ -62,7 +62,11 @@ def choose_row_delivery(plan: RingPlan, layout: Layout) -> RowDelivery:
     slice_size = layout.global_batch_size * max(thread_counts) // sum(thread_counts)
     value_count = layout.parameter_count - layout.dense_parameter_count
     max_value_count = MAX_COPIED_VALUE_COUNT if len(thread_counts) <= MAX_COPY_COUNT else 0
-    if value_count > max_value_count and len(thread_counts) > 1 and slice_size <= MAX_FETCHING_SLICE_SIZE:
+    if (
+        value_count > max_value_count
+        and len(thread_counts) > 1
+        and slice_size <= MAX_FETCHING_SLICE_SIZE
+    ):
         return RowDelivery.FETCHED_ROWS
     return RowDelivery.DIFFERENCES
 

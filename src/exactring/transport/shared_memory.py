@@ -68,12 +68,10 @@ def map_region_over(pages: Bytes, descriptor: int) -> None:
     _map_fixed(pages, mmap.MAP_SHARED, descriptor)
 
 
-def replace_with_copy(pages: Bytes) -> None:
-    """Undo map_region_over, and keep the content in private memory."""
-    content = pages.copy()
+def map_zeros_over(pages: Bytes) -> None:
+    """Undo map_region_over: pages become private, and zero."""
     _map_fixed(pages, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1)
     _libc.madvise(pages.ctypes.data, len(pages), mmap.MADV_HUGEPAGE)  # a hint, which may fail
-    pages[:] = content
 
 
 def _map_fixed(pages: Bytes, flags: int, descriptor: int) -> None:

@@ -5,6 +5,7 @@ backward GEMM. Differences are added to both copies directly, so a step never re
 """
 
 import mmap
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -58,9 +59,7 @@ class ComputeWeights:
         padding = arrays.pop(2 * count + vector_count)
         self.forward_panels: list[Int32Array] = arrays[:count]
         self.backward_panels: list[Int32Array] = arrays[count : 2 * count][::-1]
-        # Deltas and first-layer inputs are signed, so the weights that they meet are unsigned.
-        for panels in (self.forward_panels[0], *self.backward_panels):
-            panels.view(np.uint8).fill(UNSIGNED_OFFSET)
+        self._add_unsigned_offsets()
         plain_arrays = arrays[2 * count :]
         self.biases: list[Int32Array] = plain_arrays[:count]
         self.output_weights: NDArray[np.int16] = plain_arrays[count]
@@ -93,6 +92,20 @@ class ComputeWeights:
             )
             start += len(previous)
 
+    def rebuild_dense_pages(self, zero_pages: Callable[[Bytes], None]) -> None:
+        """Read the dense chunks, call zero_pages(dense_pages), and write them again.
+
+        The two copies of each matrix then agree, also if another process changed only one so far.
+        get_chunks reads one copy, and set_chunks adds to both, so they rely on that.
+        """
+        chunk_indices = np.arange(self._layout.dense_chunk_count)
+        try:
+            compute_bytes = self.get_chunks(chunk_indices)
+        finally:  # without memory for the bytes, zero weights are still safe: they get repaired
+            zero_pages(self.dense_pages)
+            self._add_unsigned_offsets()
+        self.add_dense_differences(chunk_indices, compute_bytes)
+
     def add_dense_differences(self, chunk_indices: Int64Array, differences: Bytes) -> None:
         """Add differences to the compute bytes of those chunks, modulo 256."""
         if not add_to_chunks(self.storage, self.locations, chunk_indices, differences):
@@ -106,6 +119,11 @@ class ComputeWeights:
                 f"{len(rows)} embedding rows are unsorted, out of range, or do not match "
                 f"{len(values)} values"
             )
+
+    def _add_unsigned_offsets(self) -> None:
+        """Deltas and first-layer inputs are signed, so the weights that they meet are unsigned."""
+        for panels in (self.forward_panels[0], *self.backward_panels):
+            panels.view(np.uint8).fill(UNSIGNED_OFFSET)
 
     def _locate_chunks(self, plain_arrays: dict[Tensor, NDArray[Any]]) -> Int64Array:
         layout = self._layout
