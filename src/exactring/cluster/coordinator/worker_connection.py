@@ -36,7 +36,10 @@ class WorkerConnection:
         socket = web.WebSocketResponse(
             max_msg_size=MAX_MESSAGE_BYTES, compress=False, timeout=self._timeout_s
         )
-        await socket.prepare(request)
+        try:
+            await socket.prepare(request)
+        except ConnectionError as error:  # routine after an outage, so aiohttp must not log it
+            raise web.HTTPServiceUnavailable(text="the worker has closed the connection") from error
         reader = asyncio.create_task(self._read_messages(socket, deliver))
         writer = asyncio.create_task(self._write_frames(socket))
         try:

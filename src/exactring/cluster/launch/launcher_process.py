@@ -48,6 +48,9 @@ from exactring.resources import count_available_cores
 HOST = "127.0.0.1"
 PREDECESSOR_TIMEOUT_S = 30.0  # for a killed cluster of 1,000 processes to release its locks
 MAX_CRASH_COUNT = 8  # exceptions in a row right after a start, about 3 s of restarts
+# Beside many workers on each core, a coordinator of equal priority gets too little processor time.
+CROWDED_WORKERS_PER_CORE = 4
+CROWDED_NICENESS = 10
 _logger = logging.getLogger("exactring.launcher")
 
 
@@ -144,6 +147,8 @@ class Launcher:
     def _run_worker(self, settings: WorkerSettings) -> int:
         self._close_locks()
         self._listener.close()
+        if self._settings.worker_count > CROWDED_WORKERS_PER_CORE * count_available_cores():
+            os.nice(CROWDED_NICENESS)
         return run_named_worker(self._worker_main, settings, _report_error)
 
     def _close_locks(self) -> None:

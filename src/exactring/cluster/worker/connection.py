@@ -25,7 +25,9 @@ CONNECT_TIMEOUT = 0.4  # may double after each timeout, up to MAX_CONNECT_TIMEOU
 MAX_CONNECT_TIMEOUT = 4
 REPLACEMENT_DELAY = 0.2  # for a leader that accepts connections again to resume the old one
 HANDSHAKE_COST_S = 0.002  # the coordinator's processor time for one TLS connection, rounded up
-SMALL_RING_SIZE = 256
+# Added to the connect timeout for each worker. An attempt that gives up in the coordinator's queue
+# still costs it a handshake, and so makes the others time out too.
+QUEUE_TIME_S = 0.01
 
 _logger = logging.getLogger(__name__)
 
@@ -75,9 +77,9 @@ class _Dialer:
                 try:
                     return url, await self._open_socket(url, timeouts[url])
                 except (aiohttp.ClientError, OSError) as error:
-                    # In a small cluster, a timeout means a paused coordinator, not a busy one.
-                    may_be_busy = len(urls) == 1 or not 0 < self._get_ring_size() <= SMALL_RING_SIZE
-                    if isinstance(error, TimeoutError) and may_be_busy:
+                    # A longer wait for a paused coordinator would delay the failover of a ring.
+                    may_wait_longer = len(urls) == 1 or not self._get_ring_size()
+                    if isinstance(error, TimeoutError) and may_wait_longer:
                         timeouts[url] = min(2 * timeouts[url], MAX_CONNECT_TIMEOUT)
                     self._log_problem(url, error)
             round_count += 1
@@ -91,7 +93,8 @@ class _Dialer:
 
     async def _open_socket(self, url: str, timeout: float) -> Socket:
         resources = self._resources
-        async with asyncio.timeout(timeout * resources.failure_timeout_s):
+        queue_time_s = QUEUE_TIME_S * self._get_ring_size()
+        async with asyncio.timeout(timeout * resources.failure_timeout_s + queue_time_s):
             return await self._session.ws_connect(
                 url + protocol.WORKER_PATH,
                 ssl=resources.tls.client if resources.tls else True,
