@@ -52,7 +52,7 @@ class Result(NamedTuple):
     sums: Int64Array
     member_values: Int64Array  # the review's table for all workers
     own_values: Int64Array  # this worker's row of its other table
-    chunk_values: Int64Array  # one per chunk, if requested
+    chunk_values: Int64Array  # one per copied chunk, if requested
     digest: WeightsDigest
 
 
@@ -187,7 +187,9 @@ class SummaryTree:
             return _ResultMessage(*fields, b"", "", ())
         chunk_rows = _order_rows(chunk_table, layout.chunk_count, "chunk")
         digest = combine_digests(layout, np.ascontiguousarray(chunk_rows[:, 1:]).view(np.uint8))
-        chunk_values = chunk_rows[:, 0].tobytes() if shares_chunk_values else b""
+        chunk_values = chunk_rows[
+            : self._context.copied_chunk_count * shares_chunk_values, 0
+        ].tobytes()
         return _ResultMessage(*fields, chunk_values, *digest)
 
     def _receive_result(self, inputs: list[Bytes]) -> None:

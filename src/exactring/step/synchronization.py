@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from exactring import failpoints
-from exactring.codec.checksums import checksum_chunks
+from exactring.codec.checksums import checksum_bytes, checksum_chunks
 from exactring.codec.packing import MalformedFrame
 from exactring.collective.dataflow import Graph
 from exactring.collective.routes import Mask, list_peers
@@ -20,6 +20,7 @@ from exactring.transport.frames import FrameKey, Kind
 
 _SEGMENT_BYTES = 1 << 20
 _CHUNKS_PER_TASK = 8
+_PAGE_BYTES_PER_TASK = 4 << 20
 _NO_VALUES = np.empty(0, np.int64)
 
 
@@ -32,23 +33,65 @@ class Synchronizer:
         self.payload_limits: dict[tuple[int, int], int] = {
             (Kind.REPAIR, segment.item): _SEGMENT_BYTES for segment in self._segments
         }
-        self._own_checksums = np.zeros(layout.chunk_count, np.int64)
+        self._own_checksums = np.zeros(context.copied_chunk_count, np.int64)
         self._state_checksums = np.zeros(layout.chunk_count, np.int64)
+        self._computes = np.array([member.computes for member in context.plan.members])
         self._is_synchronized = False
 
     def synchronize(self, step: int) -> WeightsDigest:
-        result = self._compare_checksums(step)
-        computes = np.array([member.computes for member in self._context.plan.members])
-        is_stale = computes & (result.member_values[:, 0] != result.chunk_values.sum())
+        if self._is_synchronized:
+            return self._verify_weights(step)
+        result, is_stale = self._compare_checksums(step)
         if is_stale.any():
-            if self._is_synchronized:
-                # Repairing now would hide that gradients came from wrong weights.
-                raise ChecksumError(
-                    f"after step {step}, the compute weights of ranks "
-                    f"{np.flatnonzero(is_stale).tolist()} differ from the holders' state"
-                )
             self._repair_weights(step, is_stale, result.chunk_values)
         self._is_synchronized = True
+        return result.digest
+
+    def _verify_weights(self, step: int) -> WeightsDigest:
+        """Check during a generation, when a repair would hide that gradients were wrong.
+
+        Reading a dense chunk back takes a transposition, so the workers compare their dense pages
+        as they are, and each reads only its share of the dense chunks.
+        """
+        context, graph = self._context, Graph()
+        dense_count, copy_count = context.layout.dense_chunk_count, int(self._computes.sum())
+        share = np.arange(self._computes[: context.rank].sum(), dense_count, copy_count)
+        own_chunks = np.append(share, np.arange(dense_count, context.copied_chunk_count))
+        self._add_inspections(graph, own_chunks)
+        pages, page_checksums = context.weights.dense_pages, []
+
+        def inspect_pages(start: int, _: list[Any]) -> None:
+            page_checksums.append(
+                checksum_bytes(pages[start : start + _PAGE_BYTES_PER_TASK], start)
+            )
+
+        if context.computes and copy_count > 1:
+            for start in range(0, len(pages), _PAGE_BYTES_PER_TASK):
+                graph.add_task(functools.partial(inspect_pages, start), ())
+
+        def summarize() -> Summary:
+            expected = self._state_checksums.copy()
+            expected[dense_count:] *= copy_count
+            balance = np.append(self._own_checksums, -expected).sum(keepdims=True)
+            checksum = np.array(page_checksums, np.uint64).sum(keepdims=True).view(np.int64)
+            return Summary(balance, checksum, self._state_checksums)
+
+        def list_deviating_ranks(checksums: Int64Array) -> tuple[Int64Array, Int64Array]:
+            values, counts = np.unique(checksums[self._computes], return_counts=True)
+            deviates = self._computes & (checksums[:, 0] != values[counts.argmax()])
+            return np.argwhere(deviates), checksums[:, :0]
+
+        self._tree.add_tasks(
+            graph, summarize, shares_chunk_values=False, review=list_deviating_ranks
+        )
+        context.dataflow.run(step, graph)
+        result = self._tree.take_result()
+        if result.sums[0] or len(result.member_values):
+            ranks = np.flatnonzero(self._compare_checksums(step)[1]).tolist()
+            raise ChecksumError(
+                f"after step {step}, the compute weights of ranks "
+                f"{ranks or result.member_values[:, 0].tolist()} differ from the holders' state"
+            )
         return result.digest
 
     def _run_collective(self, step: int, graph: Graph, summarize: Callable[[], Summary]) -> Result:
@@ -56,24 +99,31 @@ class Synchronizer:
         self._context.dataflow.run(step, graph)
         return self._tree.take_result()
 
-    def _compare_checksums(self, step: int) -> Result:
-        context, graph = self._context, Graph()
-        own_chunks = np.arange(context.copied_chunk_count if context.computes else 0)
+    def _add_inspections(self, graph: Graph, own_chunks: Int64Array) -> None:
+        """Add the tasks that checksum the reported state, and own_chunks of the compute weights."""
+        context = self._context
+        self._own_checksums.fill(0)
         for run, indices in (
             (self._inspect_state, context.reported_chunks),
-            (self._inspect_weights, own_chunks),
+            (self._inspect_weights, own_chunks if context.computes else _NO_VALUES),
         ):
             for start in range(0, len(indices), _CHUNKS_PER_TASK):
                 graph.add_task(
                     functools.partial(run, indices[start : start + _CHUNKS_PER_TASK]), ()
                 )
 
+    def _compare_checksums(self, step: int) -> tuple[Result, Mask]:
+        """Return the state's checksums and digest, and for each rank whether its weights differ."""
+        graph = Graph()
+        self._add_inspections(graph, np.arange(self._context.copied_chunk_count))
+
         def summarize() -> Summary:
             return Summary(
                 _NO_VALUES, self._own_checksums.sum(keepdims=True), self._state_checksums
             )
 
-        return self._run_collective(step, graph, summarize)
+        result = self._run_collective(step, graph, summarize)
+        return result, self._computes & (result.member_values[:, 0] != result.chunk_values.sum())
 
     def _compute_checksums(self, chunk_indices: Int64Array, compute_bytes: Bytes) -> Int64Array:
         return checksum_chunks(
