@@ -1,8 +1,7 @@
 """Time what one failure costs a running job, and goodput under periodic kills.
 
 Recovery time runs from the fault to the end of the first step on the new ring. The scenario
-`membership` crashes, adds and removes whole machines; `changes --url URL` prints the same table for
-a cluster that someone else runs.
+`membership` crashes, adds and removes whole machines.
 """
 
 import argparse
@@ -19,6 +18,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from benchmarks import observation
+from benchmarks.generation_changes import print_changes
 from benchmarks.observation import read_events, wait_until
 from benchmarks.workloads import WORKLOADS, get_workload, write_job_file
 from exactring.cluster.client import CoordinatorClient
@@ -203,36 +203,6 @@ def measure_leader_loss(job_path: Path, options: argparse.Namespace) -> None:
         print_times("from a restart to the end of its first step", restart_times_s)
 
 
-def print_changes(client: CoordinatorClient) -> None:
-    """Print the cost of each generation change so far.
-
-    The stop runs from the old generation's end to the end of the new one's first step, less one
-    median step. On average half a step that was in flight is lost as well.
-    """
-    saves = read_events(client, "saved")
-    step_s = statistics.median(value for save in saves for value in save["step_durations_s"])
-    print(f"median step {step_s:.3f} s\n| At | Reason | Machines | To plan | Stop | Prepared in |")
-    print("|---|---|---|---|---|---|")
-    events = [json.loads(line) for line in client.read_events().splitlines()]
-    latest: dict[str, observation.Event] = {}
-    ended = None
-    for event in events:
-        latest[event["event"]] = event
-        if event["event"] == "generation_ended":
-            ended = ended or event
-        elif event["event"] == "training_resumed" and ended:
-            started, preparation_text = latest["generation_started"], ""
-            if finished := latest.pop("preparation_finished", None):
-                preparation_s = finished["time"] - latest["preparation_started"]["time"]
-                preparation_text = f"{preparation_s:.1f} s"
-            print(
-                f"| {ended['time'] - events[0]['time']:.0f} s | {ended['reason']} "
-                f"| {started['machine_count']} | {started['time'] - ended['time']:.2f} s "
-                f"| {event['time'] - ended['time'] - step_s:.2f} s | {preparation_text} |"
-            )
-            ended = None
-
-
 def measure_membership_changes(job_path: Path, options: argparse.Namespace) -> None:
     """Crash a machine and start it again, then make it leave and join, options.trials times."""
     credentials, (port,) = observation.create_credentials(job_path.parent), find_free_ports(1)
@@ -268,18 +238,14 @@ def measure_membership_changes(job_path: Path, options: argparse.Namespace) -> N
             wait_for_machines(options.machines - 1)
             machines[index] = start_machine(f"machine-{index}")
             wait_for_machines(options.machines)
-        wait_until(lambda: any(save["step_durations_s"] for save in read_events(client, "saved")))
         print_changes(client)
 
 
 def is_placement_final(client: CoordinatorClient) -> bool:
-    """Return whether the newest generation has saved, and prepares no successor."""
+    """Return whether the newest generation has trained for a while, and prepares no successor."""
     started_unix_s = read_events(client, "generation_started")[-1]["time"]
-    has_saved = bool(read_events(client, "saved", started_unix_s))
     is_settled = time.time() > started_unix_s + 2 * SETTLED_AFTER_S
-    return (
-        has_saved and is_settled and not read_events(client, "preparation_started", started_unix_s)
-    )
+    return is_settled and not read_events(client, "preparation_started", started_unix_s)
 
 
 SCENARIOS = {
@@ -295,9 +261,7 @@ SCENARIOS = {
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", choices=[*SCENARIOS, "changes"])
-    parser.add_argument("--url", help="of the coordinator, for the scenario changes")
-    parser.add_argument("--credentials", type=Path, help="for the scenario changes")
+    parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--workload", choices=WORKLOADS, default="5m")
     parser.add_argument("--batch-size", type=int)
     parser.add_argument("--workers", type=int, default=64)
@@ -306,9 +270,6 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3, help="of the goodput scenario, 3 min each")
     parser.add_argument("--keep", action="store_true", help="keep the run directory and its logs")
     options = parser.parse_args()
-    if options.scenario == "changes":
-        print_changes(CoordinatorClient(options.url, options.credentials))
-        return
     with contextlib.ExitStack() as stack:
         if options.keep:
             print(name := tempfile.mkdtemp())

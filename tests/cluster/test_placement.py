@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from exactring.cluster.control.placement import place_on_workers
+from exactring.cluster.control.placement import defer_moves, place_on_workers
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
 from exactring.collective.plan import RingMember, RingPlan
@@ -39,7 +39,7 @@ def test_holders_are_on_distinct_machines_and_stay(seed):
     assert {len(set(row)) for row in machines[holders].tolist()} == {min(3, len(set(machines)))}
     held = list_held(holders, len(members))
     again = list_held(place_on_workers(LAYOUT, members, held, {}, RunOptions()), len(members))
-    assert sum(len(new - old) for new, old in zip(again, held, strict=True)) <= holders.size // 50
+    assert again == held
 
 
 def test_losing_one_of_sixteen_machines_moves_few_chunks():
@@ -73,3 +73,70 @@ def test_all_workers_of_a_machine_share_its_dense_traffic(rank):
     peers = np.array([hops.peers[: LAYOUT.dense_chunk_count] for hops in routes.reduce.outgoing])
     remote_count = np.count_nonzero((peers != NO_PEER) & (peers // 8 != rank // 8))
     assert remote_count <= 1.5 * LAYOUT.dense_chunk_count / 8
+
+
+def place_again(members, held):
+    return place_on_workers(LAYOUT, members, held, {}, RunOptions())
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_placement_after_any_change_is_balanced_and_stays(seed):
+    random = np.random.default_rng(seed)
+    everyone = build_members(random.integers(1, 4, 12))
+    chunks_by_member = {}
+    for _ in range(6):
+        members = [member for member in everyone if random.random() < 0.8]
+        holders = place_again(members, [chunks_by_member.get(member, ()) for member in members])
+        held = list_held(holders, len(members))
+        assert list_held(place_again(members, held), len(members)) == held
+        machines = np.array([member.machine for member in members])
+        for rows in (holders, holders[:, :1]):
+            loads = np.unique(machines[rows[LAYOUT.dense_chunk_count :]], return_counts=True)[1]
+            assert loads.max() <= loads.mean() + 2 * rows.shape[1]
+        chunks_by_member = dict(zip(members, held, strict=True))
+
+
+def test_dense_chunks_are_spread_over_more_machines_than_chunks():
+    holders = place_fresh(build_members([1] * 512))[: LAYOUT.dense_chunk_count]
+    assert len(np.unique(holders)) == holders.size
+
+
+def test_embedding_chunks_of_one_owner_have_the_same_replicas():
+    holders = place_fresh(build_members([4] * 8))[LAYOUT.dense_chunk_count :]
+    counts = np.sort(np.unique(holders, axis=0, return_counts=True)[1])
+    assert counts[-32:].sum() >= 0.95 * len(holders)  # the rest balances the workers
+
+
+def test_a_machine_that_returns_before_the_rebuild_is_the_only_one_that_copies():
+    members = build_members([1] * 16)
+    held = list_held(place_fresh(members), 16)
+    survivors, survivor_chunks = members[:5] + members[6:], held[:5] + held[6:]
+    target = place_again(survivors, survivor_chunks)
+    interim = list_held(defer_moves(LAYOUT, target, survivors, survivor_chunks, 0), 15)
+    interim.insert(5, set())
+    gains = [
+        new - old
+        for new, old in zip(list_held(place_again(members, interim), 16), interim, strict=True)
+    ]
+    embedding_gains = [{c for c in gain if c >= LAYOUT.dense_chunk_count} for gain in gains]
+    assert [rank for rank, gain in enumerate(embedding_gains) if gain] == [5]
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_deferred_moves_copy_only_what_a_save_needs(seed):
+    random = np.random.default_rng(seed)
+    everyone = build_members(random.integers(1, 4, 10))
+    held = list_held(place_fresh(everyone), len(everyone))
+    ranks = np.delete(np.arange(len(everyone)), random.choice(len(everyone), 2))
+    members, held = [everyone[rank] for rank in ranks], [held[rank] for rank in ranks]
+    target = place_again(members, held)
+    assert defer_moves(LAYOUT, target, members, held, 1e12) is target
+    holders = defer_moves(LAYOUT, target, members, held, 0)
+    dense_count = LAYOUT.dense_chunk_count
+    np.testing.assert_array_equal(holders[:dense_count], target[:dense_count])
+    for chunk, row in enumerate(holders[dense_count:].tolist(), start=dense_count):
+        present = [rank for rank in row if rank != NO_PEER]
+        assert row[: len(present)] == present
+        assert len({members[rank].machine for rank in present}) == len(present) >= 2
+        copy_count = sum(chunk in chunks for chunks in held)
+        assert sum(chunk not in held[rank] for rank in present) == max(0, 2 - copy_count)

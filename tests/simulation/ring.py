@@ -70,7 +70,7 @@ class Ring:
                     self._save(is_last)
 
     def _waits_for_publication(self):
-        if self._plan.waits_for_first_save and self._step == self._plan.step:
+        if self._plan.first_save == "blocking" and self._step == self._plan.step:
             return True
         return self._step > 0 and self._step % self._plan.archive_interval == 0
 
@@ -82,7 +82,8 @@ class Ring:
             for worker in self._workers:
                 worker.chunks = set(worker.list_held_chunks())
             self._is_synchronized = True
-            self._save(self._step >= self._plan.last_step)
+            if self._plan.first_save != "skipped":
+                self._save(self._step >= self._plan.last_step)
 
     def _apply_step(self):
         """All holders apply the step, and only some finish it: the others are left pending."""

@@ -18,6 +18,8 @@ ENTRIES_PER_PAGE = 2000
 MAX_EPOCH = 1 << 30  # a generation number is its epoch times 2**32, and must fit 63 bits
 
 Positive = Annotated[int, Meta(ge=1, le=1 << 20)]
+# How a generation saves the step at which it starts. "blocking" trains only once that is published.
+FirstSave = Literal["background", "blocking", "skipped"]
 
 
 class Message(Struct, frozen=True, kw_only=True, tag=True):
@@ -153,7 +155,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     step: int
     entry: LedgerEntry | None  # of step; None if step 0 has never been computed
     last_step: int
-    waits_for_first_save: bool  # train only once the save of step is published
+    first_save: FirstSave
     archive_interval: int
     save_interval_s: float | None
     failure_timeout_s: float

@@ -1,13 +1,13 @@
 """When a running generation is prepared for its successor, and which joiners enter that."""
 
 import itertools
+from collections.abc import Collection
 
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.generation import Generation
 from exactring.cluster.control.preparation import Preparation
 from exactring.cluster.control.roster import Roster, Worker
-from exactring.job.arrays import Int32Array
 
 
 class Admission:
@@ -17,9 +17,9 @@ class Admission:
         self._context, self._roster = context, roster
         self._numbers = itertools.count()
         self._running: Preparation | None = None
-        self._passed: Preparation | None = None  # finished, and all its joiners have passed
-        # A joiner of these machines was lost during its probation. So that a crash loop delays
-        # nobody else, they are prepared only when there is no other work.
+        self._passed: Preparation | None = None  # finished, without the joiners that failed
+        # A joiner of these machines failed its probation or was lost during it. So that a crash
+        # loop delays nobody else, they are prepared only when there is no other work.
         self._unstable_machines: set[str] = set()
 
     def receive_report(self, worker: Worker, report: protocol.Prepared) -> None:
@@ -36,12 +36,11 @@ class Admission:
         joiners = [worker for worker in workers if worker not in generation.ranks]
         stable = [w for w in joiners if w.hello.machine.name not in self._unstable_machines]
         if current := self._running or self._passed:
-            lost = set(current.joiners).difference(joiners)
-            self._unstable_machines.update(worker.hello.machine.name for worker in lost)
             # A machine that comes back takes its lost replicas, so no other needs to copy them.
-            if lost or (may_start and stable and not current.joiners):
+            if may_start and stable and not current.joiners:
                 self.cancel_preparation()
-            elif self._running and self._running.is_finished:
+            self._remove_joiners(current, set(current.joiners).difference(joiners))
+            if self._running and self._running.is_finished:
                 self._finish_preparation(self._running)
         elif may_start and (joiners or generation.has_deferred_moves):
             joiners = stable if stable or generation.has_deferred_moves else joiners
@@ -62,26 +61,28 @@ class Admission:
     def list_admitted_joiners(self) -> list[Worker]:
         return self._passed.joiners if self._passed else []
 
-    def take_placement(self, workers: list[Worker]) -> Int32Array | None:
-        """Return the prepared holders, if the next generation has the workers that they are for."""
+    def take_prepared_chunks(self) -> dict[Worker, list[int]]:
+        """Return the chunks that each worker has prepared to hold in the next generation."""
         passed, self._passed = self._passed, None
-        return passed.holders if passed and passed.workers == workers else None
+        return passed.held_chunks if passed else {}
+
+    def _remove_joiners(self, preparation: Preparation, joiners: Collection[Worker]) -> None:
+        """The other joiners go on: in a large cluster, every batch may lose some."""
+        if joiners:
+            self._unstable_machines.update(joiner.hello.machine.name for joiner in joiners)
+            preparation.remove_joiners(joiners)
+            if not preparation.joiners:
+                self.cancel_preparation()
 
     def _finish_preparation(self, preparation: Preparation) -> None:
-        problems = {
-            joiner: problem
-            for joiner in preparation.joiners
-            if (problem := preparation.find_probation_problem(joiner))
-        }
-        for joiner, problem in problems.items():
-            machine = self._roster.get_machine(joiner)
-            self._roster.quarantine(machine, f"it failed its probation: {problem}")
-        if problems:
-            self._unstable_machines.update(joiner.hello.machine.name for joiner in problems)
-            self.cancel_preparation()
-        else:
+        failed = set()
+        for joiner in preparation.joiners:
+            if problem := preparation.find_probation_problem(joiner):
+                failed.add(joiner)
+                machine = self._roster.get_machine(joiner)
+                self._roster.quarantine(machine, f"it failed its probation: {problem}")
+        self._unstable_machines -= {joiner.hello.machine.name for joiner in preparation.joiners}
+        self._remove_joiners(preparation, failed)
+        if self._running:
             self._running, self._passed = None, preparation
-            self._unstable_machines.difference_update(
-                joiner.hello.machine.name for joiner in preparation.joiners
-            )
             self._context.log("preparation_finished", joiner_count=len(preparation.joiners))

@@ -1,5 +1,7 @@
 """One running generation: its plan, its start and its adoption by a new leader."""
 
+from collections.abc import Mapping
+
 import msgspec
 import numpy as np
 
@@ -46,9 +48,6 @@ class Generation:
         self.started_at_s = context.now_s
         self.job: Job = publisher.latest.job if publisher.latest else context.run.job
         self.members = describe_members(workers)
-        machine_count = len({member.machine for member in self.members})
-        timeout_factor = max(1.0, machine_count / LARGE_CLUSTER_MACHINE_COUNT)
-        self.link_timeout_s = timeout_factor * context.timeout_s
         self.plan: protocol.Plan | None = None  # set by start or adopt
         self.has_deferred_moves = False  # the holders are not yet those of a balanced placement
         self.is_training = False
@@ -72,15 +71,15 @@ class Generation:
         self,
         point: RestorePoint,
         last_step: int,
-        waits_for_first_save: bool,
-        prepared_holders: Int32Array | None,
+        first_save: protocol.FirstSave,
+        prepared_chunks: Mapping[Worker, list[int]],
     ) -> None:
-        """Send the plan. prepared_holders is the placement that the workers have prefetched."""
-        holders = self._place_chunks(point) if prepared_holders is None else prepared_holders
+        """Send the plan. prepared_chunks has the chunks that workers have prepared to hold."""
+        holders = self._place_chunks(point, prepared_chunks)
         self.held_chunks += list_held_chunks(holders, len(self.workers))
         self.uses_memory = any(point.in_memory)
         self.saves.checked_step = min(point.step, len(self._ledger.entries) - 1)
-        self.plan = self._build_plan(point.step, last_step, waits_for_first_save, holders)
+        self.plan = self._build_plan(point.step, last_step, first_save, holders)
         plan = protocol.encode_message(self.plan)
         planner, starts = self._create_fetch_planner(point), []
         for rank, worker in enumerate(self.workers):
@@ -106,7 +105,7 @@ class Generation:
             holders = holders.reshape(self._context.layout.chunk_count, replica_count)
         except (msgspec.DecodeError, ValueError):
             return False
-        expected = self._build_plan(plan.step, last_step, plan.waits_for_first_save, holders)
+        expected = self._build_plan(plan.step, last_step, plan.first_save, holders)
         are_ranks_valid = (
             NO_PEER <= holders.min() <= holders.max() < len(self.members)
             and holders[:, :MIN_HOLDER_COUNT].min() >= 0
@@ -137,14 +136,21 @@ class Generation:
             self.is_complete = saved.is_last
             self.slow_machines = saved.timings.slow_machines if saved.timings else []
 
-    def _place_chunks(self, point: RestorePoint) -> Int32Array:
+    def _place_chunks(
+        self, point: RestorePoint, prepared_chunks: Mapping[Worker, list[int]]
+    ) -> Int32Array:
         context, options = self._context, self._context.run.options
         layout, members = context.layout, self.members
-        target = place_on_workers(layout, members, point.in_memory, point.on_disk, options)
+        preferred = available = point.in_memory
+        if prepared_chunks:
+            pairs = list(zip(self.workers, point.in_memory, strict=True))
+            preferred = [frozenset(prepared_chunks.get(worker, held)) for worker, held in pairs]
+            available = [held.union(prepared_chunks.get(worker, ())) for worker, held in pairs]
+        target = place_on_workers(layout, members, preferred, point.on_disk, options)
         if options.replicas == "all":
             return target
         max_byte_count = BLOCKING_BYTES_PER_TIMEOUT_S * context.timeout_s
-        holders = defer_moves(layout, target, members, point.in_memory, max_byte_count)
+        holders = defer_moves(layout, target, members, available, max_byte_count)
         self.has_deferred_moves = not np.array_equal(holders, target)
         return holders
 
@@ -159,7 +165,7 @@ class Generation:
         return planner
 
     def _build_plan(
-        self, step: int, last_step: int, waits_for_first_save: bool, holders: Int32Array
+        self, step: int, last_step: int, first_save: protocol.FirstSave, holders: Int32Array
     ) -> protocol.Plan:
         run, entries = self._context.run, self._ledger.entries
         return protocol.Plan(
@@ -175,15 +181,20 @@ class Generation:
             step=step,
             entry=entries[step] if step < len(entries) else None,
             last_step=last_step,
-            waits_for_first_save=waits_for_first_save,
+            first_save=first_save,
             archive_interval=get_archive_interval(self._context, self.job),
             save_interval_s=run.options.save_interval_s,
-            failure_timeout_s=self.link_timeout_s,
+            failure_timeout_s=compute_link_timeout_s(self._context, self.members),
         )
 
     def _broadcast(self, message: protocol.CoordinatorMessage) -> None:
         for worker in self.workers:
             self._context.send(worker.connection_id, message)
+
+
+def compute_link_timeout_s(context: Context, members: list[Member]) -> float:
+    machine_count = len({member.machine for member in members})
+    return context.timeout_s * max(1.0, machine_count / LARGE_CLUSTER_MACHINE_COUNT)
 
 
 def describe_members(workers: list[Worker]) -> list[Member]:

@@ -13,7 +13,7 @@ from exactring.cluster.control.publisher import Publisher
 from exactring.cluster.control.recovery_timers import RecoveryTimers
 from exactring.cluster.control.restore import RestorePoint, choose_restore_point
 from exactring.cluster.control.roster import Machine, Roster, Worker
-from exactring.cluster.control.saves import StateDivergedError
+from exactring.cluster.control.saves import StateDivergedError, get_archive_interval
 from exactring.cluster.control.survey import Survey
 from exactring.cluster.protocol import GenerationFailed, MemoryState
 from exactring.cluster.record import Failure
@@ -42,6 +42,7 @@ class Recovery:
         self._number = context.epoch << 32
         self._previous: Generation | None = None
         self._abandoned_save_count = 0
+        self._are_listings_outdated = False  # a generation may have changed the machines' disks
         self._may_adopt = publisher.latest is not None
 
     def receive(self, worker: Worker, message: protocol.GenerationMessage) -> None:
@@ -96,14 +97,13 @@ class Recovery:
         self._admission.end_generation()
         if generation.save_count:
             self._abandoned_save_count = 0
-        elif generation.is_training:
+        elif generation.is_training and (generation.saves.is_saving or _saves_at_start(generation)):
             self._abandoned_save_count += 1
         self._previous, self.generation, self.recovery_reason = generation, None, reason
         self._number = max(self._number + 1, self._context.epoch << 32)
         self._survey.clear_answers()
         self._roster.largest_ring_size = len(generation.workers)
-        for machine in self._roster.machines.values():
-            machine.is_stale = True
+        self._are_listings_outdated = True
 
     def _adopt_generation(self, usable: list[Machine], workers: list[Worker]) -> None:
         """Let an earlier leader's generation train on, if exactly its workers are here."""
@@ -170,16 +170,24 @@ class Recovery:
             self._admission.cancel_preparation()
 
     def _prepare_successor(self, generation: Generation, workers: list[Worker]) -> None:
-        """Admit in batches, and only after a save, so that a flapping worker is harmless."""
-        has_saved = generation.save_count > 0 or bool(self._publisher.missing_machines)
-        may_start = (generation.is_training or has_saved) and self._timers.is_join_due(generation)
-        if self._admission.advance_preparation(generation, workers, may_start) and has_saved:
+        """Admit in batches, and only between saves, so that a flapping worker is harmless."""
+        is_blocked = bool(self._publisher.missing_machines)  # no save can be published
+        may_start = (generation.is_training or is_blocked) and self._timers.is_join_due(generation)
+        is_prepared = self._admission.advance_preparation(generation, workers, may_start)
+        has_saved = generation.save_count > 0 or not _saves_at_start(generation)
+        if is_prepared and (is_blocked or (has_saved and not generation.saves.is_saving)):
             has_joiners = bool(self._admission.list_admitted_joiners())
             self.end_generation("workers joined" if has_joiners else "chunks were moved")
 
     def _start_generation(self, usable: list[Machine], workers: list[Worker]) -> None:
         survey = self._survey
-        if self._resume_from_memory(usable, workers) or not self._is_settled(len(workers)):
+        if self._resume_from_memory(usable, workers):
+            return
+        if self._are_listings_outdated:
+            self._are_listings_outdated = False
+            for machine in self._roster.machines.values():
+                machine.is_stale = True
+        if not self._is_settled(len(workers)):
             return
         self.pause_reason = find_shortage(self._context, usable)
         if self.pause_reason:
@@ -292,9 +300,11 @@ class Recovery:
             return
         generation = Generation(self._context, self._publisher, self._ledger, self._number, workers)
         last_step = point.step if self.is_stop_requested else max(point.step, self._get_last_step())
-        waits_for_first_save = self._abandoned_save_count >= MAX_ABANDONED_SAVES
-        holders = self._admission.take_placement(workers)
-        generation.start(point, last_step, waits_for_first_save, holders)
+        prepared_chunks = self._admission.take_prepared_chunks()
+        if not point.count_memory_copies(self._context.layout.chunk_count):
+            prepared_chunks = {}  # a prefetched chunk needs a holder for its last changes
+        first_save = self._choose_first_save(generation, point, last_step, bool(prepared_chunks))
+        generation.start(point, last_step, first_save, prepared_chunks)
         self.generation, self.has_started = generation, True
         self._survey.trusts_memory = True
         self._timers.reset_missing_chunk_timeout()
@@ -304,6 +314,27 @@ class Recovery:
             machine_count=len({member.machine for member in generation.members}),
             source="memory" if generation.uses_memory else "disk" if point.step else "initial",
         )
+
+    def _choose_first_save(
+        self, generation: Generation, point: RestorePoint, last_step: int, is_prepared: bool
+    ) -> protocol.FirstSave:
+        """A prepared change loses no copy, so the saves can keep their schedule.
+
+        The previous generation must have saved: at least every second one then does.
+        """
+        if self._abandoned_save_count >= MAX_ABANDONED_SAVES:
+            return "blocking"
+        previous, latest = self._previous, self._publisher.latest
+        if not (is_prepared and previous and previous.save_count and latest):
+            return "background"
+        is_archive = point.step % get_archive_interval(self._context, generation.job) == 0
+        is_ordinary_step = latest.record.step <= point.step < last_step and not is_archive
+        has_all_members = all(worker in generation.ranks for worker in previous.workers)
+        return "skipped" if is_ordinary_step and has_all_members else "background"
+
+
+def _saves_at_start(generation: Generation) -> bool:
+    return generation.plan is not None and generation.plan.first_save != "skipped"
 
 
 def _restrict_machines(machines: list[Machine], workers: set[Worker]) -> list[Machine]:

@@ -99,6 +99,10 @@ class FetchPlanner:
         for chunk in chunks:
             self._sources.setdefault(chunk, []).append(source)
 
+    def count_largest_load(self) -> int:
+        """Return the most chunks that the planned fetches take from one machine."""
+        return max(self._loads.values(), default=0)
+
     def list_sources(self, chunk: int) -> list[Source]:
         return self._sources.get(chunk, [])
 

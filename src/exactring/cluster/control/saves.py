@@ -73,6 +73,11 @@ class SaveCollector:
         """Ignore the saves up to published_step, which an earlier leader has published."""
         self.checked_step, self._submitted_order = published_step, (published_step, False)
 
+    @property
+    def is_saving(self) -> bool:
+        """Some worker has reported a save that is not published yet."""
+        return bool(self._save.reports) or self._submitted is not None
+
     def list_unwritten_steps(self) -> list[int]:
         """Return the recent saves whose slowest holders are still writing."""
         return [step for step, ranks in self._unwritten_ranks.items() if ranks]

@@ -24,7 +24,7 @@ _SAMPLED_RECORD_COUNT = 16
 _STEP_MEMORY_BYTES = 128 << 20  # for a step's frames and buffers, and for thread stacks
 _MAX_PEER_COUNT = 192
 _SPARE_DESCRIPTOR_COUNT = 16  # for files, pollers and chunk requests
-_MAX_PARALLEL_PROBES = 16
+_MAX_PARALLEL_PROBES = 64
 
 
 class ProbationError(Exception):

@@ -74,6 +74,12 @@ class Saver:
         self._lock = threading.Lock()
         cancellation.add_callback(self._is_published.set)
 
+    def continue_schedule(self, previous: "Saver") -> None:
+        """Vote as previous would have, until this generation's first save."""
+        self.started_at_s = previous.published_started_at_s or previous.started_at_s
+        self._adaptive_interval_s = previous._adaptive_interval_s
+        self._min_interval_s = previous._min_interval_s
+
     def cast_vote(self) -> Vote:
         elapsed_s, vote = time.monotonic() - self.started_at_s, Vote(0)
         fixed_s = self._fixed_interval_s

@@ -85,11 +85,12 @@ class StepLoop:
             raise MismatchError(describe_mismatch(entries[-1], actual, names))
 
     def run_steps(self) -> None:
-        """Save the starting step, then train until the last step is published."""
+        """Save the starting step unless skipped, and train until the last step is published."""
         plan, step = self._plan, self._plan.step
         is_last = step >= plan.last_step
-        self._save(is_last)
-        if plan.waits_for_first_save:
+        if plan.first_save != "skipped":
+            self._save(is_last)
+        if plan.first_save == "blocking":
             self._saver.wait_until_published()
         started_at_s = time.monotonic()
         while not is_last:

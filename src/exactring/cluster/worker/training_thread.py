@@ -74,8 +74,10 @@ class TrainingThread:
     def start(self, start: protocol.Start, send: Send) -> None:
         self._cancel_generation()
         prefetch = self._preparation.prefetch if self._preparation else None
-        self.generation = generation = WorkerGeneration(self._resources, start, send, prefetch)
-        self._preparation = None
+        generation = WorkerGeneration(self._resources, start, send, prefetch)
+        if self.generation and start.memory_action != "discard":
+            generation.saver.continue_schedule(self.generation.saver)
+        self.generation, self._preparation = generation, None
         self._thread.submit(lambda: generation.run(self.endpoint, self._memory, self._get_engine))
 
     def send_entries(self, request: protocol.SendEntries, send: Send) -> None:
