@@ -68,11 +68,14 @@ class RingWorker:
         self.held_state.set_chunks(held)
         self.pool.run_tasks(lambda index: self.held_state.initialize_chunk(held[index]), len(held))
 
+    def build_ring(self, plan, rank):
+        parts = self.layout, self.weights, self.trainer, self.held_state, self.pool
+        return Ring(self.endpoint, plan, rank, *parts)
+
     def join(self, plan):
         if self.ring is not None:
             self.ring.close()
-        parts = self.layout, self.weights, self.trainer, self.held_state, self.pool
-        self.plan, self.ring = plan, Ring(self.endpoint, plan, self.rank, *parts)
+        self.plan, self.ring = plan, self.build_ring(plan, self.rank)
         self.computing_ranks = [rank for rank, member in enumerate(plan.members) if member.computes]
         self.fetched_step = None
         self.ring.connect()

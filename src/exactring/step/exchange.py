@@ -126,16 +126,20 @@ class Ring:
         """The time that the current or last collective has waited for other workers."""
         return self._dataflow.idle_seconds
 
-    def connect(self) -> None:
+    def list_peers(self) -> tuple[set[int], set[int]]:
+        """Return the ranks that send to this worker, and those to which it sends."""
         repair, chunk_count = self._context.routes.gather, self._context.copied_chunk_count
         sources = list_all_peers(repair.incoming, chunk_count) | self._dense_sources
         targets = list_all_peers(repair.outgoing, chunk_count) | self._dense_targets
         partners = {*self._tree.peers, *self._shared_weights.peers}
+        return (
+            {*sources, *partners, *self._ready_sources, *self._sparse.sources},
+            {*targets, *partners, *self._ready_targets, *self._sparse.targets},
+        )
+
+    def connect(self) -> None:
         with self._call_lock:
-            self._links.connect(
-                {*sources, *partners, *self._ready_sources, *self._sparse.sources},
-                {*targets, *partners, *self._ready_targets, *self._sparse.targets},
-            )
+            self._links.connect(*self.list_peers())
             self._dataflow.raise_error()
             self._dataflow.share_sockets(self._links.find_only_io_thread())
 

@@ -41,6 +41,7 @@ class Recovery:
         self.recovery_reason: str | None = None
         self._number = context.epoch << 32
         self._previous: Generation | None = None
+        self._proven_workers: set[Worker] = set()  # among those of the newest generation
         self._abandoned_save_count = 0
         self._are_listings_outdated = False  # a generation may have changed the machines' disks
         self._may_adopt = publisher.latest is not None
@@ -95,6 +96,8 @@ class Recovery:
         self._context.log("generation_ended", reason=reason)
         self._timers.record_generation_end(generation)
         self._admission.end_generation()
+        if generation.is_training:
+            self._proven_workers = set(generation.workers)
         if generation.save_count:
             self._abandoned_save_count = 0
         elif generation.is_training and (generation.saves.is_saving or _saves_at_start(generation)):
@@ -226,17 +229,16 @@ class Recovery:
         return True
 
     def _list_proven_workers(self, workers: list[Worker]) -> list[Worker]:
-        """Return the last generation's workers, also if they reconnected, and admitted joiners."""
+        """Return the workers that have trained, also if they reconnected, or passed probation."""
         previous = self._previous
         if previous is None or previous.plan is None:
             return []
-        admitted, step = set(self._admission.list_admitted_joiners()), previous.plan.step
-        members = set(previous.members)
+        proven = self._proven_workers.union(self._admission.list_admitted_joiners())
+        members, step = set(previous.members if previous.is_training else ()), previous.plan.step
         return [
             worker
             for worker, member in zip(workers, describe_members(workers), strict=True)
-            if worker in previous.ranks
-            or worker in admitted
+            if worker in proven
             or (member in members and self._survey.has_reported_step(worker, step))
         ]
 
@@ -300,6 +302,7 @@ class Recovery:
             return
         generation = Generation(self._context, self._publisher, self._ledger, self._number, workers)
         last_step = point.step if self.is_stop_requested else max(point.step, self._get_last_step())
+        self._proven_workers = set(self._list_proven_workers(workers))
         prepared_chunks = self._admission.take_prepared_chunks()
         if not point.count_memory_copies(self._context.layout.chunk_count):
             prepared_chunks = {}  # a prefetched chunk needs a holder for its last changes
