@@ -43,3 +43,9 @@ def test_fixed_work_moves_samples_but_does_not_make_a_worker_slow():
     times = list_sizes(split, 16) * 100 + fixed_times
     assert times.max() < 1.03 * times.min()
     assert split.list_slow_ranks() == []
+
+
+def test_restored_shares_keep_their_ratios_and_a_joiner_gets_the_mean():
+    split = WorkSplit(np.array([1, 1, 0, 1, 1]), 8000)
+    split.restore_shares(np.array([300, 100, 0, 0, 200]))
+    assert np.diff(split.list_slices()).ravel().tolist() == [3000, 1000, 0, 2000, 2000]

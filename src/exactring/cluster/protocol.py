@@ -156,6 +156,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     entry: LedgerEntry | None  # of step; None if step 0 has never been computed
     last_step: int
     first_save: FirstSave
+    slice_sizes: list[int]  # by rank, from each MemoryState
     archive_interval: int
     save_interval_s: float | None
     failure_timeout_s: float
@@ -286,6 +287,7 @@ class MemoryState(Struct, frozen=True, kw_only=True):
     chunk_indices: list[Natural]
     step_generation: int  # in which the worker finished step
     pending_generation: int | None  # in which it applied all of step + 1 without finishing
+    slice_size: Annotated[int, Meta(ge=0, le=1 << 31)] = 0  # its share of the batch; 0 if unknown
 
 
 class MemoryReport(Message, frozen=True):

@@ -21,6 +21,16 @@ class WorkSplit:
         self._speeds = np.ones(worker_count)  # per thread, relative to the median; only reported
         self._adapts = 1 < worker_count <= sample_count // _MIN_MEASURED_SAMPLE_COUNT
 
+    def restore_shares(self, slice_sizes: Int64Array) -> None:
+        """Start from the slices of an earlier generation, in which learning them took many steps.
+
+        slice_sizes is 0 for a rank that had none; it keeps the mean share.
+        """
+        is_known = self._computes & (slice_sizes > 0)
+        if self._adapts and is_known.any():
+            sizes, threads = slice_sizes[is_known], self._thread_counts[is_known]
+            self._shares[is_known] = _limit_shares(sizes, threads)
+
     def list_slices(self) -> Int64Array:
         """Return the start and stop position of each rank's samples."""
         stops = self._shares.cumsum()
@@ -50,9 +60,14 @@ class WorkSplit:
         targets = measured_shares * (times.sum() // len(times)) // times
         targets = np.clip(targets, measured_shares // 2, measured_shares * 2)
         shares = shares + (targets - shares) // damping
-        shares = shares * (threads.sum() * _UNIT) // shares.sum()
-        self._shares[self._computes] = np.clip(shares, threads * _UNIT // 8, threads * _UNIT * 4)
+        self._shares[self._computes] = _limit_shares(shares, threads)
 
     def list_slow_ranks(self) -> list[int]:
         is_slow = self._speeds < _SLOW_PERCENT / 100
         return [int(rank) for rank in np.flatnonzero(self._computes)[is_slow]]
+
+
+def _limit_shares(shares: Int64Array, thread_counts: Int64Array) -> Int64Array:
+    """Scale shares to a mean of _UNIT per thread, and keep each within 1/8 and 4 times that."""
+    shares = shares * (thread_counts.sum() * _UNIT) // shares.sum()
+    return shares.clip(thread_counts * _UNIT // 8, thread_counts * _UNIT * 4)

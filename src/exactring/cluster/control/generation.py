@@ -79,7 +79,7 @@ class Generation:
         self.held_chunks += list_held_chunks(holders, len(self.workers))
         self.uses_memory = any(point.in_memory)
         self.saves.checked_step = min(point.step, len(self._ledger.entries) - 1)
-        self.plan = self._build_plan(point.step, last_step, first_save, holders)
+        self.plan = self._build_plan(point.step, last_step, first_save, holders, point.slice_sizes)
         plan = protocol.encode_message(self.plan)
         planner, starts = self._create_fetch_planner(point), []
         for rank, worker in enumerate(self.workers):
@@ -105,7 +105,9 @@ class Generation:
             holders = holders.reshape(self._context.layout.chunk_count, replica_count)
         except (msgspec.DecodeError, ValueError):
             return False
-        expected = self._build_plan(plan.step, last_step, plan.first_save, holders)
+        expected = self._build_plan(
+            plan.step, last_step, plan.first_save, holders, plan.slice_sizes
+        )
         are_ranks_valid = (
             NO_PEER <= holders.min() <= holders.max() < len(self.members)
             and holders[:, :MIN_HOLDER_COUNT].min() >= 0
@@ -165,7 +167,12 @@ class Generation:
         return planner
 
     def _build_plan(
-        self, step: int, last_step: int, first_save: protocol.FirstSave, holders: Int32Array
+        self,
+        step: int,
+        last_step: int,
+        first_save: protocol.FirstSave,
+        holders: Int32Array,
+        slice_sizes: list[int],
     ) -> protocol.Plan:
         run, entries = self._context.run, self._ledger.entries
         return protocol.Plan(
@@ -182,6 +189,7 @@ class Generation:
             entry=entries[step] if step < len(entries) else None,
             last_step=last_step,
             first_save=first_save,
+            slice_sizes=slice_sizes,
             archive_interval=get_archive_interval(self._context, self.job),
             save_interval_s=run.options.save_interval_s,
             failure_timeout_s=compute_link_timeout_s(self._context, self.members),

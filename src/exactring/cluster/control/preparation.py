@@ -96,7 +96,7 @@ class Preparation:
         """Return a bound on the bytes that one worker fetches, or that one machine serves."""
         context, generation, planner = self._context, self._generation, FetchPlanner(b"")
         assert generation.plan is not None, f"generation {generation.number} has not started"
-        plan = replace(generation.plan, members=[], holders=b"")
+        plan = replace(generation.plan, members=[], holders=b"", slice_sizes=[])
         for worker, chunks in zip(generation.workers, generation.held_chunks, strict=True):
             planner.add_source(Source("memory", _get_machine_name(worker), worker.address), chunks)
         probed_addresses: dict[Worker, list[tuple[str, int]]] = {}

@@ -28,6 +28,7 @@ class RestorePoint:
     step: int
     memory_actions: list[MemoryAction]  # by rank
     in_memory: list[frozenset[int]]  # by rank: the chunks that it has at step
+    slice_sizes: list[int]  # by rank
     on_disk: dict[str, list[int]] = field(default_factory=dict)  # by machine name
     manifest: bytes = b""
     fallback: Source | None = None  # has every chunk
@@ -74,7 +75,7 @@ def list_disk_chunks(
 def _describe_memory(step: int, memories: Sequence[MemoryState | None]) -> RestorePoint:
     # A pending update is right only if some worker saw its step through in the same generation.
     generations = {m.step_generation for m in memories if m and m.step == step}
-    point = RestorePoint(step, [], [])
+    point = RestorePoint(step, [], [], [])
     for memory in memories:
         action: MemoryAction = "discard"
         if memory and memory.step == step:
@@ -82,8 +83,9 @@ def _describe_memory(step: int, memories: Sequence[MemoryState | None]) -> Resto
         elif memory and memory.step == step - 1 and memory.pending_generation in generations:
             action = "commit"
         point.memory_actions.append(action)
-        is_usable = memory is not None and action != "discard"
-        point.in_memory.append(frozenset(memory.chunk_indices if memory and is_usable else ()))
+        usable = None if action == "discard" else memory
+        point.in_memory.append(frozenset(usable.chunk_indices if usable else ()))
+        point.slice_sizes.append(usable.slice_size if usable else 0)
     return point
 
 

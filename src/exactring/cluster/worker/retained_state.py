@@ -25,6 +25,7 @@ class RetainedTrainingState:
         self._is_serving = False
         self._step_generation = -1
         self.pending_generation: int | None = None
+        self.slice_size = 0
         self.loaded_chunks: set[int] = set()
         self.entries: list[LedgerEntry] = []  # consecutive, up to the committed step
 
@@ -39,6 +40,7 @@ class RetainedTrainingState:
             chunk_indices=sorted(self.loaded_chunks),
             step_generation=self._step_generation,
             pending_generation=self.pending_generation,
+            slice_size=self.slice_size,
         )
 
     def begin_generation(

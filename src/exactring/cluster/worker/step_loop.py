@@ -52,6 +52,7 @@ class StepLoop:
         self._saver, self._send, self._cast_vote = saver, send, cast_vote
         thread_counts = [member.thread_count * member.computes for member in plan.members]
         self._split = WorkSplit(np.array(thread_counts, np.int64), plan.job.global_batch_size)
+        self._split.restore_shares(np.array(plan.slice_sizes, np.int64))
         self._step_durations_s: list[float] = []
         self._reported_byte_count = 0
         # Either all computing workers begin the next step before this one has ended, or none:
@@ -163,6 +164,7 @@ class StepLoop:
         )
         self._memory.commit_step(link_entry(job, previous, entry), self._start.generation)
         self._slices.positions = range(*outcome.assignment.tolist())
+        self._memory.slice_size = len(self._slices.positions)
         is_short = combined_report[_COMPUTE_TIME_US] < _MAX_RUN_AHEAD_COMPUTE_TIME_US
         self._runs_ahead = self._is_only_trainer or is_short
         return None, Vote(combined_report[_VOTE])
