@@ -70,4 +70,5 @@ class WorkSplit:
 def _limit_shares(shares: Int64Array, thread_counts: Int64Array) -> Int64Array:
     """Scale shares to a mean of _UNIT per thread, and keep each within 1/8 and 4 times that."""
     shares = shares * (thread_counts.sum() * _UNIT) // shares.sum()
-    return shares.clip(thread_counts * _UNIT // 8, thread_counts * _UNIT * 4)
+    limited: Int64Array = np.clip(shares, thread_counts * _UNIT // 8, thread_counts * _UNIT * 4)
+    return limited
