@@ -118,7 +118,8 @@ def train_and_score(case: Case, seed: int, is_integer: bool) -> Score:
     with tempfile.TemporaryDirectory() as name:
         job_path = Path(name, "job.toml")
         job_path.write_text(
-            f"seed = {seed}\nsteps = {case.steps}\nglobal_batch_size = {case.batch_size}\n"
+            f"numerics_version = 1\nseed = {seed}\n"
+            f"steps = {case.steps}\nglobal_batch_size = {case.batch_size}\n"
             f"{write_hmeq(Path(name)) if case.is_hmeq else describe_synthetic_data(case)}\n"
             f"[model]\nhidden_sizes = {list(case.hidden_sizes)}\n"
             f"residual = {str(case.residual).lower()}\n"

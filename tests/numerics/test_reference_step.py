@@ -8,6 +8,7 @@ from exactring.errors import OverflowRefusal
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT
 from exactring.job.spec import OptimizerSpec
 from exactring.kernels.backend import BACKEND_VARIABLE, list_backend_names
+from exactring.numerics.model.level_tables import OFFSET_THRESHOLD
 from exactring.numerics.sampling.schedule import Schedule
 from tests.support.held_states import assert_equal_to_reference
 from tests.support.jobs import build_job
@@ -34,6 +35,36 @@ CASES = {
             "residual": True,
             "hidden_sizes": (40, 40),
             "numeric_column_count": 30,
+        },
+        None,
+    ),
+}
+# The offsets of the level tables pass their threshold, and the tables reach their limits.
+LEVEL_OPTIONS = {
+    "optimizer": HIGH_RATE,
+    "numerics_version": 2,
+    "global_batch_size": 150,
+    "steps": 12,
+}
+CASES |= {
+    f"{name}_version_2": (options | {"numerics_version": 2}, max_weight)
+    for name, (options, max_weight) in CASES.items()
+    if name != "bounds_reached"
+} | {
+    "level_bounds": (LEVEL_OPTIONS, None),
+    "column_dropout": (
+        {"numerics_version": 2, "level_table_width": 3, "column_dropout": Decimal("0.3")},
+        999,
+    ),
+    "many_columns_unsampled": (
+        {
+            "numerics_version": 2,
+            "numeric_column_count": 259,
+            "level_table_width": 4,
+            "column_dropout": Decimal("0.1"),
+            "hidden_sizes": (5,),
+            "steps": 2,
+            "optimizer": OptimizerSpec(learning_rate=Decimal("0.2"), backward_sampling=False),
         },
         None,
     ),
@@ -75,7 +106,12 @@ def test_steps_equal_the_reference(case, backend, monkeypatch):
     monkeypatch.setenv(BACKEND_VARIABLE, backend)
     options, max_weight = CASES[case]
     job = build_small_job(**options)
-    bound_counts = compare_steps(*build_trainer(job, max_weight))
+    trainer, source = build_trainer(job, max_weight)
+    bound_counts = compare_steps(trainer, source)
+    if case == "level_bounds":
+        increments, offsets = trainer.weights.level_weights
+        assert offsets.min() < -OFFSET_THRESHOLD and offsets.max() > OFFSET_THRESHOLD
+        assert increments.min() == -127 and increments.max() == 127
     if case == "bounds_reached":
         assert all(any(counts[name] for counts in bound_counts) for name in bound_counts[0])
 

@@ -1,13 +1,16 @@
 """Builders of synthetic jobs."""
 
+import msgspec
+
 from exactring.job.job_file import (
     DataSection,
     JobFile,
     ModelSection,
+    OptimizerSection,
     resolve_job,
     summarize_synthetic,
 )
-from exactring.job.spec import OptimizerSpec, SyntheticSpec
+from exactring.job.spec import SyntheticSpec
 
 
 def build_job(
@@ -37,6 +40,6 @@ def build_job(
         global_batch_size=global_batch_size,
         data=DataSection(synthetic=synthetic, block_size=block_size),
         model=ModelSection(hidden_sizes=tuple(hidden_sizes), **model_options),
-        optimizer=optimizer or OptimizerSpec(),
+        optimizer=msgspec.convert(msgspec.to_builtins(optimizer or {}), OptimizerSection),
     )
     return resolve_job(job_file, summarize_synthetic(synthetic), exclusions)

@@ -43,7 +43,7 @@ def build_initial_masters(job, tensor_index, tensor):
         positive, negative = (((count + 1) ** 256).bit_length() for count in counts)
         limit = get_master_limit(tensor)
         return [clamp((positive - negative) * 726817, -limit, limit)]
-    if tensor.kind == "bias":
+    if tensor.kind in ("bias", "increments", "offsets"):
         return [0] * value_count
     bound = math.isqrt((3 << 56) // tensor.column_count) if tensor.kind == "weight" else 1 << 24
     key = derive_key(job.seed, 1, tensor_index)
@@ -53,6 +53,26 @@ def build_initial_masters(job, tensor_index, tensor):
 def split_rate(rate, fraction):
     shift = clamp(fraction + 14 - rate.bit_length(), 0, 31)
     return rate >> (fraction - shift), shift
+
+
+def choose_scales(job, tensor):
+    """Return (step_scale, decay_scale, epsilon_bits)."""
+    data, options = job.data, job.optimizer
+    learning_rate, weight_decay = Fraction(options.learning_rate), Fraction(options.weight_decay)
+    if tensor.kind == "bias":
+        return 1, 0, None
+    if job.numerics_version == 1 or tensor.kind == "increments":
+        return 1, weight_decay, None
+    if tensor.kind == "weight":
+        scale = min(1, Fraction(256, tensor.column_count))
+        return scale, scale * weight_decay, None
+    count = data.record_count - sum(stop - start for start, stop in data.excluded_ranges)
+    weight_bits = (sum(data.weight_sums) // count).bit_length() - 9 if data.weight_sums else 0
+    if tensor.kind == "embedding":
+        return min(4, 1 / learning_rate), weight_decay, weight_bits - 2
+    variance = clamp(Fraction(job.global_batch_size, data.record_count), learning_rate / 2, 1)
+    deviation = math.isqrt(math.floor(variance * 2**32))
+    return Fraction(2**16, 10 * deviation), 1, weight_bits + deviation.bit_length() - 17
 
 
 class ReferenceUpdate:
@@ -69,15 +89,18 @@ class ReferenceUpdate:
         if step <= 2048:
             first, second = (2**48 - (n - 1) ** step * 2**48 // n**step for n in (8, 128))
             step_size = rate * math.isqrt(second << 48) // first
-        weight_decay = 0 if tensor.kind == "bias" else Fraction(options.weight_decay)
-        self.step_multiplier, self.step_shift = split_rate(step_size, 32)
-        self.decay_multiplier, self.decay_shift = split_rate(math.floor(rate * weight_decay), 33)
+        step_scale, decay_scale, epsilon_bits = choose_scales(job, tensor)
+        self.step_multiplier, self.step_shift = split_rate(math.floor(step_size * step_scale), 32)
+        self.decay_multiplier, self.decay_shift = split_rate(math.floor(rate * decay_scale), 33)
         self.dither = (step * 0x9E3779B9 % 2**32) >> 19
         batch_bits = (job.global_batch_size - 1).bit_length()
-        headroom = {"output": 6, "hidden": 3, "embedding": 0}[tensor.name.split(".")[0]]
+        headroom = {"output": 6, "embedding": 0}.get(tensor.name.split(".")[0], 3)
         headroom *= job.data.has_weights
         self.total_shift = max(tensor.sum_fraction + batch_bits + headroom - 28, -5)
         self.total_limit = 255 << (23 + self.total_shift)
+        self.min_code = 0
+        if epsilon_bits is not None:
+            self.min_code = 2048 * max(0, epsilon_bits + tensor.sum_fraction - self.total_shift - 1)
         self.master_limit = get_master_limit(tensor)
 
     def update_value(self, master, first, code, total):
@@ -96,7 +119,7 @@ class ReferenceUpdate:
         second += (scaled * scaled - second) >> 7
         width = second.bit_length()
         rounded = ((second << (24 - width)) + self.dither) >> 13
-        code = max(0, rounded + 1024 * (2 * exponent + width - 22))
+        code = max(self.min_code, rounded + 1024 * (2 * exponent + width - 22))
 
         first = 7 * (first >> growth) + 4 * get_sign(gradient) * scaled
         first = get_sign(first) * (abs(first) >> (3 + (code >> 11) - exponent))

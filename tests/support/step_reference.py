@@ -7,6 +7,7 @@ import functools
 import math
 from collections import Counter, namedtuple
 from decimal import Decimal, localcontext
+from itertools import chain
 from operator import mul
 
 from tests.support.optimizer_reference import (
@@ -25,7 +26,8 @@ Layer = namedtuple("Layer", "weights biases input_fraction weight_fraction is_re
 
 def describe_tensors(job):
     tensors = []
-    fan_in = 2 * job.data.numeric_column_count + sum(job.model.embedding_sizes)
+    numeric_count, width = job.data.numeric_column_count, job.model.level_table_width
+    fan_in = (width or 2) * numeric_count + sum(job.model.embedding_sizes)
     for index, fan_out in enumerate(job.model.hidden_sizes):
         weight_format = (fan_in.bit_length() - 1) // 2 + 4, 127, 12 + (5 if index else 6)
         tensors.append(Tensor(f"hidden.{index}.weight", "weight", fan_out, fan_in, *weight_format))
@@ -34,6 +36,10 @@ def describe_tensors(job):
     fraction = (fan_in.bit_length() - 1) // 2 + 12
     tensors.append(Tensor("output.weight", "weight", 1, fan_in, fraction, 32639, 19))
     tensors.append(Tensor("output.bias", "bias", 1, 1, 28, 2**31 - 1, 14))
+    if width and numeric_count:
+        increments = numeric_count, 33 * width, 7, 127, 17
+        tensors.append(Tensor("levels.increments", "increments", *increments))
+        tensors.append(Tensor("levels.offsets", "offsets", numeric_count, 256, 7, 127, 14))
     shapes = zip(job.data.categorical_cardinalities, job.model.embedding_sizes, strict=True)
     for index, shape in enumerate(shapes):
         tensors.append(Tensor(f"embedding.{index}", "embedding", *shape, 6, 127, 12))
@@ -72,6 +78,23 @@ def compute_threshold(job):
     return min(math.isqrt(square), 6144) * weight // 256
 
 
+def compute_basis(level):
+    if level == -128:
+        return [0] * 32 + [16]
+    return [clamp(level + 128 - 8 * k, 0, 8) - (8 if k < 16 else 0) for k in range(32)] + [0]
+
+
+def look_up_level(increments, offsets, level):
+    width, basis = len(increments) // 33, compute_basis(level)
+    inputs = [round_shift(multiply_vectors(basis, increments[c::width]), 4) for c in range(width)]
+    if level == -128:
+        inputs[1] += 64
+    else:
+        inputs[0] += level
+        inputs[1] += 2 * (offsets[level + 128] - clamp(offsets[level + 128], -32, 32))
+    return [clamp(value, -127, 127) for value in inputs]
+
+
 def multiply_vectors(left, right):
     return sum(map(mul, left, right))
 
@@ -96,7 +119,9 @@ class ReferenceStep:
             )
             for index, tensor in enumerate(state.tensors[: 2 * self.hidden_count + 2 : 2])
         ]
-        self.tables = matrices[2 * len(self.layers) :]
+        self.first_table = len(matrices) - len(job.model.embedding_sizes)
+        self.level_weights = matrices[2 * len(self.layers) : self.first_table]
+        self.tables = matrices[self.first_table :]
         self.keep_limit = 65536 - math.floor(job.model.dropout * 65536)
         self.dropout_scale = (2**32 + self.keep_limit // 2) // self.keep_limit
         self.totals = [[0] * (t.row_count * t.column_count) for t in state.tensors]
@@ -105,10 +130,18 @@ class ReferenceStep:
         self.kept_positions = []
 
     def add_sample(self, position, levels, categories, label, sample_weight):
-        inputs = [[0 if level == -128 else level for level in levels]]
-        inputs[0] += [64 if level == -128 else 0 for level in levels]
-        for table, row in zip(self.tables, categories, strict=True):
-            inputs[0] += table[row]
+        columns = [table[row] for table, row in zip(self.tables, categories, strict=True)]
+        if self.level_weights:
+            columns[:0] = map(look_up_level, *self.level_weights, levels)
+        else:
+            values = [0 if level == -128 else level for level in levels]
+            columns[:0] = [values + [64 if level == -128 else 0 for level in levels]] * bool(levels)
+        is_input_kept = [
+            self._is_column_kept(position, index)
+            for index, column in enumerate(columns)
+            for _ in column
+        ]
+        inputs = [list(map(mul, chain(*columns), is_input_kept))]
         for index in range(self.hidden_count):
             inputs.append(self._run_hidden_layer(index, position, inputs[-1]))
         error = self._compute_error(inputs[-1], label, sample_weight)
@@ -136,10 +169,30 @@ class ReferenceStep:
                 totals = [total + (m << layer.weight_fraction) for total, m in pairs]
             extra_bits = layer.weight_fraction - exponent
 
-        numeric_count = 2 * len(levels)
+        totals = list(map(mul, totals, is_input_kept))
+        numeric_count = (self.job.model.level_table_width or 2) * len(levels)
+        if self.level_weights:
+            deltas = [rescale(total, extra_bits - 2) for total in totals[:numeric_count]]
+            self._add_level_gradients(levels, deltas)
         totals[:numeric_count] = [0] * numeric_count
         mantissas, exponent = self._round_deltas(0, position, totals, extra_bits)
         self._add_row_gradients(categories, [m << exponent for m in mantissas[numeric_count:]])
+
+    def _is_column_kept(self, position, column):
+        word = derive_key(self.job.seed, 4, self.step, 64, position, column // 4)
+        limit = math.floor((self.job.model.column_dropout or 0) * 65536)
+        return (word >> 16 * (column % 4)) % 65536 >= limit
+
+    def _add_level_gradients(self, levels, deltas):
+        increment_totals, offset_totals = self.totals[self.first_table - 2 : self.first_table]
+        width = self.job.model.level_table_width
+        for column, level in enumerate(levels):
+            column_deltas = deltas[column * width : (column + 1) * width]
+            products = (factor * d for factor in compute_basis(level) for d in column_deltas)
+            for index, product in enumerate(products, 33 * width * column):
+                increment_totals[index] += product
+            if level != -128:
+                offset_totals[256 * column + level + 128] += column_deltas[1]
 
     def _draw_words(self, stream, layer_index, position, unit_count):
         base = draw_bits(derive_key(self.job.seed, stream, self.step, layer_index), position)
@@ -194,7 +247,7 @@ class ReferenceStep:
 
     def _add_row_gradients(self, categories, deltas):
         remaining_deltas = iter(deltas)
-        table_totals = self.totals[2 * len(self.layers) :]
+        table_totals = self.totals[self.first_table :]
         widths = self.job.model.embedding_sizes
         for totals, row, width in zip(table_totals, categories, widths, strict=True):
             for index in range(row * width, (row + 1) * width):

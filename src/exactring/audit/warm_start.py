@@ -27,7 +27,12 @@ def check_warm_start(job: Job, paths: JobPaths) -> None:
             f"({', '.join(names[:5])} differ); encode it with "
             f"`prepare --preprocessing {bundle.directory}`"
         )
-    for name in ("hidden_sizes", "embedding_sizes", "residual"):
+    if job.numerics_version != bundle.job.numerics_version:
+        raise InputError(
+            f"model.warm_start: numerics_version is {job.numerics_version}, but "
+            f"{bundle.directory} has {bundle.job.numerics_version}"
+        )
+    for name in ("hidden_sizes", "embedding_sizes", "residual", "level_table_width"):
         actual, expected = getattr(job.model, name), getattr(bundle.job.model, name)
         if actual != expected:
             raise InputError(

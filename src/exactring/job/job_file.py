@@ -3,6 +3,7 @@
 import tomllib
 from collections.abc import Iterable
 from decimal import Decimal
+from fractions import Fraction
 from pathlib import Path
 from typing import Annotated, Any, Literal, cast
 
@@ -11,6 +12,7 @@ from msgspec import UNSET, Meta
 
 from exactring.errors import InputError
 from exactring.job.spec import (
+    MAX_LEVEL_TABLE_WIDTH,
     Count,
     DataSummary,
     Exclusion,
@@ -29,6 +31,11 @@ MAX_JOB_FILE_BYTES = 64 << 20
 MAX_STEPS = 1_000_000  # the coordinator holds the ledger in memory
 MAX_DECIMAL_PLACES = 18
 READS_PER_STEP = 4096
+DEFAULT_LEVEL_TABLE_WIDTH = 2
+# By numerics version.
+DEFAULT_LEARNING_RATES = {1: Decimal("0.001"), 2: Decimal("0.001")}
+DEFAULT_WEIGHT_DECAYS = {1: Decimal("0.0625"), 2: Decimal("0.0625")}
+MAX_WEIGHT_DECAYS = {1: "1", 2: "16"}
 
 EmbeddingSize = Annotated[int, Meta(ge=1, le=1024)]
 HiddenSizes = Annotated[
@@ -65,6 +72,18 @@ class ModelSection(Spec, frozen=True, kw_only=True):
     residual: bool = False
     dropout: Decimal = Decimal(0)
     warm_start: str | None = None
+    level_table_width: Annotated[int, Meta(ge=2, le=MAX_LEVEL_TABLE_WIDTH)] | None = None
+    column_dropout: Decimal | None = None
+
+
+class OptimizerSection(Spec, frozen=True, kw_only=True):
+    """None stands for the default of the job's numerics version."""
+
+    learning_rate: Decimal | None = None
+    weight_decay: Decimal | None = None
+    warmup_steps: Index = 20
+    decay: Literal["linear", "constant"] = "linear"
+    backward_sampling: bool | None = None
 
 
 class JobFile(Spec, frozen=True, kw_only=True):
@@ -74,7 +93,7 @@ class JobFile(Spec, frozen=True, kw_only=True):
     global_batch_size: Count
     data: DataSection
     model: ModelSection
-    optimizer: OptimizerSpec = OptimizerSpec()
+    optimizer: OptimizerSection = OptimizerSection()
 
 
 def parse_job_file(path: Path) -> tuple[JobFile, JobPaths]:
@@ -134,7 +153,7 @@ def resolve_job(
         block_size=job_file.data.block_size or default_block_size,
         data=data,
         synthetic=synthetic,
-        model=_resolve_model(job_file.model, data, warm_start_hash),
+        model=_resolve_model(job_file.model, version, data, warm_start_hash),
         optimizer=_resolve_optimizer(job_file.optimizer, version),
         exclusions=_resolve_exclusions(exclusions, data.record_count),
     )
@@ -152,14 +171,16 @@ def _check_decimal(name: str, value: Decimal, minimum: str, maximum: str) -> Dec
     return abs(value).normalize()
 
 
-def _resolve_model(model: ModelSection, data: DataSummary, warm_hash: str | None) -> ModelSpec:
+def _resolve_model(
+    model: ModelSection, version: int, data: DataSummary, warm_hash: str | None
+) -> ModelSpec:
     for name in model.embedding_sizes:
         if name not in data.categorical_names:
             raise InputError(
                 f"model.embedding_sizes names {name!r}, which is not one of the categorical "
                 f"columns {list(data.categorical_names)}"
             )
-    return ModelSpec(
+    spec = ModelSpec(
         hidden_sizes=model.hidden_sizes,
         embedding_sizes=tuple(
             model.embedding_sizes.get(name, model.embedding_size) for name in data.categorical_names
@@ -168,18 +189,38 @@ def _resolve_model(model: ModelSection, data: DataSummary, warm_hash: str | None
         dropout=_check_decimal("model.dropout", model.dropout, "0", "0.9"),
         warm_start_hash=warm_hash,
     )
-
-
-def _resolve_optimizer(optimizer: OptimizerSpec, version: int) -> OptimizerSpec:
-    if version == 1 and optimizer.backward_sampling:
-        raise InputError("optimizer.backward_sampling = true needs numerics_version = 2, not 1")
+    if version == 1:
+        for name in ("level_table_width", "column_dropout"):
+            if (value := getattr(model, name)) is not None:
+                raise InputError(f"model.{name} = {value} needs numerics_version = 2, not 1")
+        return spec
+    column_dropout = model.column_dropout or Decimal(0)
     return msgspec.structs.replace(
-        optimizer,
-        backward_sampling=UNSET if version == 1 else optimizer.backward_sampling is not False,
-        learning_rate=_check_decimal(
-            "optimizer.learning_rate", optimizer.learning_rate, "0.0000001", "1"
-        ),
-        weight_decay=_check_decimal("optimizer.weight_decay", optimizer.weight_decay, "0", "1"),
+        spec,
+        level_table_width=model.level_table_width or DEFAULT_LEVEL_TABLE_WIDTH,
+        column_dropout=_check_decimal("model.column_dropout", column_dropout, "0", "0.9"),
+    )
+
+
+def _resolve_optimizer(section: OptimizerSection, version: int) -> OptimizerSpec:
+    if version == 1 and section.backward_sampling:
+        raise InputError("optimizer.backward_sampling = true needs numerics_version = 2, not 1")
+    rate, decay = section.learning_rate, section.weight_decay
+    rate = DEFAULT_LEARNING_RATES[version] if rate is None else rate
+    decay = DEFAULT_WEIGHT_DECAYS[version] if decay is None else decay
+    rate = _check_decimal("optimizer.learning_rate", rate, "0.0000001", "1")
+    decay = _check_decimal("optimizer.weight_decay", decay, "0", MAX_WEIGHT_DECAYS[version])
+    if Fraction(rate) * Fraction(decay) > 1:
+        raise InputError(
+            f"optimizer.learning_rate = {rate:f} times optimizer.weight_decay = {decay:f} must be "
+            "at most 1"
+        )
+    return OptimizerSpec(
+        learning_rate=rate,
+        weight_decay=decay,
+        warmup_steps=section.warmup_steps,
+        decay=section.decay,
+        backward_sampling=UNSET if version == 1 else section.backward_sampling is not False,
     )
 
 

@@ -23,11 +23,17 @@ INT8_LIMIT = 127
 INT16_LIMIT = 127 * 256 + 127  # the largest magnitude of two signed 8-bit limbs
 INT32_LIMIT = 2**31 - 1
 
+LEVEL_COUNT = 256  # the missing level included
+LEVEL_SEGMENT_COUNT = 32
+LEVEL_WEIGHT_FRACTION = 7
+LEVEL_DELTA_FRACTION = 14
+_RAMP_FRACTION = 3
+
 
 class Tensor(NamedTuple):
     name: str
-    kind: Literal["weight", "bias", "embedding"]
-    layer_index: int  # the output layer is len(hidden_sizes); embeddings have 0
+    kind: Literal["weight", "bias", "increments", "offsets", "embedding"]
+    layer_index: int  # the output layer is len(hidden_sizes); level tables and embeddings have 0
     row_count: int
     column_count: int
     compute_fraction: int  # fraction bits of a compute value
@@ -59,9 +65,12 @@ class Layout:
 
     def __init__(self, job: Job) -> None:
         self.global_batch_size = job.global_batch_size
-        self.input_size = 2 * job.data.numeric_column_count + sum(job.model.embedding_sizes)
+        self.numeric_input_size = (job.model.level_table_width or 2) * job.data.numeric_column_count
+        self.input_size = self.numeric_input_size + sum(job.model.embedding_sizes)
         self.layer_count = len(job.model.hidden_sizes) + 1
         dense_tensors = list(_describe_layers([self.input_size, *job.model.hidden_sizes]))
+        self.level_tensors = _describe_level_tables(job)
+        dense_tensors += self.level_tensors
         tables = list(_describe_embeddings(job))
         self.tensors = (*dense_tensors, *tables)
         self.dense_tensor_count = len(dense_tensors)
@@ -114,6 +123,21 @@ def _describe_layers(input_sizes: list[int]) -> Iterator[Tensor]:
         yield Tensor(f"{name}.weight", "weight", index, fan_out, fan_in, *weight_format)
         bias_format = MASTER_FRACTION, INT32_LIMIT, 4, delta_fraction
         yield Tensor(f"{name}.bias", "bias", index, 1, fan_out, *bias_format)
+
+
+def _describe_level_tables(job: Job) -> tuple[Tensor, ...]:
+    """Both tensors are at most TILE_SIZE wide, so each of their chunks consists of whole rows."""
+    width, row_count = job.model.level_table_width, job.data.numeric_column_count
+    if not width or not row_count:
+        return ()
+    weight_format = LEVEL_WEIGHT_FRACTION, INT8_LIMIT, 1
+    increments = row_count, (LEVEL_SEGMENT_COUNT + 1) * width, *weight_format
+    offsets = row_count, LEVEL_COUNT, *weight_format
+    ramp_sum_fraction = LEVEL_DELTA_FRACTION + _RAMP_FRACTION
+    return (
+        Tensor("levels.increments", "increments", 0, *increments, ramp_sum_fraction),
+        Tensor("levels.offsets", "offsets", 0, *offsets, LEVEL_DELTA_FRACTION),
+    )
 
 
 def _describe_embeddings(job: Job) -> Iterator[Tensor]:

@@ -12,6 +12,7 @@ from exactring.errors import InputError
 
 NUMERICS_VERSIONS = (1, 2)
 MAX_INDEX = 2**62
+MAX_LEVEL_TABLE_WIDTH = 4
 
 Index = Annotated[int, Meta(ge=0, le=MAX_INDEX)]
 Count = Annotated[int, Meta(ge=1, le=MAX_INDEX)]
@@ -61,6 +62,9 @@ class ModelSpec(Spec, frozen=True, kw_only=True):
     residual: bool = False  # hidden layers of equal input and output width add their input
     dropout: Decimal = Decimal(0)
     warm_start_hash: str | None = None  # weights hash of the bundle that step 0 copies
+    # A key of numerics version 2 is UNSET in a version 1 job, so that its JSON and hash omit it.
+    level_table_width: int | UnsetType = UNSET  # inputs per numeric column
+    column_dropout: Decimal | UnsetType = UNSET
 
 
 class OptimizerSpec(Spec, frozen=True, kw_only=True):
@@ -68,8 +72,7 @@ class OptimizerSpec(Spec, frozen=True, kw_only=True):
     weight_decay: Decimal = Decimal("0.0625")
     warmup_steps: Index = 20
     decay: Literal["linear", "constant"] = "linear"
-    # A key of numerics version 2 is UNSET in a version 1 job, so that its JSON and hash omit it.
-    backward_sampling: bool | UnsetType = UNSET
+    backward_sampling: bool | UnsetType = UNSET  # version 2
 
 
 class Job(Spec, frozen=True, kw_only=True):

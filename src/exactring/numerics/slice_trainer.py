@@ -14,6 +14,7 @@ from exactring.numerics.model.backward_sampler import BackwardSampler, KeptRows
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.embedding_gradients import NO_ROWS, EmbeddingGradients, merge_row_sums
 from exactring.numerics.model.formats import describe_dropout
+from exactring.numerics.model.level_tables import build_entries
 from exactring.numerics.model.micro_batch import ForwardRows, MicroBatch
 from exactring.numerics.model.network import describe_network
 from exactring.numerics.model.statistics import get_statistic_count
@@ -59,6 +60,7 @@ class SliceTrainer:
         # If set, a slice is one micro-batch, so that all its backward rows stay in operands.
         self.keeps_factors = False
         network = describe_network(job, layout, weights, describe_dropout(job))
+        self._level_tables = network.level_tables
         self._micro_batch = MicroBatch(job, layout, network, pool)
         self._sampler = None
         if job.optimizer.backward_sampling:
@@ -83,6 +85,8 @@ class SliceTrainer:
     def start_slice(self, step: int, start: int, stop: int, read_batch: ReadBatch) -> None:
         """Start the positions start to stop of a step's batch."""
         self._reset(stop - start)
+        if self._level_tables.width and start < stop:
+            build_entries(self._level_tables)
         if self._sampler is not None:
             self._start_sampled_slice(self._sampler, step, range(start, stop), read_batch)
             return
@@ -113,7 +117,8 @@ class SliceTrainer:
         for index, stop, count in zip(
             chunk_indices, value_counts.cumsum(), value_counts, strict=True
         ):
-            gradients = self.describe_gradients(layout.chunks[index].tensor_index // 2)
+            tensor = layout.tensors[layout.chunks[index].tensor_index]
+            gradients = self.describe_gradients(tensor.layer_index)
             compute_gradients(gradients, index, sums[stop - count : stop])
 
     def get_embedding_gradients(self) -> SparseRows:

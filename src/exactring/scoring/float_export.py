@@ -11,13 +11,12 @@ from numpy.typing import NDArray
 from exactring.errors import InputError
 from exactring.job.layout import ACTIVATION_FRACTION, INPUT_FRACTION, Layout
 from exactring.numerics.model.formats import describe_hidden_layers
+from exactring.numerics.model.level_tables import compute_level_inputs
 from exactring.saved_state.checksums import hash_file
 from exactring.saved_state.outputs import check_output_file, write_output_file
 from exactring.saved_state.sources import open_saved_run
 from exactring.scoring.metrics import Float64Array
 from exactring.scoring.saved_model import SavedModel, load_model
-
-FLOAT_FORMAT_VERSION = 1
 
 Float32Array = NDArray[np.float32]
 
@@ -60,7 +59,11 @@ def convert_tensors(model: SavedModel) -> dict[str, Float32Array]:
     tensors = {}
     for tensor, array in zip(layout.tensors, arrays, strict=True):
         name = f"{tensor.name}.weight" if tensor.kind == "embedding" else tensor.name
-        tensors[name] = array[0] if tensor.kind == "bias" else array
+        if tensor not in layout.level_tensors:
+            tensors[name] = array[0] if tensor.kind == "bias" else array
+    if layout.level_tensors:
+        inputs = compute_level_inputs(*model.weights.level_weights)
+        tensors["levels.weight"] = inputs.astype(np.float32) / np.float32(1 << INPUT_FRACTION)
     return tensors
 
 
@@ -75,7 +78,7 @@ def _round_bias(layout: Layout, tensor_index: int, bias: Float64Array) -> Float6
 def _describe_model(model: SavedModel) -> dict[str, object]:
     head, layers = model.entries[-1], describe_hidden_layers(model.job, model.layout)
     return {
-        "format_version": FLOAT_FORMAT_VERSION,
+        "format_version": 2 if model.layout.level_tensors else 1,
         "step": head.step,
         "weights_hash": head.weights_hash,
         "chain_hash": head.chain_hash,

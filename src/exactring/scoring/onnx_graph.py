@@ -3,12 +3,12 @@
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 from onnx import NodeProto, TensorProto, helper, numpy_helper
 
 from exactring.errors import InputError
 from exactring.job.arrays import MISSING_LEVEL
-from exactring.job.layout import ACTIVATION_FRACTION, INPUT_FRACTION, Layout
+from exactring.job.layout import ACTIVATION_FRACTION, INPUT_FRACTION, LEVEL_COUNT, Layout
 from exactring.job.spec import Job
 from exactring.numerics.model.formats import (
     ACTIVATION_LIMIT,
@@ -27,7 +27,7 @@ class _GraphBuilder:
         self.nodes: list[NodeProto] = []
         self.initializers: list[TensorProto] = []
 
-    def add_constant(self, value: float, dtype: type = np.float32) -> str:
+    def add_constant(self, value: ArrayLike, dtype: type = np.float32) -> str:
         name = f"constant_{len(self.initializers)}"
         self.initializers.append(numpy_helper.from_array(np.array(value, dtype), name))
         return name
@@ -58,7 +58,7 @@ def encode_onnx_model(
             f"{MAX_PARAMETER_COUNT}; export to .safetensors"
         )
     builder = _GraphBuilder()
-    _add_layers(builder, job, layout, _add_inputs(builder, job))
+    _add_layers(builder, job, layout, _add_inputs(builder, job, layout))
     inputs = [
         helper.make_tensor_value_info(name, element_type, ["rows", width])
         for name, element_type, width in (
@@ -85,9 +85,23 @@ def encode_onnx_model(
     return bytes(model.SerializeToString())
 
 
-def _add_inputs(builder: _GraphBuilder, job: Job) -> str:
+def _add_level_lookup(builder: _GraphBuilder, layout: Layout) -> str:
+    column_count = layout.level_tensors[0].row_count
+    zero_rows = builder.add_constant(
+        np.arange(column_count) * LEVEL_COUNT - MISSING_LEVEL, np.int64
+    )
+    rows = builder.add_node(
+        "Add", builder.add_node("Cast", "levels", to=TensorProto.INT64), zero_rows
+    )
+    table = builder.add_node("Flatten", "levels.weight", axis=2)
+    return builder.add_node("Flatten", builder.add_node("Gather", table, rows), axis=1)
+
+
+def _add_inputs(builder: _GraphBuilder, job: Job, layout: Layout) -> str:
     parts = []
-    if job.data.numeric_column_count:
+    if layout.level_tensors:
+        parts.append(_add_level_lookup(builder, layout))
+    elif job.data.numeric_column_count:
         levels = builder.add_node("Cast", "levels", to=TensorProto.FLOAT)
         is_missing = builder.add_node("Equal", levels, builder.add_constant(MISSING_LEVEL))
         scaled = builder.add_node("Mul", levels, builder.add_constant(2.0**-INPUT_FRACTION))

@@ -84,7 +84,7 @@ class _Fitter:
 
     def _finish_numeric(self, index: int, name: str, kind: NumericKind) -> NumericColumn:
         values, counts = self._sampler.count_values(index)
-        column = fit_levels(name, kind, values, counts)
+        column = fit_levels(name, kind, values, counts, self._data.format_version)
         if column.kind == "date" or len(values) == 0:
             return column
         is_integer = bool((values == np.floor(values)).all())

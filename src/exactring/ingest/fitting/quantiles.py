@@ -26,6 +26,7 @@ from exactring.kernels.vectors import count_trailing_zeros
 MAX_SAMPLE_SIZE = 1 << 17
 _COLUMNS_PER_LOCK = 32
 _LEVEL_COUNT = 255
+_LOG_FRACTION = 20
 _FAN_OUT = 16
 _TABLE_SIZE = _FAN_OUT**2
 _TILE_ROW_COUNT = 256
@@ -145,12 +146,37 @@ class QuantileSampler:
         return np.unique(values, return_counts=True)
 
 
+def _approximate_log2(values: Int64Array) -> Int64Array:
+    """Return log2 of positive values with _LOG_FRACTION bits, linear between powers of two."""
+    exponents = np.frexp(values)[1].astype(np.int64) - 1
+    return ((exponents - 1) << _LOG_FRACTION) + (values << _LOG_FRACTION >> exponents)
+
+
+def _spread_tails(doubled_ranks: Int64Array, counts: Int64Array) -> Int64Array:
+    """Return levels between the ranks and their log odds, by the share of the commonest value.
+
+    By rank alone, the values 1, 2 and 3 of a count that is 96% zero get the levels 121, 126 and
+    127, which a model cannot tell apart. Their log odds are far apart.
+    """
+    total, largest_count = int(counts.sum()), int(counts.max())
+    log_odds = _approximate_log2(doubled_ranks) - _approximate_log2(2 * total - doubled_ranks)
+    by_log_odds = (log_odds << _LOG_FRACTION) // np.abs(log_odds).max()
+    by_rank = (doubled_ranks - total << _LOG_FRACTION) // total
+    positions = (largest_count * by_log_odds + (total - largest_count) * by_rank) // total
+    return (positions * (_LEVEL_COUNT // 2) + (1 << _LOG_FRACTION - 1)) >> _LOG_FRACTION
+
+
 def fit_levels(
-    name: str, kind: NumericKind, values: Float32Array, counts: Int64Array
+    name: str, kind: NumericKind, values: Float32Array, counts: Int64Array, format_version: int
 ) -> NumericColumn:
-    """Give each of the increasing values the level of the middle of its ranks."""
+    """Give each of the increasing values a level from the middle of its ranks.
+
+    counts has the sample's count of each value. format_version is that of the dataset.
+    """
     doubled_ranks = 2 * np.cumsum(counts) - counts
     levels = _LEVEL_COUNT * doubled_ranks // (2 * max(1, counts.sum())) - _LEVEL_COUNT // 2
+    if format_version > 1 and len(counts) > 1:
+        levels = _spread_tails(doubled_ranks, counts)
     levels, first_rows = np.unique(levels, return_index=True)
     return NumericColumn(
         name=name,

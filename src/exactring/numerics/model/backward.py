@@ -7,7 +7,9 @@ from numba import types
 
 from exactring.job.arrays import Int8Array, Int32Array
 from exactring.job.layout import DELTA_FRACTION, ERROR_FRACTION
+from exactring.kernels.gemm import UNSIGNED_OFFSET
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
+from exactring.kernels.lanes import LANE_COUNT
 from exactring.kernels.random import draw_bits
 from exactring.kernels.signatures import (
     Bytes3D,
@@ -15,10 +17,13 @@ from exactring.kernels.signatures import (
     Int32s1D,
     Int32s2D,
     Int64s1D,
+    Int64s2D,
     Integer,
     describe_input,
     describe_tuple,
 )
+from exactring.kernels.vectors import load_lanes, store_lanes
+from exactring.numerics.model.column_dropout import fill_dropped_columns
 from exactring.numerics.model.deltas import (
     Deltas,
     Rounding,
@@ -28,6 +33,7 @@ from exactring.numerics.model.deltas import (
 )
 from exactring.numerics.model.embedding_gradients import EmbeddingDeltas, record_keys
 from exactring.numerics.model.formats import OUTPUT_PRODUCT_SHIFT, UNIT_DROPOUT_SCALE
+from exactring.numerics.model.level_tables import add_level_deltas
 from exactring.numerics.model.network import NETWORK_TYPE, Network
 from exactring.numerics.model.statistics import (
     FIRST_OVERFLOW_INDEX,
@@ -46,6 +52,7 @@ class Workspace(NamedTuple):
     # These two add up over all blocks that use the workspace.
     statistics: Int64s1D
     vector_sums: Int64s1D  # gradient sums: padded hidden biases, padded output weights, output bias
+    level_sums: Int64s2D  # of the thread that runs the block; see add_level_deltas
 
 
 class Block(NamedTuple):
@@ -53,7 +60,8 @@ class Block(NamedTuple):
     errors: Int32s1D
     first_row: Integer  # in Workspace.activations
     first_sample: Integer  # its first row in EmbeddingDeltas
-    rounding_key: Integer  # the step's key, as a signed number
+    rounding_key: Integer  # the step's keys, as signed numbers
+    dropout_key: Integer
     top_layer: Integer  # the call runs top_layer down to bottom_layer, both included
     bottom_layer: Integer
 
@@ -114,6 +122,38 @@ def _round_lower_deltas(
             bias_sums[unit] += column_sums[unit]
 
 
+@helper_kernel
+def _run_input_columns(
+    context: int,
+    network: Network,
+    workspace: Workspace,
+    embeddings: EmbeddingDeltas,
+    block: Block,
+    levels: Int8Array,
+    totals: Int32Array,
+) -> None:
+    """Run the level tables backward, and leave the totals from embeddings.first_column on."""
+    layer, deltas = network.layers[0], _select_deltas(workspace, 0, len(levels))
+    width, has_embeddings = network.level_tables.width, len(embeddings.keys) > 0
+    if not width and not has_embeddings:
+        return
+    first_column = 0 if width else embeddings.first_column
+    multiply_deltas(context, network.backend, layer, deltas.mantissas, first_column, totals)
+    if network.column_drop_limit:
+        for row, position in enumerate(block.positions):
+            zero_total = UNSIGNED_OFFSET * deltas.mantissa_sums[row]
+            key = np.uint64(block.dropout_key)
+            fill_dropped_columns(network, key, position, totals[row], zero_total)
+    if width:
+        scales = deltas.exponents, deltas.mantissa_sums, layer.weight_fraction
+        add_level_deltas(width, levels, totals, *scales, workspace.level_sums)
+    distance = embeddings.first_column - first_column
+    if has_embeddings and distance:
+        for row in range(len(levels)):
+            for column in range(0, layer.fan_in - distance, LANE_COUNT):
+                store_lanes(totals, (row, column), load_lanes(totals, (row, column + distance)))
+
+
 @compile_kernel(
     types.void(
         types.int64,
@@ -155,11 +195,12 @@ def run_backward_block(
         else:
             layer, mantissas = network.layers[index], workspace.mantissas[index % 2]
             pack_operands(operands, index, layer, mantissas, deltas.exponents, inputs)
-            if index == 0:
+            if index:
+                multiply_deltas(context, network.backend, layer, deltas.mantissas, 0, totals)
+            else:
+                _run_input_columns(context, network, workspace, embeddings, block, levels, totals)
                 if len(embeddings.keys) == 0:
                     break
                 row_starts = network.table_row_starts
                 record_keys(embeddings.keys, block.first_sample, categories, row_starts)
-            first_column = 0 if index else embeddings.first_column
-            multiply_deltas(context, network.backend, layer, deltas.mantissas, first_column, totals)
         _round_lower_deltas(network, workspace, embeddings, block, index, totals)

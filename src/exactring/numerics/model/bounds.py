@@ -11,11 +11,13 @@ from exactring.errors import OverflowRefusal
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, UNIT_SAMPLE_WEIGHT
 from exactring.job.layout import (
     ACTIVATION_FRACTION,
+    DELTA_FRACTION,
     ERROR_FRACTION,
     INPUT_FRACTION,
     INT8_LIMIT,
     INT16_LIMIT,
     INT32_LIMIT,
+    LEVEL_DELTA_FRACTION,
     MASTER_FRACTION,
     Layout,
 )
@@ -75,7 +77,7 @@ def _bound_sample_sums(job: Job, layout: Layout) -> Iterator[_Bound]:
         forward = apply_dropout(row_sum * input_limit + bias) + (1 << fraction)
         input_settings = settings if index else "the column count or model.embedding_size"
         yield _Bound(f"hidden.{index}.forward", forward, INT32_LIMIT, input_settings)
-        if index or job.model.embedding_sizes:
+        if index or job.model.embedding_sizes or layout.level_tensors:
             column_sum = (layer.fan_out * INT8_LIMIT) + (layer.is_residual << layer.weight_fraction)
             backward = apply_dropout(column_sum * MANTISSA_LIMIT)
             yield _Bound(f"hidden.{index}.backward", backward, _BACKWARD_LIMIT, settings)
@@ -96,5 +98,10 @@ def _bound_batch_sums(job: Job, layout: Layout) -> Iterator[_Bound]:
     }
     if layout.dense_chunk_count < layout.chunk_count:
         largest_terms["embedding.gradient"] = MANTISSA_LIMIT << formats.MAX_EXPONENT
+    if layout.level_tensors:
+        layer = formats.describe_hidden_layers(job, layout)[0]
+        total = layer.fan_out * INT8_LIMIT * MANTISSA_LIMIT << formats.MAX_EXPONENT
+        delta = (total >> layer.weight_fraction + DELTA_FRACTION - LEVEL_DELTA_FRACTION) + 1
+        largest_terms["levels.gradient"] = delta * formats.MISSING_BASIS
     for name, term in largest_terms.items():
         yield _Bound(name, term * job.global_batch_size, _INT64_LIMIT, "global_batch_size")

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from exactring.job.arrays import Bytes, Int32Array, Int64Array, SparseRows
+from exactring.job.arrays import Bytes, Int8Array, Int32Array, Int64Array, SparseRows
 from exactring.job.layout import Layout, Tensor
 from exactring.kernels.buffers import allocate_arrays, round_up
 from exactring.kernels.gemm import PANEL_WIDTH, QUAD_BYTES, UNSIGNED_OFFSET, pack_quads
@@ -64,6 +64,11 @@ class ComputeWeights:
         self.biases: list[Int32Array] = plain_arrays[:count]
         self.output_weights: NDArray[np.int16] = plain_arrays[count]
         self.output_bias: Int32Array = plain_arrays[count + 1]
+        # The increments and the offsets of the level tables, in their tensors' shapes.
+        self.level_weights: list[Int8Array] = [
+            array[: tensor.row_count * tensor.column_count].reshape(tensor.row_count, -1)
+            for tensor, array in zip(layout.level_tensors, plain_arrays[count + 2 :], strict=False)
+        ] or [np.empty((0, 0), np.int8)] * 2
 
         assert arrays[0].base is not None
         self.storage: Bytes = arrays[0].base

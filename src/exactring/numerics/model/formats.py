@@ -17,6 +17,7 @@ MAX_ROUNDING_SHIFT = 24  # MANTISSA_LIMIT + 1 shifted by this is 2**31
 OUTPUT_PRODUCT_SHIFT = 10  # keeps error * output weight inside int32
 DROPOUT_FRACTION = 16
 UNIT_DROPOUT_SCALE = 1 << DROPOUT_FRACTION
+MISSING_BASIS = 16  # the factor on a level table's increment for the missing level; the largest
 
 
 class HiddenLayer(NamedTuple):
@@ -29,9 +30,10 @@ class HiddenLayer(NamedTuple):
 class Dropout(NamedTuple):
     keep_limit: int  # a unit is kept if its DROPOUT_FRACTION random bits are below this
     scale: int  # the reciprocal of the keep probability, at DROPOUT_FRACTION
+    column_drop_limit: int  # a column is dropped if its random bits are below this
 
 
-NO_DROPOUT = Dropout(UNIT_DROPOUT_SCALE, UNIT_DROPOUT_SCALE)
+NO_DROPOUT = Dropout(UNIT_DROPOUT_SCALE, UNIT_DROPOUT_SCALE, 0)
 
 
 def describe_hidden_layers(job: Job, layout: Layout) -> list[HiddenLayer]:
@@ -50,7 +52,9 @@ def describe_hidden_layers(job: Job, layout: Layout) -> list[HiddenLayer]:
 
 def describe_dropout(job: Job) -> Dropout:
     keep_limit = UNIT_DROPOUT_SCALE - int(Fraction(job.model.dropout) * UNIT_DROPOUT_SCALE)
-    return Dropout(keep_limit, (UNIT_DROPOUT_SCALE**2 + keep_limit // 2) // keep_limit)
+    scale = (UNIT_DROPOUT_SCALE**2 + keep_limit // 2) // keep_limit
+    column_drop_limit = int(Fraction(job.model.column_dropout or 0) * UNIT_DROPOUT_SCALE)
+    return Dropout(keep_limit, scale, column_drop_limit)
 
 
 def get_output_fraction(layout: Layout) -> int:

@@ -34,7 +34,9 @@ from exactring.kernels.vectors import (
     take_minimum,
 )
 from exactring.numerics.model import formats
+from exactring.numerics.model.column_dropout import fill_dropped_columns
 from exactring.numerics.model.formats import ACTIVATION_LIMIT, DROPOUT_FRACTION, LOGIT_FRACTION
+from exactring.numerics.model.level_tables import write_level_inputs
 from exactring.numerics.model.network import NETWORK_TYPE, Layer, Network, choose_task_width
 from exactring.numerics.model.statistics import FIRST_SATURATION_INDEX, LAYER_STRIDE
 
@@ -64,6 +66,8 @@ def _encode_inputs(
     network: Network,
     levels: Int8Array,
     categories: Int32Array,
+    dropout_key: np.uint64,
+    first_position: int,
     input_bytes: Bytes,
     input_sums: Int32Array,
 ) -> bool:
@@ -73,13 +77,17 @@ def _encode_inputs(
     row_starts = network.table_row_starts
     row_count, numeric_count = levels.shape
     for row in range(row_count):
-        for column in range(numeric_count):
-            level = levels[row, column]
-            inputs[row, column] = 0 if level == MISSING_LEVEL else level
-        for column in range(numeric_count):
-            is_missing = levels[row, column] == MISSING_LEVEL
-            inputs[row, np.uint64(numeric_count + column)] = is_missing << INPUT_FRACTION
-        column = 2 * numeric_count
+        if network.level_tables.width:
+            write_level_inputs(network.level_tables, levels, row, input_bytes)
+            column = network.level_tables.width * numeric_count
+        else:
+            for column in range(numeric_count):
+                level = levels[row, column]
+                inputs[row, column] = 0 if level == MISSING_LEVEL else level
+            for column in range(numeric_count):
+                is_missing = levels[row, column] == MISSING_LEVEL
+                inputs[row, np.uint64(numeric_count + column)] = is_missing << INPUT_FRACTION
+            column = 2 * numeric_count
         later_row = min(row + _PREFETCH_ROW_DISTANCE, row_count - 1)
         for table in range(len(widths)):
             offset, width, category = table_offsets[table], widths[table], categories[row, table]
@@ -91,6 +99,8 @@ def _encode_inputs(
                 store_lanes(inputs, (row, column + index), lanes)
             column += width
         store_lanes(inputs, (row, column), broadcast_lanes(0))
+        if network.column_drop_limit:
+            fill_dropped_columns(network, dropout_key, first_position + row, inputs[row], 0)
         sums = broadcast_lanes(0)
         for index in range(0, column, LANE_COUNT):
             sums += load_lanes(inputs, (row, index))
@@ -207,7 +217,8 @@ def run_forward_block(
     category out of range.
     """
     input_sums = np.empty(len(logits), np.int32)
-    if not _encode_inputs(network, levels, categories, activations[0], input_sums):
+    samples = levels, categories, dropout_key, first_position
+    if not _encode_inputs(network, *samples, activations[0], input_sums):
         return False
     for index in range(len(network.layers)):
         layer = network.layers[index]

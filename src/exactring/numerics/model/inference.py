@@ -16,6 +16,7 @@ from exactring.numerics.model.forward import (
     check_batch_shapes,
     run_forward_block,
 )
+from exactring.numerics.model.level_tables import build_entries
 from exactring.numerics.model.loss import compute_probabilities
 from exactring.numerics.model.network import describe_network, find_block_starts
 from exactring.numerics.model.statistics import get_statistic_count
@@ -28,6 +29,7 @@ def compute_logits(
 ) -> Int32Array:
     """Return one unclipped logit per record at formats.LOGIT_FRACTION, without dropout."""
     network = describe_network(job, layout, weights, NO_DROPOUT)
+    build_entries(network.level_tables)
     logits = np.empty(len(batch.levels), np.int32)
     check_batch_shapes(network, batch, len(logits))
     starts = find_block_starts(network, len(logits), pool.thread_count).tolist()

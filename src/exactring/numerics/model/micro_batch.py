@@ -15,6 +15,7 @@ from exactring.numerics.model import weight_gradients
 from exactring.numerics.model.backward_sampler import KeptRows
 from exactring.numerics.model.embedding_gradients import EmbeddingDeltas
 from exactring.numerics.model.forward import build_category_error, check_batch_shapes
+from exactring.numerics.model.level_tables import SUM_COUNT_PER_COLUMN
 from exactring.numerics.model.network import Network, find_block_starts
 from exactring.numerics.model.row_blocks import LayerRun, Workspaces, run_blocks
 from exactring.numerics.model.statistics import get_statistic_count
@@ -42,7 +43,10 @@ class MicroBatch:
         self._is_sampled = bool(job.optimizer.backward_sampling)
         self.lowest_layer = 0  # the layers from this one up are finished
         self._active_count = 0  # of workspaces
-        self._vector_sums = np.zeros(self._unit_count + len(network.output_weights) + 1, np.int64)
+        # The sums of the biases and the output layer, and then those of the level tables.
+        self._layer_sum_count = self._unit_count + len(network.output_weights) + 1
+        level_value_count = sum(t.row_count * t.column_count for t in layout.level_tensors)
+        self._vector_sums = np.zeros(self._layer_sum_count + level_value_count, np.int64)
         self._allocate_operands(0)
         self._allocate_workspaces(0, 0)
 
@@ -83,7 +87,8 @@ class MicroBatch:
             workspace_count=self._active_count,
             thread_count=self._pool.thread_count,
             block_starts=block_starts,
-            vector_sums=self._vector_sums,
+            vector_sums=self._vector_sums[: self._layer_sum_count],
+            level_gradients=self._vector_sums[self._layer_sum_count :],
         )
         self.run_layers(self.lowest_layer - 1 if is_layered else 0)
 
@@ -157,6 +162,8 @@ class MicroBatch:
         row_stride = self._network.row_stride
         layer_count = 0 if self._is_sampled else self._layout.layer_count  # see KeptRows
         totals_shape = row_count, compute_row_stride(4 * row_stride) // 4
+        level_sums_shape = len(self._network.level_tables.entries), SUM_COUNT_PER_COLUMN
+        thread_count = min(count, self._pool.thread_count)
         self._workspaces = Workspaces._make(
             allocate_arrays(
                 [
@@ -164,8 +171,9 @@ class MicroBatch:
                     ((count, 2, row_count, row_stride), np.int8),
                     *[((count, 2, row_count), np.int32)] * 2,
                     ((count, get_statistic_count(self._layout)), np.int64),
-                    ((count, len(self._vector_sums)), np.int64),
-                    ((min(count, self._pool.thread_count), *totals_shape), np.int32),
+                    ((count, self._layer_sum_count), np.int64),
+                    ((thread_count, *totals_shape), np.int32),
+                    ((thread_count, *level_sums_shape), np.int64),
                 ]
             )
         )

@@ -23,6 +23,7 @@ from exactring.kernels.signatures import (
 )
 from exactring.numerics.model import formats
 from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.model.level_tables import LevelTables, allocate_level_tables
 
 _BLOCK_BYTES = 1 << 19  # a row block's inputs stay in L2 while the weights stream past
 _MAX_BLOCK_ROWS = 256
@@ -51,6 +52,9 @@ class Network(NamedTuple):
     output_bias: Int32s1D
     output_fraction: Integer
     numeric_column_count: Integer
+    level_tables: Annotated[LevelTables, describe_tuple(LevelTables)]
+    column_starts: Int64s1D  # each column's first input, and the input count; for version 2
+    column_drop_limit: Integer
     table_offsets: Int64s1D  # into storage
     table_widths: Int64s1D
     table_row_starts: Int64s1D
@@ -77,6 +81,8 @@ def describe_network(
         first_input += round_up(layer.fan_in, PANEL_WIDTH)
     row_stride = compute_row_stride(max(layout.input_size, *job.model.hidden_sizes))
     block_rows = round_up(_BLOCK_BYTES // row_stride + 1, _BLOCK_ROW_MULTIPLE)
+    level_tables = allocate_level_tables(*weights.level_weights)
+    widths = [level_tables.width] * job.data.numeric_column_count + [*job.model.embedding_sizes]
     return Network(
         backend=get_backend_index(),
         layers=np.array(records, _LAYER_DTYPE),
@@ -86,6 +92,9 @@ def describe_network(
         output_bias=weights.output_bias,
         output_fraction=formats.get_output_fraction(layout),
         numeric_column_count=job.data.numeric_column_count,
+        level_tables=level_tables,
+        column_starts=np.cumsum([0, *widths]),
+        column_drop_limit=dropout.column_drop_limit,
         table_offsets=weights.embedding_offsets,
         table_widths=layout.embedding_widths,
         table_row_starts=layout.embedding_row_starts,

@@ -17,6 +17,7 @@ from exactring.kernels.signatures import (
     Int32s3D,
     Int64s1D,
     Int64s2D,
+    Int64s3D,
     Integer,
     describe_input,
     describe_tuple,
@@ -25,6 +26,7 @@ from exactring.numerics.model.backward import Block, Workspace, run_backward_blo
 from exactring.numerics.model.deltas import compute_errors
 from exactring.numerics.model.embedding_gradients import EmbeddingDeltas
 from exactring.numerics.model.forward import run_forward_block
+from exactring.numerics.model.level_tables import store_level_gradients
 from exactring.numerics.model.network import NETWORK_TYPE, Network
 from exactring.numerics.model.weight_gradients import PackedOperands, plan_passes
 
@@ -40,7 +42,8 @@ class Workspaces(NamedTuple):
     mantissa_sums: Int32s3D
     statistics: Int64s2D
     vector_sums: Int64s2D
-    totals: Int32s3D
+    totals: Int32s3D  # these two are by thread
+    level_sums: Int64s3D  # zero between calls
 
 
 class LayerRun(NamedTuple):
@@ -60,6 +63,7 @@ class LayerRun(NamedTuple):
     thread_count: Integer
     block_starts: Int64s1D  # and the last stop
     vector_sums: Int64s1D  # receives the sum over the workspaces, for the finished layers
+    level_gradients: Int64s1D  # written with layer 0
 
 
 @parallel_kernel
@@ -90,6 +94,7 @@ def _run_thread(
             workspaces.mantissa_sums[index],
             workspaces.statistics[index],
             workspaces.vector_sums[index],
+            workspaces.level_sums[thread_index],
         )
         positions, errors = run.positions[start:stop], run.errors[start:stop]
         inputs = levels[start:stop], categories[start:stop]
@@ -104,9 +109,8 @@ def _run_thread(
             targets = labels[start:], sample_weights[start:]
             compute_errors(logits, *targets, errors, statistics)
         first_rows = start if is_sampled else 0, run.first_sample + start
-        block = Block(
-            positions, errors, *first_rows, run.rounding_key, run.top_layer, run.bottom_layer
-        )
+        keys = run.rounding_key, run.dropout_key
+        block = Block(positions, errors, *first_rows, *keys, run.top_layer, run.bottom_layer)
         totals = workspaces.totals[thread_index]
         run_backward_block(
             context, network, workspace, operands, embeddings, block, *inputs, totals
@@ -144,7 +148,12 @@ def run_blocks(
         workspaces.vector_sums[: run.workspace_count].fill(0)
     counters, batch = np.zeros(2, np.int64), (levels, categories, labels, sample_weights)
     arguments = network, workspaces, operands, embeddings, run, batch, counters
-    _run_thread(context, min(run.thread_count, run.workspace_count), arguments)
+    thread_count = min(run.thread_count, run.workspace_count)
+    _run_thread(context, thread_count, arguments)
+    width = network.level_tables.width
+    if run.bottom_layer == 0 and width:
+        thread_sums = workspaces.level_sums[:thread_count]
+        store_level_gradients(context, width, thread_sums, run.level_gradients)
     if counters[_FAILURE_COUNT]:
         return False
     output_start = len(sums) - len(network.output_weights) - 1

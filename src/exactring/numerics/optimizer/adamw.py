@@ -72,7 +72,9 @@ def _copy_sign(magnitude: Lanes, signed: Lanes) -> Lanes:
     return signed.compare("<", 0).select(-magnitude, magnitude)
 
 
-def _update_moments(moments: Lanes, gradient: Lanes, dither: Lanes) -> tuple[Lanes, Lanes]:
+def _update_moments(
+    moments: Lanes, gradient: Lanes, dither: Lanes, min_code: Lanes
+) -> tuple[Lanes, Lanes]:
     """Return the new first moment and the new code of the second moment."""
     old_exponent = moments.shift_right_unsigned(17 + _MANTISSA_BITS)
     is_odd = moments.shift_right_unsigned(16 + _MANTISSA_BITS) & 1
@@ -89,7 +91,7 @@ def _update_moments(moments: Lanes, gradient: Lanes, dither: Lanes) -> tuple[Lan
     second = mantissa << (is_odd + (2 * _SCALED_FRACTION - _MANTISSA_BITS)) >> growth >> growth
     second += (scaled * scaled - second) >> SECOND_MOMENT_SHIFT
     code = (second.normalize() + dither) >> DITHER_BITS
-    code = (code + ((exponent - _SCALED_FRACTION) << (_MANTISSA_BITS + 1))).take_maximum(0)
+    code = (code + ((exponent - _SCALED_FRACTION) << (_MANTISSA_BITS + 1))).take_maximum(min_code)
 
     first = (moments << 16 >> 16 >> growth) * ((1 << FIRST_MOMENT_SHIFT) - 1)
     first += _copy_sign(scaled, gradient) << (RATIO_FRACTION - _SCALED_FRACTION)
@@ -145,7 +147,9 @@ def _build_update(is_streaming: bool) -> Any:
 
             gradient, is_overflow = _scale_total(load_masked_lanes(totals, 64, mask), coefficients)
             moments = load_masked_lanes(old_moments, 32, mask)
-            first, code = _update_moments(moments, gradient, coefficients.get_lanes("dither"))
+            first, code = _update_moments(
+                moments, gradient, *map(coefficients.get_lanes, ("dither", "min_code"))
+            )
             old_master = load_masked_lanes(old_masters, 32, mask)
             master, is_constrained = _update_master(
                 old_master, first, code, coefficients, can_wrap=not is_streaming

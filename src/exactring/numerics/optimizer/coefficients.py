@@ -1,6 +1,6 @@
 """The integer coefficients of one step's update, for each tensor."""
 
-import math
+from fractions import Fraction
 from typing import NamedTuple
 
 import numpy as np
@@ -11,11 +11,10 @@ from exactring.job.spec import Job
 from exactring.numerics.optimizer.quantization import get_compute_shift, get_master_limit
 from exactring.numerics.optimizer.schedule import (
     RATE_FRACTION,
-    compute_decay_rate,
     compute_learning_rate,
-    compute_rate_scale,
     compute_step_size,
 )
+from exactring.numerics.optimizer.tensor_rates import choose_tensor_rates
 
 GRADIENT_FRACTION = 28  # of the mean gradient, when the batch size is a power of two
 GRADIENT_LIMIT = 255 << 23
@@ -27,6 +26,7 @@ DITHER_BITS = 13
 _MAX_GRADIENT_LEFT_SHIFT = 5
 _MULTIPLIER_BITS = 14
 _MAX_SHIFT = 31
+_CODES_PER_BIT = 2048
 _INVERSE_ROOT_2 = 46_341  # 16 fraction bits
 _GOLDEN_RATIO = 0x9E3779B9  # 32 fraction bits
 
@@ -39,6 +39,7 @@ class Coefficients(NamedTuple):
     total_limit: int
     master_limit: int
     compute_shift: int
+    min_code: int
     decay_multiplier: int
     decay_shift: int
     step_multiplier: int
@@ -52,29 +53,33 @@ class CoefficientTables:
 
     def __init__(self, job: Job, layout: Layout) -> None:
         self._job = job
-        # Tensors with equal (rate scale, has decay) form a group, whose rates are computed once.
-        keys = [(compute_rate_scale(job, t), t.kind != "bias") for t in layout.tensors]
+        # Tensors with equal step and decay scales form a group, whose rates are computed once.
+        keys = [choose_tensor_rates(job, tensor)[:2] for tensor in layout.tensors]
         self._groups = list(dict.fromkeys(keys))
         self._group_indices = np.array([self._groups.index(key) for key in keys])
         self._fixed_columns = np.array(
             [
-                (*_compute_gradient_scale(job, t), get_master_limit(t), get_compute_shift(t))
+                (
+                    *_compute_gradient_scale(job, t),
+                    get_master_limit(t),
+                    get_compute_shift(t),
+                    _compute_min_code(job, t),
+                )
                 for t in layout.tensors
             ]
         )
 
     def build_table(self, step: int) -> Int64Array:
         learning_rate = compute_learning_rate(self._job, step)
-        decay_rate = compute_decay_rate(self._job, learning_rate)
         step_size = compute_step_size(learning_rate, step)
         dither = step * _GOLDEN_RATIO % 2**32 >> (32 - DITHER_BITS)
         rows = []
-        for scale, has_decay in self._groups:
-            decay = _split_rate(math.floor(decay_rate * scale), DECAY_OPERAND_SHIFT)
-            scaled_step_size = math.floor(step_size * scale)
+        for step_scale, decay_scale in self._groups:
+            decay = _split_rate(_scale_rate(learning_rate, decay_scale), DECAY_OPERAND_SHIFT)
+            scaled_step_size = _scale_rate(step_size, step_scale)
             multiplier, shift = _split_rate(scaled_step_size, MASTER_FRACTION - RATIO_FRACTION)
             step_row = multiplier, multiplier * _INVERSE_ROOT_2 >> 16, shift, dither
-            rows.append((*(decay if has_decay else (0, 0)), *step_row))
+            rows.append((*decay, *step_row))
         return np.hstack([self._fixed_columns, np.array(rows)[self._group_indices]])
 
 
@@ -95,6 +100,17 @@ def _compute_gradient_scale(job: Job, tensor: Tensor) -> tuple[int, int, int]:
     return right_shift, left_shift, GRADIENT_LIMIT << right_shift >> left_shift
 
 
+def _compute_min_code(job: Job, tensor: Tensor) -> int:
+    """Return the smallest code of the second moment; code 2048 * e is a root of 2**(e + 1)."""
+    epsilon_bits = choose_tensor_rates(job, tensor).epsilon_bits
+    if epsilon_bits is None:
+        return 0
+    right_shift, left_shift, _ = _compute_gradient_scale(job, tensor)
+    return _CODES_PER_BIT * max(
+        0, epsilon_bits + tensor.sum_fraction + left_shift - right_shift - 1
+    )
+
+
 def _get_headroom_bits(job: Job, tensor: Tensor) -> int:
     """Return the extra range for sample weights (journal/optimizer-arithmetic.md).
 
@@ -104,6 +120,10 @@ def _get_headroom_bits(job: Job, tensor: Tensor) -> int:
     if not job.data.has_weights or tensor.kind == "embedding":
         return 0
     return 6 if tensor.layer_index == len(job.model.hidden_sizes) else 3
+
+
+def _scale_rate(rate: int, scale: Fraction) -> int:
+    return rate * scale.numerator // scale.denominator
 
 
 def _split_rate(rate: int, gain_bits: int) -> tuple[int, int]:

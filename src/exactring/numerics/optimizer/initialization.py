@@ -21,7 +21,7 @@ def initialize_master(job: Job, layout: Layout, chunk_index: int) -> Int32Array:
     chunk = layout.chunks[chunk_index]
     tensor = layout.tensors[chunk.tensor_index]
     master = np.zeros((chunk.row_count, chunk.column_count), np.int32)
-    if tensor.kind != "bias":
+    if tensor.kind in ("weight", "embedding"):
         key = derive_key(job.seed, Stream.INITIAL_WEIGHTS, chunk.tensor_index)
         first_index = chunk.row_start * tensor.column_count + chunk.column_start
         _draw_uniform(master, key, first_index, tensor.column_count, _get_uniform_bound(tensor))

@@ -1,16 +1,13 @@
-"""The learning rate, AdamW's bias correction and the weight decay of each step, in integers."""
+"""The learning rate and AdamW's bias correction of each step, in integers."""
 
 import math
 from fractions import Fraction
 
-from exactring.job.layout import Tensor
 from exactring.job.spec import Job
 
 RATE_FRACTION = 48
 FIRST_MOMENT_SHIFT = 3  # beta1 = 1 - 2**-3
 SECOND_MOMENT_SHIFT = 7  # beta2 = 1 - 2**-7
-
-FULL_RATE_FAN_IN = 256
 
 _LAST_CORRECTED_STEP = 2048  # beta2**2048 is about 1e-7
 
@@ -28,17 +25,6 @@ def compute_learning_rate(job: Job, step: int) -> int:
     return math.floor(rate * (1 << RATE_FRACTION))
 
 
-def compute_rate_scale(job: Job, tensor: Tensor) -> Fraction:
-    """Return the factor on the learning rate of tensor.
-
-    Adam moves all weights of a unit by about the rate, and in one direction if the inputs are
-    non-negative. So the unit's sum moves in proportion to the fan-in, and wide layers turn off.
-    """
-    if job.numerics_version == 1 or tensor.kind != "weight":
-        return Fraction(1)
-    return min(Fraction(1), Fraction(FULL_RATE_FAN_IN, tensor.column_count))
-
-
 def compute_step_size(learning_rate: int, step: int) -> int:
     """Return learning_rate * sqrt(1 - beta2**step) / (1 - beta1**step), in the same format."""
     if step > _LAST_CORRECTED_STEP:
@@ -47,11 +33,6 @@ def compute_step_size(learning_rate: int, step: int) -> int:
         _compute_bias(shift, step) for shift in (FIRST_MOMENT_SHIFT, SECOND_MOMENT_SHIFT)
     )
     return learning_rate * math.isqrt(second << RATE_FRACTION) // first
-
-
-def compute_decay_rate(job: Job, learning_rate: int) -> int:
-    """Return learning_rate * weight_decay, in the format of learning_rate."""
-    return math.floor(learning_rate * Fraction(job.optimizer.weight_decay))
 
 
 def _compute_bias(shift: int, step: int) -> int:

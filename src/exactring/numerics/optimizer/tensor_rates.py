@@ -1,0 +1,69 @@
+"""How the learning rate, the weight decay and Adam's epsilon differ between tensors.
+
+docs/optimizer.md specifies the rules, and journal/numerics-version-2.md has the experiments.
+"""
+
+import math
+from fractions import Fraction
+from typing import NamedTuple
+
+from exactring.job.arrays import UNIT_SAMPLE_WEIGHT
+from exactring.job.layout import Tensor
+from exactring.job.spec import DataSummary, Job
+
+_FULL_RATE_FAN_IN = 256
+_EMBEDDING_STEP_SCALE = 4
+_EMBEDDING_EPSILON_BITS = -2
+_DEVIATIONS_PER_UNIT_OFFSET = 10  # so the offsets' threshold of 1/4 is 2.5 standard deviations
+_DEVIATION_FRACTION = 16
+
+
+class TensorRates(NamedTuple):
+    step_scale: Fraction  # the step size is this times the learning rate
+    decay_scale: Fraction  # the share of a weight that a step removes, over the learning rate
+    epsilon_bits: int | None  # log2 of epsilon, as a gradient total; None for the smallest epsilon
+
+
+def choose_tensor_rates(job: Job, tensor: Tensor) -> TensorRates:
+    """Return the rates of tensor. No step size and no decay exceeds 1."""
+    one, weight_decay = Fraction(1), Fraction(job.optimizer.weight_decay)
+    if tensor.kind == "bias":
+        return TensorRates(one, Fraction(0), None)
+    if job.numerics_version == 1 or tensor.kind == "increments":
+        return TensorRates(one, weight_decay, None)
+    if tensor.kind == "weight":
+        # Adam moves all weights of a unit by about the rate, and in one direction if the inputs
+        # are non-negative. So the unit's sum moves with the fan-in, and wide layers would turn off.
+        scale = min(one, Fraction(_FULL_RATE_FAN_IN, tensor.column_count))
+        return TensorRates(scale, scale * weight_decay, None)
+    if tensor.kind == "embedding":
+        # Adam alone moves a key with one sample as fast as a key with a thousand. Below epsilon,
+        # a step is proportional to the key's total, so a rare key stays near its column's mean.
+        scale = min(Fraction(_EMBEDDING_STEP_SCALE), 1 / Fraction(job.optimizer.learning_rate))
+        return TensorRates(
+            scale, weight_decay, _EMBEDDING_EPSILON_BITS + _get_weight_bits(job.data)
+        )
+    return _choose_offset_rates(job)
+
+
+def _choose_offset_rates(job: Job) -> TensorRates:
+    """Return rates at which an offset passes its threshold only if its level differs significantly.
+
+    An offset settles at step_scale / decay_scale times the mean of Adam's ratio. If the level has
+    no effect, that mean is noise: from the finite dataset, or from the steps that the decay keeps.
+    Epsilon keeps a level with a few records of one class from looking significant.
+    """
+    dataset_variance = Fraction(job.global_batch_size, job.data.record_count)
+    variance = min(max(dataset_variance, Fraction(job.optimizer.learning_rate) / 2), Fraction(1))
+    deviation = math.isqrt(math.floor(variance * 4**_DEVIATION_FRACTION))
+    step_scale = Fraction(1 << _DEVIATION_FRACTION, _DEVIATIONS_PER_UNIT_OFFSET * deviation)
+    epsilon_bits = deviation.bit_length() - _DEVIATION_FRACTION - 1 + _get_weight_bits(job.data)
+    return TensorRates(step_scale, Fraction(1), epsilon_bits)
+
+
+def _get_weight_bits(data: DataSummary) -> int:
+    """Return log2 of the mean sample weight, rounded down; 0 if it is not known."""
+    if not data.weight_sums:
+        return 0
+    count = data.record_count - sum(stop - start for start, stop in data.excluded_ranges)
+    return (sum(data.weight_sums) // count).bit_length() - UNIT_SAMPLE_WEIGHT.bit_length()
