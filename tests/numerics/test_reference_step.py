@@ -2,13 +2,13 @@
 
 from decimal import Decimal
 
+import numpy as np
 import pytest
 
 from exactring.errors import OverflowRefusal
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT
 from exactring.job.spec import OptimizerSpec
 from exactring.kernels.backend import BACKEND_VARIABLE, list_backend_names
-from exactring.numerics.model.level_tables import OFFSET_THRESHOLD
 from exactring.numerics.sampling.schedule import Schedule
 from tests.support.held_states import assert_equal_to_reference
 from tests.support.jobs import build_job
@@ -39,19 +39,11 @@ CASES = {
         None,
     ),
 }
-# The offsets of the level tables pass their threshold, and the tables reach their limits.
-LEVEL_OPTIONS = {
-    "optimizer": HIGH_RATE,
-    "numerics_version": 2,
-    "global_batch_size": 150,
-    "steps": 12,
-}
 CASES |= {
     f"{name}_version_2": (options | {"numerics_version": 2}, max_weight)
     for name, (options, max_weight) in CASES.items()
     if name != "bounds_reached"
 } | {
-    "level_bounds": (LEVEL_OPTIONS, None),
     "column_dropout": (
         {"numerics_version": 2, "level_table_width": 3, "column_dropout": Decimal("0.3")},
         999,
@@ -88,9 +80,9 @@ def read_step_batch(trainer, source):
     return source.read_batch(samples.get_indices(0, samples.sample_count))
 
 
-def compare_steps(trainer, source):
+def compare_steps(trainer, source, reference=None):
     """Run both to the end of the job; return the bound counts of each step."""
-    reference, bound_counts = ReferenceTrainer(trainer.job), []
+    reference, bound_counts = reference or ReferenceTrainer(trainer.job), []
     while trainer.step < trainer.job.steps:
         expected = reference.run_step(read_step_batch(trainer, source))
         summary = trainer.run_step()
@@ -106,14 +98,31 @@ def test_steps_equal_the_reference(case, backend, monkeypatch):
     monkeypatch.setenv(BACKEND_VARIABLE, backend)
     options, max_weight = CASES[case]
     job = build_small_job(**options)
-    trainer, source = build_trainer(job, max_weight)
-    bound_counts = compare_steps(trainer, source)
-    if case == "level_bounds":
-        increments, offsets = trainer.weights.level_weights
-        assert offsets.min() < -OFFSET_THRESHOLD and offsets.max() > OFFSET_THRESHOLD
-        assert increments.min() == -127 and increments.max() == 127
+    bound_counts = compare_steps(*build_trainer(job, max_weight))
     if case == "bounds_reached":
         assert all(any(counts[name] for counts in bound_counts) for name in bound_counts[0])
+
+
+@pytest.mark.parametrize("backend", list_backend_names())
+@pytest.mark.parametrize("width", [2, 3, 4])
+@pytest.mark.parametrize("compute_limit", [40, 127])
+def test_random_level_tables_equal_the_reference(compute_limit, width, backend, monkeypatch):
+    """Offsets on both sides of their threshold, and tables inside and at the inputs' limits."""
+    monkeypatch.setenv(BACKEND_VARIABLE, backend)
+    options = {"numeric_column_count": 5, "global_batch_size": 300, "steps": 2}
+    trainer, source = build_trainer(
+        build_small_job(numerics_version=2, level_table_width=width, **options)
+    )
+    layout, reference = trainer.layout, ReferenceTrainer(trainer.job)
+    for tensor in layout.level_tensors:
+        index, limit = layout.tensors.index(tensor), compute_limit << 21
+        size = tensor.row_count * tensor.column_count
+        masters = np.random.default_rng(width).integers(-limit, limit + 1, size, np.int32)
+        chunks = layout.tensor_chunk_starts[index : index + 1]
+        trainer.held_state.initialize_chunk(int(chunks[0]), masters)
+        trainer.weights.set_chunks(chunks, trainer.held_state.get_compute_bytes(chunks))
+        reference.state.values[index] = [(master, 0, 0) for master in masters.tolist()]
+    compare_steps(trainer, source, reference)
 
 
 @pytest.mark.slow

@@ -162,7 +162,9 @@ def _spread_tails(doubled_ranks: Int64Array, counts: Int64Array) -> Int64Array:
     log_odds = _approximate_log2(doubled_ranks) - _approximate_log2(2 * total - doubled_ranks)
     by_log_odds = (log_odds << _LOG_FRACTION) // np.abs(log_odds).max()
     by_rank = (doubled_ranks - total << _LOG_FRACTION) // total
-    positions = (largest_count * by_log_odds + (total - largest_count) * by_rank) // total
+    positions: Int64Array = (
+        largest_count * by_log_odds + (total - largest_count) * by_rank
+    ) // total
     return (positions * (_LEVEL_COUNT // 2) + (1 << _LOG_FRACTION - 1)) >> _LOG_FRACTION
 
 

@@ -98,7 +98,7 @@ def _build_channel(tables: LevelTables, column: int, channel: int) -> None:
         start = segment * SEGMENT_LEVEL_COUNT
         lower, upper = np.int64(increments[segment]), np.int64(increments[segment + 1])
         values = (lower_ramp * lower + (lanes - lower_ramp) * upper + total) >> _TABLE_SHIFT
-        total += SEGMENT_LEVEL_COUNT * (lower + upper)
+        total += SEGMENT_LEVEL_COUNT * int(lower + upper)
         if channel == 0:
             values += lanes + (start + MISSING_LEVEL)
         elif channel == _OFFSET_CHANNEL:
@@ -119,7 +119,7 @@ def build_entries(tables: LevelTables) -> None:
                 tables.increments[column, LEVEL_SEGMENT_COUNT * tables.width + channel]
             )
             value += (channel == 1) << INPUT_FRACTION
-            missing_entry |= (min(value, INT8_LIMIT) & 0xFF) << 8 * channel
+            missing_entry |= (min(int(value), INT8_LIMIT) & 0xFF) << 8 * channel
         tables.entries[column, 0] = missing_entry
 
 
