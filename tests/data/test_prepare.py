@@ -100,11 +100,13 @@ def test_dataset_hash_is_golden(preparer):
         assert hashlib.sha256((preparer.output / name).read_bytes()).hexdigest() == expected_hash
 
 
+@pytest.mark.parametrize("version", [1, 2])
 @pytest.mark.parametrize("row_count", [90, 1500])
-def test_levels_equal_the_specification(preparer, use_small_buffers, row_count):
+def test_levels_equal_the_specification(preparer, use_small_buffers, row_count, version):
     generator = random.Random(row_count)
     values = [generator.choice([None, 0, generator.randint(-50, 999)]) for _ in range(row_count)]
-    preparer.prepare_inputs(pa.table({"x": values, "default": [0, 1] * (row_count // 2)}))
+    table = pa.table({"x": values, "default": [0, 1] * (row_count // 2)})
+    preparer.prepare_inputs(table, format_version=version)
     for rank in itertools.count():
         sample = sorted(
             value
@@ -114,10 +116,22 @@ def test_levels_equal_the_specification(preparer, use_small_buffers, row_count):
         if len(sample) <= 100:
             break
 
+    def compute_rank(value):
+        return bisect.bisect_left(sample, value) + bisect.bisect_right(sample, value)
+
+    def compute_log_odds(value):
+        counts = compute_rank(value), 2 * len(sample) - compute_rank(value)
+        below, above = ((n.bit_length() << 20) + (n << 21 >> n.bit_length()) for n in counts)
+        return below - above
+
     def compute_level(value):
-        value = sample[max(0, bisect.bisect_right(sample, value) - 1)]
-        ranks = bisect.bisect_left(sample, value) + bisect.bisect_right(sample, value)
-        return 255 * ranks // (2 * len(sample)) - 127
+        value, size = sample[max(0, bisect.bisect_right(sample, value) - 1)], len(sample)
+        if version == 1:
+            return 255 * compute_rank(value) // (2 * size) - 127
+        by_odds = (compute_log_odds(value) << 20) // max(abs(compute_log_odds(v)) for v in sample)
+        by_rank = (compute_rank(value) - size << 20) // size
+        ties = max(map(sample.count, sample))
+        return (127 * ((ties * by_odds + (size - ties) * by_rank) // size) + 2**19) >> 20
 
     expected = [MISSING_LEVEL if value is None else compute_level(value) for value in values]
     assert preparer.read_records().levels[:, 0].tolist() == expected
@@ -168,7 +182,7 @@ def test_a_rare_flag_keeps_its_own_level(preparer):
 def test_new_rows_use_the_stored_preprocessing(preparer):
     preparer.prepare_text("x,c,default\n1,a,0\n2,a,1\n3,b,0\n-999,b,0\n", missing_values=["-999"])
     batch = encode_all(preparer, preparer.write_file("C;X;z\nb;0;1\nnew;9;1\n;-999;1\n;;\n"), False)
-    assert batch.levels[:, 0].tolist() == [-85, 85, MISSING_LEVEL, MISSING_LEVEL]
+    assert batch.levels[:, 0].tolist() == [-99, 99, MISSING_LEVEL, MISSING_LEVEL]
     assert batch.categories[:, 0].tolist() == [3, 1, 0, 0]
     with pytest.raises(InputError, match="has no column 'x'"):
         encode_all(preparer, preparer.write_file("c\na\n"), False)
@@ -177,7 +191,7 @@ def test_new_rows_use_the_stored_preprocessing(preparer):
 def test_empty_lines_of_a_single_column_are_missing_values(preparer):
     preparer.prepare_text("x,default\n1,0\n2,1\n")
     batch = encode_all(preparer, preparer.write_file("x\r\n1\r\n\r\n2\r\n"), False)
-    assert batch.levels[:, 0].tolist() == [-64, MISSING_LEVEL, 64]
+    assert batch.levels[:, 0].tolist() == [-95, MISSING_LEVEL, 95]
 
 
 def test_data_frame_equals_its_csv(preparer):
