@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
+from exactring.cluster.chunk_listing import encode_listing
 from exactring.decoding import DECODE_ERRORS
 from tests.fuzz.cases import mutate_bytes, mutate_document
 from tests.simulation.coordinator import Coordinator
@@ -79,7 +80,10 @@ def test_the_leader_survives_edited_messages_and_publishes_only_true_entries(fuz
 
 
 def list_unknown_chunk(state):
-    return replace(state, chunks={key: [10**6, *value[1:]] for key, value in state.chunks.items()})
+    if state.listing is None:
+        return state
+    row = encode_listing([(10**6, bytes(32))])
+    return replace(state, listing={step: row + rows for step, rows in state.listing.items()})
 
 
 def raise_epoch(state):

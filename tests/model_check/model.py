@@ -155,7 +155,7 @@ class Model:
         quorums = self._list_quorums(state, groups, self._list_knowledge(state))
         for indices, knowledge, head, epoch in quorums:
             if state.publications:
-                _check_continuation(head, state.publications[-1], f"{indices} yield {head}")
+                _check_continuation(head, state.publications[-1], "elected by", indices)
             if knowledge.is_stored and configuration.is_exclusive and configuration.has_lost_store:
                 continue  # it has the last leader's store, and so that leader has exited
             promised = {state.disks[index].machine for index in indices}
@@ -262,7 +262,7 @@ class Model:
         missing = (quorum.find_missing_writers(m, stored_on, retired) for m in record.predecessors)
         if leader.has_lease and stored_on.issuperset(record.members) and not any(missing):
             if state.publications:
-                _check_continuation(head, state.publications[-1], f"{action} is published")
+                _check_continuation(head, state.publications[-1], "published as", action)
             head = head._replace(memberships=(record.members,))
             state = state._replace(publications=(*state.publications, record))
             successor = _replace_leader(state, leader._replace(head=head, has_published=True))
@@ -318,13 +318,13 @@ def _build_revised_ledger(revisions):
     return build_ledger(replace(JOB, exclusions=tuple(exclusions)))
 
 
-def _check_continuation(head, published, description):
+def _check_continuation(head, published, *description):
     count = len(published.revisions)
     if head.step < published.step or head.run_id != published.run_id:
-        raise InvariantError(f"a published step is lost: {description}")
+        raise InvariantError(f"a published step is lost: {head} {description}")
     is_kept = head.revisions[:count] == published.revisions
     if not is_kept or any(from_step <= published.step for from_step in head.revisions[count:]):
-        raise InvariantError(f"a published hash changes: {description}")
+        raise InvariantError(f"a published hash changes: {head} {description}")
 
 
 def _find_head(heard, knowledge, retired):

@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from exactring.cluster.control import quorum, reads
+from exactring.cluster.control import reads
 from tests.simulation.faults import run_history
 from tests.simulation.world import Scenario, World
 
@@ -23,15 +23,8 @@ def test_many_histories_keep_the_promises(first_seed):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    ("module", "name", "replacement"),
-    [
-        (quorum, "count_read_quorum", lambda _: 0),
-        (reads, "is_confirmation_quorum", lambda *_: True),
-    ],
-)
-def test_simulator_catches_a_weakened_quorum(monkeypatch, module, name, replacement):
-    monkeypatch.setattr(module, name, replacement)
+def test_simulator_catches_unconfirmed_reads(monkeypatch):
+    monkeypatch.setattr(reads, "is_confirmation_quorum", lambda *_: True)
     assert any("went back" in describe_violation(seed) for seed in range(1000))
 
 

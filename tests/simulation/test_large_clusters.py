@@ -6,7 +6,7 @@ from itertools import product
 import pytest
 
 from exactring.cluster import protocol
-from exactring.cluster.control import events, voters
+from exactring.cluster.control import events, quorum, voters
 from exactring.cluster.control.voters import MAX_VOTER_COUNT
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import (
@@ -291,6 +291,37 @@ def test_old_disk_and_lost_store_do_not_move_three_machines_back():
     world.start_workers(current)
     run_for(world, 3)
     assert read_saved_step(world) == 60
+
+
+def restore_store_with_outdated_machines():
+    """Return a world in which only an old store and the two of four machines that it knows run."""
+    world = create_large_world(4, seed=1, until_step=60, timeout_s=1.0)
+    names = list(world.workers)
+    run_until_event(world, "saved")
+    run_for(world, 0.5)
+    backup = world.store.record, world.store.epoch, dict(world.mirrors)
+    kill_machines(world, names[:2])
+    run_for(world, 15)
+    assert read_saved_step(world) == 60
+    kill_machines(world, names)
+    world.store.record, world.store.epoch, world.mirrors = backup
+    restart_coordinator(world)
+    for name in names[:2]:
+        world.start_workers(name)
+    return world
+
+
+def test_half_of_the_members_are_no_read_quorum():
+    world = restore_store_with_outdated_machines()
+    run_for(world, 10)
+    assert read_saved_step(world) is None
+
+
+def test_simulator_catches_a_weakened_read_quorum(monkeypatch):
+    world = restore_store_with_outdated_machines()
+    monkeypatch.setattr(quorum, "count_read_quorum", lambda count: count // 2)
+    with pytest.raises(AssertionError, match="went back"):
+        run_for(world, 10)
 
 
 def test_empty_disk_of_a_non_voter_copies_the_history():
