@@ -20,6 +20,7 @@ from exactring.kernels.task_queue import SERIAL_CONTEXT
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.formats import NO_DROPOUT
 from exactring.numerics.model.forward import run_forward_block
+from exactring.numerics.model.level_tables import build_entries
 from exactring.numerics.model.network import describe_network
 from exactring.numerics.model.statistics import get_statistic_count
 from exactring.saved_state.sources import open_saved_run
@@ -38,6 +39,7 @@ def measure_active_shares(job: Job, weights: ComputeWeights, source: RecordSourc
     """Return each hidden layer's share of active units."""
     layout = Layout(job)
     network = describe_network(job, layout, weights, NO_DROPOUT)
+    build_entries(network.level_tables)
     activations, counts = allocate_arrays(
         [
             ((layout.layer_count, BLOCK_ROWS, network.row_stride), np.uint8),

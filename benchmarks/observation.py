@@ -85,13 +85,23 @@ def start_training(
     arguments = ["train", job_path, "--run-dir", run_directory, "--credentials", credentials]
     with start_command([*arguments, *options], log_path) as process:
 
-        def find_client() -> CoordinatorClient | None:
+        def check_process() -> None:
             if process.poll() is not None:
                 raise RuntimeError(
                     f"train exited with {process.returncode}: {log_path.read_text()}"
                 )
+
+        class CheckedClient(CoordinatorClient):
+            """Fails at once when train has ended, where a poll would wait for its timeout."""
+
+            def read_events(self) -> bytes:
+                check_process()
+                return super().read_events()
+
+        def find_client() -> CoordinatorClient | None:
+            check_process()
             info = read_cluster_info(run_directory)
-            return info and CoordinatorClient(info.url, credentials)
+            return info and CheckedClient(info.url, credentials)
 
         yield wait_until(find_client), process
 
