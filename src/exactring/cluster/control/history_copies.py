@@ -52,7 +52,7 @@ class HistoryCopies:
         else:
             schedule.blocked_until_s = context.now_s + RETRY_INTERVAL * context.timeout_s
 
-    def advance(self, record: CommitRecord, is_final: bool) -> None:
+    def request_copies(self, record: CommitRecord, is_final: bool) -> None:
         """Request the copies that are due. record is the published one; is_final, the last."""
         self._update_urgency(record, is_final)
         usable, members = self._roster.list_usable(), set(record.members)

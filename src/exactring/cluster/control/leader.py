@@ -63,7 +63,7 @@ class Leader:
             return context.actions
         if _concerns_reads(event):
             if self._state.publisher:
-                self._reads.advance(self._state.publisher.list_memberships())
+                self._reads.answer_reads(self._state.publisher.list_memberships())
         elif isinstance(event, _PASS_EVENTS) or len(self._roster.workers) <= MAX_EAGER_WORKER_COUNT:
             self._run_pass()
         return context.actions
@@ -202,7 +202,7 @@ class Leader:
             self._assume_head()
         if state.publisher and state.recovery:
             self._advance_training(state.publisher, state.recovery)
-            self._reads.advance(state.publisher.list_memberships())
+            self._reads.answer_reads(state.publisher.list_memberships())
             if self._reads.has_failed:
                 self._reads.has_failed = False
                 state.publisher.replace_absent_members()
@@ -262,7 +262,7 @@ class Leader:
         is_final = recovery.is_complete or self._state.failure is not None
         if (published := publisher.published) is None:
             return
-        self._history_copies.advance(published.record, is_final)
+        self._history_copies.request_copies(published.record, is_final)
         if publisher.is_idle and (is_quiet or is_final):
             self._repair.advance_repair(published, None if is_final else generation)
 

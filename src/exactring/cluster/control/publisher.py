@@ -1,6 +1,5 @@
 """Writing commit records to the voters, and publishing those that all of them have stored."""
 
-from dataclasses import dataclass
 from typing import Any
 
 from msgspec.structs import replace
@@ -11,18 +10,16 @@ from exactring.cluster.control.context import Context
 from exactring.cluster.control.discovery import Head
 from exactring.cluster.control.events import Record
 from exactring.cluster.control.quorum import (
-    ROLLBACK_TOLERANT_MEMBER_COUNT,
     count_required_members,
     find_missing_writers,
     list_predecessors,
 )
 from exactring.cluster.control.roster import Machine, Roster
-from exactring.cluster.control.voters import choose_voters
+from exactring.cluster.control.voters import SlowVoters, choose_voters
 from exactring.cluster.record import (
     CheckpointId,
     CommitRecord,
     History,
-    MachineId,
     Membership,
     find_first_missing_step,
 )
@@ -32,19 +29,6 @@ from exactring.job.spec import hash_job
 from exactring.ledger.entry import LedgerEntry
 
 MAX_RECORDED_ABSENT_COUNT = 32  # bounds the record; the leader itself remembers all
-# A voter is slow when it has taken SLOW_VOTER_RATIO times as long as a majority, and the timeout.
-SLOW_VOTER_RATIO = 3
-# Durations, as multiples of the failure timeout.
-SLOW_VOTER_TIMEOUT = 0.2
-SMALL_MEMBERSHIP_TIMEOUT = 1  # if fewer than five would remain, which tolerate fewer faults
-SLOW_VOTER_EXCLUSION = 12
-
-
-@dataclass
-class _Proposal:
-    history: History
-    started_at_s: float
-    majority_time_s: float | None = None  # how long a majority of its members took to store it
 
 
 class Publisher:
@@ -60,9 +44,9 @@ class Publisher:
         absent = head.history.record.absent if head.history else ()
         memberships = absent, *head.memberships[::-1]
         self.known_machines = {m.name: m for members in memberships for m in members}
-        self._proposal: _Proposal | None = None
+        self._proposal: History | None = None
         self._known_usable: list[Machine] = []  # the roster's list when known_machines was updated
-        self._slow_until_s: dict[MachineId, float] = {}
+        self._slow_voters = SlowVoters(context)
         self._frees_checkpoints = True  # the published record brought a new save
         self._memberships = head.memberships
         self._is_dirty = head.history is not None
@@ -157,9 +141,9 @@ class Publisher:
         if usable is not self._known_usable:
             self._known_usable = usable
             self.known_machines.update({machine.id.name: machine.id for machine in usable})
-        if voters := self._choose_next_voters(usable):
+        if voters := self._choose_next_voters(self.latest, usable):
             self._propose_record(self.latest, tuple(machine.id for machine in voters))
-        history = self._proposal.history if self._proposal else self.published
+        history = self._proposal or self.published
         if history is None:
             return
         memberships = history.record.members, *history.record.predecessors
@@ -173,63 +157,33 @@ class Publisher:
 
     def _list_current_members(self) -> Membership:
         if self._proposal:
-            return self._proposal.history.record.members
+            return self._proposal.record.members
         return self._memberships[0] if self._memberships else ()
 
     def _find_usable(self, members: Membership) -> list[Machine]:
         machines = dict.fromkeys(map(self._roster.find_machine, members))
         return [machine for machine in machines if machine and self._roster.is_usable(machine)]
 
-    def _choose_next_voters(self, usable: list[Machine]) -> list[Machine]:
+    def _choose_next_voters(self, latest: History, usable: list[Machine]) -> list[Machine]:
         """Return the members of a record to propose now; none if there is no need for one."""
         # One machine is enough only to tell readers the head, after the others were retired.
         required_count = count_required_members(self._memberships, self._context.retired_disk_ids)
-        has_new_step = (
-            self.published
-            and self.latest
-            and self.latest.entries[-1].step > self.published.record.step
-        )
+        has_new_step = self.published and latest.record.step > self.published.record.step
         if len(usable) < (2 if has_new_step else required_count):
             return []
         members = set(self._list_current_members())
         present = [m for m in self._find_usable(self._list_current_members()) if m.id in members]
         if self._proposal and len(present) == len(members):
-            return self._exclude_slow_voters(self._proposal, present)
-        now_s = self._context.now_s
-        self._slow_until_s = {key: s for key, s in self._slow_until_s.items() if s > now_s}
-        fast = (
-            [m for m in usable if m.id not in self._slow_until_s] if self._slow_until_s else usable
-        )
-        voters = choose_voters(fast if len(fast) >= 2 else usable, members, int(self._is_dirty))
+            fast = [machine for machine in present if _has_stored(machine, self._proposal.record)]
+            # Successors join with a later record, so that this one waits for nobody new.
+            return fast if self._slow_voters.exclude_overdue(present, fast) else []
+        candidates = self._slow_voters.list_candidates(usable)
+        voters = choose_voters(candidates, members, move_count=int(self._is_dirty))
         if self._proposal or self._is_dirty or self.published is None:
             return voters
         # A departure alone writes no record, or an orderly shutdown would shrink the membership.
         record = self.published.record
         return [] if all(m.id in members and _has_stored(m, record) for m in voters) else voters
-
-    def _exclude_slow_voters(self, proposal: _Proposal, voters: list[Machine]) -> list[Machine]:
-        """Return the voters that have stored proposal, once the others are overdue.
-
-        Their successors join with a later record, so that this one waits for nobody new.
-        """
-        context = self._context
-        fast = [machine for machine in voters if _has_stored(machine, proposal.history.record)]
-        if not max(1, len(voters) // 2) < len(fast) < len(voters):
-            return []
-        elapsed_s = context.now_s - proposal.started_at_s
-        if proposal.majority_time_s is None:
-            proposal.majority_time_s = elapsed_s
-        is_small = len(fast) < ROLLBACK_TOLERANT_MEMBER_COUNT
-        timeout_s = (
-            SMALL_MEMBERSHIP_TIMEOUT if is_small else SLOW_VOTER_TIMEOUT
-        ) * context.timeout_s
-        if elapsed_s < max(timeout_s, SLOW_VOTER_RATIO * proposal.majority_time_s):
-            return []
-        slow = [machine.id for machine in voters if machine not in fast]
-        until_s = context.now_s + SLOW_VOTER_EXCLUSION * context.timeout_s
-        self._slow_until_s |= dict.fromkeys(slow, until_s)
-        context.log("slow_voters_replaced", machines=[member.name for member in slow])
-        return fast
 
     def _propose_record(self, latest: History, members: Membership) -> None:
         self._sequence += 1
@@ -246,11 +200,11 @@ class Publisher:
             absent=tuple(absent_members[:MAX_RECORDED_ABSENT_COUNT]),
             retired_disk_ids=tuple(sorted(retired)),
         )
-        self._proposal = _Proposal(replace(latest, record=record), self._context.now_s)
-        self._is_dirty = False
+        self._proposal, self._is_dirty = replace(latest, record=record), False
+        self._slow_voters.start_timer()
 
     def _update_machine(self, machine: Machine) -> None:
-        state, proposal = machine.state, self._proposal.history if self._proposal else None
+        state, proposal = machine.state, self._proposal
         assert state is not None
         if machine.copied_order != (0, 0):  # state does not show which entries it has copied
             machine.is_stale = True

@@ -46,7 +46,7 @@ class ReadConfirmer:
         elif confirmation.promised_epoch >= context.epoch:
             context.actions.append(Resign(f"{worker.hello.machine.name} follows a newer leader"))
 
-    def advance(self, memberships: tuple[Membership, ...]) -> None:
+    def answer_reads(self, memberships: tuple[Membership, ...]) -> None:
         """Answer the reads that a quorum of each of memberships has confirmed, or never will."""
         context, reads = self._context, self._reads
         if not reads:

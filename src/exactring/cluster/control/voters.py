@@ -2,10 +2,58 @@
 
 from collections.abc import Collection, Sequence
 
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.quorum import ROLLBACK_TOLERANT_MEMBER_COUNT
 from exactring.cluster.control.roster import Machine
 from exactring.cluster.record import MachineId
 
 MAX_VOTER_COUNT = 15
+# A voter is slow when it has taken SLOW_VOTER_RATIO times as long as a majority, and the timeout.
+SLOW_VOTER_RATIO = 3
+# Durations, as multiples of the failure timeout.
+SLOW_VOTER_TIMEOUT = 0.2
+SMALL_MEMBERSHIP_TIMEOUT = 1  # if fewer than five would remain, which tolerate fewer faults
+SLOW_VOTER_EXCLUSION = 12
+
+
+class SlowVoters:
+    """Keeps the machines that hold up a proposed record out of the next ones."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._excluded_until_s: dict[MachineId, float] = {}
+        self._proposed_at_s = context.now_s
+        self._majority_time_s: float | None = None  # how long a majority took to store the record
+
+    def start_timer(self) -> None:
+        """Call it when a record is proposed."""
+        self._proposed_at_s, self._majority_time_s = self._context.now_s, None
+
+    def exclude_overdue(self, voters: Sequence[Machine], fast: Sequence[Machine]) -> bool:
+        """Exclude the voters outside fast, which have stored the record, if they are overdue."""
+        context = self._context
+        if not max(1, len(voters) // 2) < len(fast) < len(voters):
+            return False
+        elapsed_s = context.now_s - self._proposed_at_s
+        if self._majority_time_s is None:
+            self._majority_time_s = elapsed_s
+        is_small = len(fast) < ROLLBACK_TOLERANT_MEMBER_COUNT
+        timeout = SMALL_MEMBERSHIP_TIMEOUT if is_small else SLOW_VOTER_TIMEOUT
+        if elapsed_s < max(timeout * context.timeout_s, SLOW_VOTER_RATIO * self._majority_time_s):
+            return False
+        slow = [machine.id for machine in voters if machine not in fast]
+        until_s = context.now_s + SLOW_VOTER_EXCLUSION * context.timeout_s
+        self._excluded_until_s |= dict.fromkeys(slow, until_s)
+        context.log("slow_voters_replaced", machines=[member.name for member in slow])
+        return True
+
+    def list_candidates(self, usable: list[Machine]) -> list[Machine]:
+        """Return usable without the excluded machines, unless fewer than two would remain."""
+        now_s = self._context.now_s
+        excluded = {key: s for key, s in self._excluded_until_s.items() if s > now_s}
+        self._excluded_until_s = excluded
+        fast = [machine for machine in usable if machine.id not in excluded] if excluded else usable
+        return fast if len(fast) >= 2 else usable
 
 
 def choose_voters(

@@ -1,1 +1,1 @@
-"""The control store: leader election and one more witness of the published head."""
+"""The control store: leader election and one more copy of the published head."""
