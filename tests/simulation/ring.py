@@ -66,7 +66,11 @@ class Ring:
             if not (is_forced and is_busy):
                 self._step += 1
                 self._finish_step(workers)
-                if is_forced or (not is_busy and self._world.clock.random.random() < 0.5):
+                if not is_forced and any(w.ending_generation == self._number for w in workers):
+                    workers[0].reporter.send(protocol.GenerationEnded(self._number))
+                    for worker in workers:
+                        worker.start = None
+                elif is_forced or (not is_busy and self._world.clock.random.random() < 0.5):
                     self._save(is_last)
 
     def _waits_for_publication(self):

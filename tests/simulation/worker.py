@@ -45,7 +45,7 @@ class Worker(Process):
         self.connects_after_s = 0.0  # until then, an attempt to connect is timing out
         self.step = self.first_entry_step = self.pending_generation = None
         self.step_generation, self.chunks = -1, set()
-        self.start = self.plan = self.reporter = None
+        self.start = self.plan = self.reporter = self.ending_generation = None
         self._relayed_start = self.plan_content = None
         self.is_loaded = self.is_saving = self.is_halting = False
         self.call_later(self.clock.draw_delay_s(), self._beat)
@@ -88,7 +88,8 @@ class Worker(Process):
             self._connection.send(hello)
 
     def _describe_generation(self):
-        if self.start and self._has_published and not self.is_halting:
+        is_ending = self.start and self.start.generation == self.ending_generation
+        if self.start and self._has_published and not (self.is_halting or is_ending):
             plan = b"" if self.start.rank else self.start.plan
             return protocol.RunningGeneration(self.start.generation, self._saved.step, plan)
         return None
@@ -131,6 +132,8 @@ class Worker(Process):
                 self.is_saving &= self._saved.step > step or self._saved.is_last
             case protocol.Prepare():
                 self._prepare_generation(message, connection)
+            case protocol.EndGeneration(number):
+                self.ending_generation = number
             case protocol.Halt():
                 self.is_halting = self._is_start_halted = True
             case protocol.Published(number, step) if self.start and self.start.generation == number:

@@ -215,6 +215,12 @@ class CancelPreparation(Message, frozen=True):
     """Drop the chunks that the last Prepare fetched."""
 
 
+class EndGeneration(Message, frozen=True):
+    """End generation at the next step boundary, without a save. Answered by GenerationEnded."""
+
+    generation: Natural
+
+
 class Halt(Message, frozen=True):
     """Save at the next step boundary and stop there."""
 
@@ -305,6 +311,12 @@ class Ready(Message, frozen=True):
     generation: Natural
 
 
+class GenerationEnded(Message, frozen=True):
+    """Rank 0 has committed the step at which EndGeneration took effect."""
+
+    generation: Natural
+
+
 class Prepared(Message, frozen=True, kw_only=True):
     """The probes are done, and the prefetched chunks are a few steps behind their holders."""
 
@@ -364,7 +376,9 @@ class RequestPlan(Message, frozen=True):
 
 
 MachineRequest = Probe | Promise | Commit | MarkPublished | ReadHistory
-GenerationMessage = MemoryReport | EntriesSent | Ready | Prepared | Saved | GenerationFailed
+GenerationMessage = (
+    MemoryReport | EntriesSent | Ready | Prepared | GenerationEnded | Saved | GenerationFailed
+)
 CoordinatorMessage = (
     MachineRequest
     | LedgerPage
@@ -380,6 +394,7 @@ CoordinatorMessage = (
     | Adopt
     | Prepare
     | CancelPreparation
+    | EndGeneration
     | Halt
     | Published
     | CopyChunks

@@ -52,6 +52,7 @@ class Generation:
         self.has_deferred_moves = False  # the holders are not yet those of a balanced placement
         self.is_training = False
         self.is_halting = False
+        self._is_ending = False
         self.is_complete = False  # its last save is published
         self.uses_memory = False
         self.save_count = 0
@@ -120,6 +121,12 @@ class Generation:
         self.is_training, self.save_count = True, 1
         self._broadcast(protocol.Adopt(self.number, published_step))
         return True
+
+    def request_end(self) -> None:
+        """Let the workers finish their step, so that no work is lost and no weights need repair."""
+        if not self._is_ending:
+            self._is_ending = True
+            self._broadcast(protocol.EndGeneration(self.number))
 
     def halt(self) -> None:
         if not self.is_halting:

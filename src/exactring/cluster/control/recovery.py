@@ -129,6 +129,8 @@ class Recovery:
             generation.receive_save(worker, message)
         elif isinstance(message, protocol.EntriesSent):
             generation.receive_entries(worker)
+        elif isinstance(message, protocol.GenerationEnded):
+            self._end_prepared_generation()
         elif isinstance(message, protocol.Ready):
             generation.is_training = True
             self._context.log("training_resumed")
@@ -178,9 +180,14 @@ class Recovery:
         may_start = (generation.is_training or is_blocked) and self._timers.is_join_due(generation)
         is_prepared = self._admission.advance_preparation(generation, workers, may_start)
         has_saved = generation.save_count > 0 or not _saves_at_start(generation)
-        if is_prepared and (is_blocked or (has_saved and not generation.saves.is_saving)):
-            has_joiners = bool(self._admission.list_admitted_joiners())
-            self.end_generation("workers joined" if has_joiners else "chunks were moved")
+        if is_prepared and is_blocked:  # the workers may be waiting for a publication
+            self._end_prepared_generation()
+        elif is_prepared and has_saved and not generation.saves.is_saving:
+            generation.request_end()
+
+    def _end_prepared_generation(self) -> None:
+        has_joiners = bool(self._admission.list_admitted_joiners())
+        self.end_generation("workers joined" if has_joiners else "chunks were moved")
 
     def _start_generation(self, usable: list[Machine], workers: list[Worker]) -> None:
         survey = self._survey

@@ -51,7 +51,8 @@ class WorkerGeneration:
     def describe(self) -> RunningGeneration | None:
         """Return what a new leader needs to take this generation over, if it can."""
         report = self.saver.report
-        is_ending = self.has_ended or self.cancellation.is_cancelled or Vote.HALT in self.extra_vote
+        votes_to_end = bool(self.extra_vote & (Vote.HALT | Vote.END))
+        is_ending = self.has_ended or self.cancellation.is_cancelled or votes_to_end
         if is_ending or report is None or not self.saver.published_started_at_s:
             return None
         return RunningGeneration(

@@ -153,6 +153,8 @@ class _WorkerProcess:
                 self._training.send_entries(message, send)
             case protocol.Adopt(number, step) if generation and generation.number == number:
                 generation.follow_leader(step, send)
+            case protocol.EndGeneration(number) if generation and generation.number == number:
+                generation.extra_vote |= Vote.END
             case protocol.Halt() if generation:
                 generation.extra_vote |= Vote.HALT
             case protocol.Published(number) if generation and generation.number == number:

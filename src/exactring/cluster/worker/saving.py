@@ -36,6 +36,7 @@ class Vote(enum.IntFlag):
     EARLY = enum.auto()  # another save would cost too much
     OVERDUE = enum.auto()
     HALT = enum.auto()
+    END = enum.auto()  # end the generation without a save
 
 
 def combine_votes(votes: Int64Array) -> Vote:

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactring import failpoints
-from exactring.cluster.protocol import Plan, Ready, Saved, Start, Timings
+from exactring.cluster.protocol import GenerationEnded, Plan, Ready, Saved, Start, Timings
 from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.retained_state import RetainedTrainingState
@@ -86,7 +86,7 @@ class StepLoop:
             raise MismatchError(describe_mismatch(entries[-1], actual, names))
 
     def run_steps(self) -> None:
-        """Save the starting step unless skipped, and train until the last step is published."""
+        """Save the starting step unless skipped, and train until the generation ends."""
         plan, step = self._plan, self._plan.step
         is_last = step >= plan.last_step
         if plan.first_save != "skipped":
@@ -104,6 +104,10 @@ class StepLoop:
             is_last = overflow is not None or step == plan.last_step or Vote.HALT in votes
             if overflow is not None:  # the compute weights keep the step, so they cannot be checked
                 self._save(is_last, overflow)
+            elif Vote.END in votes and not (is_last or self._is_archive(step)):
+                if self._start.rank == 0:
+                    self._send(GenerationEnded(self._start.generation))
+                return
             elif is_last or self._is_archive(step) or is_save_due(votes):
                 self.check_weights()
                 self._save(is_last, check_time_s=time.monotonic() - started_at_s)
