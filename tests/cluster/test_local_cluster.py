@@ -7,6 +7,7 @@ import pytest
 
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.disk.run_directory import read_event_log
+from exactring.cluster.launch import local_cluster
 from exactring.cluster.launch.local_cluster import (
     LocalClusterSettings,
     choose_failure_timeout_s,
@@ -125,3 +126,23 @@ def test_event_log_drops_a_line_that_a_crash_cut_short(tmp_path):
     first, second = (tmp_path / "events.jsonl").read_bytes().splitlines()
     assert first == b'{"event":"first"}'
     assert second.startswith(b'{"time":') and second.endswith(b'"second","machine":"a\\nb"}')
+
+
+@pytest.mark.parametrize(
+    ("hidden_sizes", "batch_size", "options", "expected_count"),
+    [
+        ((256, 128), 256, {}, 1),
+        ((2048,) * 6, 100, {}, 12),
+        ((2048,) * 6, 4096, {"worker_count": 5}, 2),
+        ((2048,) * 6, 4096, {"worker_count": 64}, 1),
+        ((2048,) * 6, 4096, {"thread_count": 3}, 3),
+    ],
+)
+def test_default_threads_fill_the_cores_unless_the_job_is_small(
+    hidden_sizes, batch_size, options, expected_count, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(local_cluster, "count_available_cores", lambda: 12)
+    run = RunSettings(job=build_job(hidden_sizes=hidden_sizes, global_batch_size=batch_size))
+    settings = LocalClusterSettings(run=run, run_directory=tmp_path, **options)
+    machines = local_cluster.plan_machines(settings, url="")
+    assert {machine.thread_count for machine in machines} == {expected_count}

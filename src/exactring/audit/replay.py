@@ -61,7 +61,7 @@ def replay_bundle(
     from_step: int = 0,
     until_step: int | None = None,
     worker_count: int = 1,
-    thread_count: int = 1,
+    thread_count: int | None = None,
     credentials: Path | None = None,
     signing_key_path: Path | None = None,
     run_cluster: Callable[[LocalClusterSettings], Status] = run_local_cluster,

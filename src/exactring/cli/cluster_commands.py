@@ -30,7 +30,7 @@ def run_train(
     job: JobOrBundleArgument,
     run_directory: options.RunDirectoryOption,
     worker_count: options.WorkersOption = 1,
-    thread_count: options.ThreadsOption = 1,
+    thread_count: options.HostThreadsOption = None,
     machine_count: run_options.MachinesOption = None,
     min_workers: run_options.MinWorkersOption = 1,
     until_step: options.UntilStepOption = None,

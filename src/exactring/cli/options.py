@@ -29,6 +29,16 @@ WorkersOption = Annotated[
 ThreadsOption = Annotated[
     int, Option("--threads", min=1, max=MAX_THREAD_COUNT, help="Compute threads per worker.")
 ]
+HostThreadsOption = Annotated[
+    int | None,
+    Option(
+        "--threads",
+        min=1,
+        max=MAX_THREAD_COUNT,
+        help="Compute threads per worker; by default the workers share all cores, or fewer for a "
+        "small job.",
+    ),
+]
 UntilStepOption = Annotated[
     int | None, Option("--until-step", min=0, max=2**62, help="Save and stop after this step.")
 ]

@@ -10,6 +10,7 @@ from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import (
     LocalClusterSettings,
     check_settings,
+    choose_thread_count,
     plan_machines,
 )
 from exactring.cluster.status import Status
@@ -24,7 +25,8 @@ def run_with_progress(settings: LocalClusterSettings) -> Status:
     """Like run_local_cluster, for a command: SIGTERM and Ctrl-C save and stop."""
     check_settings(settings)
     print(
-        f"Workers: {settings.worker_count}. The {len(plan_machines(settings, ''))} machines are "
+        f"Workers: {settings.worker_count}. Threads of each: {choose_thread_count(settings)}. "
+        f"The {len(plan_machines(settings, ''))} machines are "
         "separate directories on this one host, so they do not protect against its loss.",
         file=sys.stderr,
     )

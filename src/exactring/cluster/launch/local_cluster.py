@@ -10,7 +10,11 @@ from exactring.cluster.run_checks import check_range, check_run_settings
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, RunSettings, WorkerSettings
 from exactring.errors import InputError
 from exactring.object_store import parse_path
-from exactring.resources import read_address_space_limit, read_available_memory_bytes
+from exactring.resources import (
+    count_available_cores,
+    read_address_space_limit,
+    read_available_memory_bytes,
+)
 
 MIN_MACHINE_COUNT = 2
 DEFAULT_MACHINE_COUNT = 3
@@ -18,6 +22,9 @@ MAX_WORKER_COUNT = 4096
 MAX_THREAD_COUNT = 1024
 # At 62 threads a core, a 5 s timeout lost healthy workers (journal/start-up.md).
 NOMINAL_THREADS_PER_CORE = 16
+# A step's processor time: per multiplication, per dense weight, and per input of a sample.
+_PRODUCT_NS, _UPDATE_NS, _INPUT_NS = 0.004, 3, 3
+_MIN_THREAD_STEP_NS = 1_000_000  # with less work, waking a thread costs more than it saves
 PROCESS_ADDRESS_SPACE_BYTES = 450 << 20  # libraries and thread stacks; no job starts in less
 
 
@@ -26,7 +33,7 @@ class LocalClusterSettings:
     run: RunSettings
     run_directory: Path
     worker_count: int = 1
-    thread_count: int = 1
+    thread_count: int | None = None  # None: see choose_thread_count
     machine_count: int | None = None  # None: min(3, worker_count), and at least 2
     credentials: Path | None = None
     is_failure_timeout_fixed: bool = False  # even if it equals the default
@@ -34,7 +41,8 @@ class LocalClusterSettings:
 
 def check_settings(settings: LocalClusterSettings) -> None:
     check_range("workers", settings.worker_count, 1, MAX_WORKER_COUNT)
-    check_range("threads", settings.thread_count, 1, MAX_THREAD_COUNT)
+    if settings.thread_count is not None:
+        check_range("threads", settings.thread_count, 1, MAX_THREAD_COUNT)
     if settings.machine_count is not None:
         check_range("machines", settings.machine_count, MIN_MACHINE_COUNT, MAX_WORKER_COUNT)
     check_run_settings(settings.run)
@@ -75,8 +83,22 @@ def choose_failure_timeout_s(settings: LocalClusterSettings, core_count: int) ->
     timeout_s = settings.run.options.failure_timeout_s
     if settings.is_failure_timeout_fixed or timeout_s != DEFAULT_FAILURE_TIMEOUT_S:
         return timeout_s
-    load = settings.worker_count * settings.thread_count / core_count
+    load = settings.worker_count * choose_thread_count(settings) / core_count
     return timeout_s * max(1.0, load / NOMINAL_THREADS_PER_CORE)
+
+
+def choose_thread_count(settings: LocalClusterSettings) -> int:
+    """Return the threads per worker: by default its share of the cores, if a step can use them."""
+    from exactring.job.layout import Layout
+
+    if settings.thread_count is not None:
+        return settings.thread_count
+    layout = Layout(settings.run.job)
+    sample_ns = 2 * _PRODUCT_NS * layout.dense_parameter_count + _INPUT_NS * layout.input_size
+    step_ns = settings.run.job.global_batch_size * sample_ns
+    step_ns += _UPDATE_NS * layout.dense_parameter_count
+    total_count = min(count_available_cores(), int(step_ns / _MIN_THREAD_STEP_NS))
+    return min(max(1, total_count // settings.worker_count), MAX_THREAD_COUNT)
 
 
 def choose_machine_count(worker_count: int) -> int:
@@ -94,13 +116,14 @@ def plan_machines(settings: LocalClusterSettings, url: str) -> list[WorkerSettin
     for directory in list_machine_directories(settings.run_directory):
         if directory.name.removeprefix("machine-").isdigit():
             worker_counts.setdefault(directory.name, 0)
+    thread_count = choose_thread_count(settings)
     return [
         WorkerSettings(
             coordinator_urls=(url,),
             data_directory=settings.run_directory / MACHINES_DIRECTORY / name,
             machine=name,
             machine_worker_count=max(1, worker_count),
-            thread_count=settings.thread_count,
+            thread_count=thread_count,
             computes=worker_count > 0,
             credentials=settings.credentials,
         )
