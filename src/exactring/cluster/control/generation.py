@@ -139,7 +139,7 @@ class Generation:
     def receive_entries(self, worker: Worker) -> None:
         self.saves.receive_entries(worker)
 
-    def advance(self) -> None:
+    def announce_publication(self) -> None:
         if saved := self.saves.announce_publication():
             self.save_count += 1
             self.is_complete = saved.is_last

@@ -255,7 +255,7 @@ class Leader:
             recovery.end_generation("the job failed")
             recovery.send_surveys()
         elif recovery.generation or not (latest and latest.record.failure):
-            recovery.advance()
+            recovery.advance_recovery()
         publisher.advance_publication()
         generation = recovery.generation
         is_quiet = generation.save_count > 0 if generation else recovery.pause_reason is not None

@@ -64,7 +64,7 @@ class Recovery:
                 failure = Failure(MismatchError.exit_code, str(error))
                 self._discard_memory(worker, failure, generation)
 
-    def advance(self) -> None:
+    def advance_recovery(self) -> None:
         usable = self._roster.list_usable()
         workers = [
             machine.workers[index] for machine in usable for index in sorted(machine.workers)
@@ -159,7 +159,7 @@ class Recovery:
         self.end_generation("the state in memory is inconsistent")
 
     def _supervise_generation(self, generation: Generation, workers: list[Worker]) -> None:
-        generation.advance()
+        generation.announce_publication()
         if self._publisher.published:
             self._failure_policy.record_saved_step(self._publisher.published.record.step)
         eligible = set(workers)
