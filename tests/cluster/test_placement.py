@@ -98,7 +98,9 @@ def test_placement_after_any_change_is_balanced_and_stays(seed):
 
 def test_dense_chunks_are_spread_over_more_machines_than_chunks():
     holders = place_fresh(build_members([1] * 512))[: LAYOUT.dense_chunk_count]
-    assert len(np.unique(holders)) == holders.size
+    is_tile = LAYOUT.chunk_table[: LAYOUT.dense_chunk_count, 2] > 1
+    assert len(np.unique(holders[~is_tile], axis=0)) == 1  # so their sums share a frame
+    assert len(np.unique(holders)) == holders[is_tile].size + 3
 
 
 def test_embedding_chunks_of_one_owner_have_the_same_replicas():

@@ -143,7 +143,7 @@ def test_a_machine_spreads_its_sums_over_many_links(collective):
     plan = build_plan(build_members(["c"] * 64), 768, 3, collective)
     peers = np.concatenate([hops.peers for hops in compute_routes(plan, 21).reduce.outgoing])
     assert np.bincount(peers[peers != NO_PEER]).max() <= 768 * (
-        1 / 8 if collective == "direct" else 1 / 6
+        1 / 8 if collective == "direct" else 1 / 5
     )
 
 

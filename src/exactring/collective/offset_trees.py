@@ -4,9 +4,9 @@ Members have positions 0 to count - 1, and a member's *offset* is its position m
 modulo count. All roots share one tree, so all members carry the same load for any count, and a
 member links only to a few fixed strides. A member that leaves changes only the links across it.
 
-A ring connects the members that are one stride apart. With 16 members and strides 1 and 4, a sum
-first moves up to two hops along either arc of the ring of stride 1, to the offsets 0, 4, 8 and 12,
-and then along the ring of stride 4 to offset 0. That is a ring reduce-scatter on a 4 x 4 torus.
+A ring connects the members that are one stride apart. With 12 members and strides 1 and 3, a sum
+first moves along either arc of the ring of stride 1, to the offsets 0, 3, 6 and 9, and then along
+the ring of stride 3 to offset 0. That is a ring reduce-scatter on a 3 x 4 torus.
 A *stripe* is one such tree. Stripes start on different strides, and so on different links.
 """
 
@@ -20,7 +20,8 @@ from exactring.job.arrays import Int64Array
 
 # A link between two machines is slower than a machine's network, and links differ, so a machine
 # sends to about eight others at once (journal/direct-exchange.md, journal/striped-rings.md).
-RING_SIZE = 4
+# Three members per ring need the fewest hops and frames.
+RING_SIZE = 3
 STRIPE_COUNT = 4
 DIRECT_GROUP_SIZE = 8
 # Inside a machine, more peers only cost more frames.

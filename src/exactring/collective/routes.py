@@ -18,7 +18,7 @@ from exactring.job.arrays import Int64Array
 
 MACHINE_GROUP_SIZE = 8  # the most holders to which a root sends directly
 # Differences are much smaller than sums, so they need fewer links, and fewer stripes save frames.
-GATHER_STRIPE_COUNT = 2
+_CHUNKS_PER_GATHER_STRIPE = 128
 NO_PEER = -1
 
 _STAGES_PER_TIER = 1 << 20
@@ -238,7 +238,10 @@ def compute_routes(
     origins = np.where((holders == roots[:, None]).any(axis=1), roots, origins)
     stripes = np.zeros_like(origins)
     stripes[:striped_count] = _deal_stripes(origins[:striped_count])
-    gather_stripes = stripes % GATHER_STRIPE_COUNT
+    gather_stripe_count = len(stripes[:striped_count]) // _CHUNKS_PER_GATHER_STRIPE
+    if is_tile.any():
+        stripes[~is_tile] = 0  # the few other chunks are small, and should share their frames
+    gather_stripes = stripes % max(gather_stripe_count, 1 if is_tile.any() else 2)
 
     # An owner that holds nothing gets the differences from the reporter.
     is_proxied, first_stage = ~has_computing_holder, np.zeros_like(owners)

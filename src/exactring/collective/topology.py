@@ -20,6 +20,7 @@ class Tiling(NamedTuple):
 
     group_count: int
     positions: Int64Array  # per chunk; NO_TILE if every worker computes its own sums
+    subgroup_size: int = 1  # machines that get one frame of factors from a source, and share it
 
 
 class Topology:

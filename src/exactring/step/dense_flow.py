@@ -27,6 +27,7 @@ from exactring.transport.frames import FrameKey, Kind
 WAVE_COUNT = 4
 _MIN_WAVE_VALUE_COUNT = 16 * CHUNK_VALUE_COUNT
 _MAX_FRAME_VALUE_COUNT = 16 * CHUNK_VALUE_COUNT
+_DIFFERENCES_PER_SUM = 8  # in packed bytes, at least
 # A batch sends nothing until all its chunks are done, but each costs a kernel call. The same holds
 # for frames and waves, so they grow with the threads too (journal/native-tasks.md).
 _BATCH_VALUES_PER_THREAD = 4 * CHUNK_VALUE_COUNT
@@ -136,19 +137,21 @@ class DenseFlow:
         waves = positions.clip(0) * group_worker_count * wave_count // TILE_POSITION_COUNT
         return (waves % wave_count).tolist()  # type: ignore[no-any-return]
 
-    def _list_frames(self, hops_list: list[Hops]) -> list[_Frame]:
+    def _list_frames(self, kind: Kind, hops_list: list[Hops]) -> list[_Frame]:
         """Both ends of a link derive the same frames: one per stage and wave, up to a size."""
         routes: dict[tuple[int, int, int], list[int]] = defaultdict(list)
         for peers, stages in hops_list:
             chunks = np.flatnonzero(peers[: len(self._layers)] != NO_PEER)
             for chunk, peer, stage in np.stack([chunks, peers[chunks], stages[chunks]], 1).tolist():
                 routes[peer, stage, self._waves[chunk]].append(chunk)
-        frames = []
+        frames, max_size = [], self._max_frame_size
+        if kind == Kind.DENSE_DIFFERENCES:
+            max_size *= _DIFFERENCES_PER_SUM
         for (peer, stage, _), route_chunks in routes.items():
-            size = self._max_frame_size
+            size = max_size
             for chunk in sorted(route_chunks):
                 size += self._value_counts[chunk]
-                if size > self._max_frame_size:
+                if size > max_size:
                     frames.append(_Frame(peer, stage, []))
                     size = self._value_counts[chunk]
                 frames[-1].chunks.append(chunk)
@@ -156,13 +159,13 @@ class DenseFlow:
 
     def _add_receivers(self, kind: Kind, phase: Phase) -> list[_Frame]:
         """Add the tasks that split the incoming frames of phase, and return its outgoing frames."""
-        for peer, _, chunks in self._list_frames(phase.incoming):
+        for peer, _, chunks in self._list_frames(kind, phase.incoming):
             parts = [_Part(kind, chunk, peer) for chunk in chunks]
             limit = sum(compute_packed_limit(self._value_counts[chunk], 8) for chunk in chunks)
             self._coalescer.add_receiver(FrameKey(kind, chunks[0], peer), parts, limit)
             for part in parts:
                 self._incoming[kind, part.chunk].append(part)
-        frames = self._list_frames(phase.outgoing)
+        frames = self._list_frames(kind, phase.outgoing)
         for frame in frames:
             for chunk in frame.chunks:
                 self._stages[kind, chunk].append(frame.stage)

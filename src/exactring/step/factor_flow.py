@@ -1,8 +1,9 @@
 """The tasks that bring a group's factors to the workers that compute its tiles.
 
-A worker sends each other machine of its group one frame, with the strips that this machine's tiles
-need. There its *relay*, the worker with the same local index, passes them to the workers that
-need them. So a strip crosses the network once for each machine, however many workers it has.
+A group consists of *subgroups*: machines, or runs of machines that have one worker each. A worker
+sends each other subgroup one frame, with the strips that this subgroup's tiles need. There its
+*relay*, the worker with the same index, passes them to the workers that need them. So a strip
+crosses the network once for each machine, and a worker among 36 sends 10 frames instead of 35.
 """
 
 import functools
@@ -43,14 +44,15 @@ class FactorFlow:
     """One computing worker's part. A strip of one worker is the part (its rank, the strip)."""
 
     def __init__(self, context: RingContext, coalescer: FrameCoalescer, tiling: Tiling) -> None:
-        self._topology = topology = Topology(context.plan.members)
-        self._machine = int(topology.machines[context.rank])
-        group = int(topology.find_groups(tiling.group_count, np.array([self._machine]))[0])
-        self._machine_ranks = {
-            machine: topology.get_machine_ranks(machine).tolist()
-            for machine in topology.list_group_machines(tiling.group_count, group)
-        }
-        sources = [rank for ranks in self._machine_ranks.values() for rank in ranks]
+        topology = Topology(context.plan.members)
+        group = int(topology.find_groups(tiling.group_count, topology.machines[[context.rank]])[0])
+        machines = topology.list_group_machines(tiling.group_count, group)
+        subgroup_count = max(1, (len(machines) + tiling.subgroup_size // 2) // tiling.subgroup_size)
+        self._subgroups: list[list[int]] = [
+            [rank for machine in run for rank in topology.get_machine_ranks(machine).tolist()]
+            for run in np.array_split(machines, subgroup_count)
+        ]
+        sources = [rank for ranks in self._subgroups for rank in ranks]
         tiles = np.flatnonzero(tiling.positions != NO_TILE)
         workers = topology.find_tile_workers(tiling.group_count, tiling.positions[tiles], group)
         self._assign_tiles(context, coalescer, sources, {r: tiles[workers == r] for r in sources})
@@ -76,17 +78,15 @@ class FactorFlow:
     def add_tasks(self) -> None:
         rank, coalescer = self._context.rank, self._coalescer
         self._add_packing_tasks()
-        local_ranks = self._machine_ranks[self._machine]
+        [own_index] = [index for index, ranks in enumerate(self._subgroups) if rank in ranks]
+        local_ranks = self._subgroups[own_index]
         relayed_sources: dict[int, list[int]] = {relay: [] for relay in local_ranks}
-        for ranks in self._machine_ranks.values():
+        for ranks in self._subgroups:
             for index, source in enumerate(ranks):
                 relayed_sources[local_ranks[index % len(local_ranks)]].append(source)
-        # Each machine starts with its successor, so that none gets all first frames at once.
-        for machine in sorted(
-            self._machine_ranks, key=lambda other: (other <= self._machine, other)
-        ):
-            ranks = self._machine_ranks[machine]
-            if machine != self._machine and (names := self._list_parts([rank], ranks)):
+        # Each subgroup starts with its successor, so that none gets all first frames at once.
+        for ranks in self._subgroups[own_index + 1 :] + self._subgroups[:own_index]:
+            if names := self._list_parts([rank], ranks):
                 relay = ranks[local_ranks.index(rank) % len(ranks)]
                 coalescer.add_sender([FrameKey(Kind.FACTORS, 0, relay)], names)
         for source in relayed_sources[rank]:

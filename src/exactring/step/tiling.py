@@ -19,8 +19,9 @@ from exactring.job.layout import TILE_SIZE, Layout
 from exactring.job.spec import Job
 from exactring.numerics.model.keep_probability import estimate_backward_share
 
-# A worker links to each machine of its group, and sends it a frame in each step.
-GROUP_SIZES = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32)
+# Sizes are far apart, so that the choice rarely changes with the membership.
+GROUP_SIZES = (1, 2, 4, 8, 16, 36, 64)
+_MIN_RELAYED_GROUP_SIZE = 25  # of machines with one worker; a relay is one more hop
 PACKED_SUM_BYTES = 2.1
 PACKED_FACTOR_BYTES = 0.65  # about half of the values are zero, and cost one bit of a mask
 
@@ -30,7 +31,7 @@ _FACTOR_NS = 0.35  # to pack or unpack, and checksum, one factor value
 _PRODUCT_NS = 2 / 560
 _LOCAL_BYTE_NS = 0.6  # on the two workers' task threads
 _REMOTE_BYTE_NS = 4.0  # on a machine's network
-_LOCAL_FRAME_NS, _REMOTE_FRAME_NS = 60_000, 150_000
+_LOCAL_FRAME_NS, _REMOTE_FRAME_NS = 60_000, 280_000  # the latter is as much as 70 KB
 _EXCHANGE_NS = 300_000  # one more point at which a worker waits for others
 # A worker keeps the factors of its whole slice, which can grow to four times the mean.
 _MAX_FACTOR_BYTES_PER_THREAD = 64 << 20
@@ -166,7 +167,11 @@ def _cut_tiles(
     order = np.concatenate(layer_chunks)
     sizes = layout.chunk_value_counts[order]
     positions[order] = (sizes.cumsum() - (sizes + 1) // 2) * TILE_POSITION_COUNT // sizes.sum()
-    return Tiling(group_count, positions)
+    group_size = cluster.machine_count // group_count
+    has_relays = (
+        group_size >= _MIN_RELAYED_GROUP_SIZE and cluster.worker_count < 2 * cluster.machine_count
+    )
+    return Tiling(group_count, positions, math.isqrt(group_size) if has_relays else 1)
 
 
 def _count_factor_columns(layout: Layout, chunks: Int64Array, parts: Int64Array) -> int:
@@ -187,6 +192,7 @@ def _estimate_costs(
     group_rows = row_count * -(-machine_count // group_count) / machine_count
     remote_ns = _LOCAL_BYTE_NS / machine_size if cluster.is_one_host else _REMOTE_BYTE_NS
     local_ns, part_count = _LOCAL_BYTE_NS * (machine_size > 1), group_size * machine_size
+    subgroup_count = group_size // tiling.subgroup_size
     layer_times, totals = {}, np.zeros(3)
     for layer_index in _list_matrix_layers(layout):
         chunks = _list_layer_chunks(layout, layer_index)
@@ -199,17 +205,18 @@ def _estimate_costs(
             remote_bytes = PACKED_SUM_BYTES * value_count * (1 - 1 / machine_count)
             local_bytes = PACKED_SUM_BYTES * value_count
         else:
-            machine_columns, worker_columns = (
+            subgroup_columns, machine_columns, worker_columns = (
                 _count_factor_columns(layout, chunks, positions * count // TILE_POSITION_COUNT)
-                for count in (group_size, part_count)
+                for count in (subgroup_count, group_size, part_count)
             )
             sum_count = value_count / part_count
             factor_count = group_rows * worker_columns / part_count
             # A total has one more hop if no holder of it computes its tile.
             sum_share = (group_count - 1 + max(0, 1 - 3 / group_size)) / machine_count
             remote_bytes = PACKED_SUM_BYTES * value_count * sum_share
-            sent_rows = row_count / machine_count * (1 - 1 / group_size)
-            remote_bytes += PACKED_FACTOR_BYTES * sent_rows * machine_columns
+            sent_columns = subgroup_columns * (1 - 1 / subgroup_count)
+            sent_columns += machine_columns * (1 - 1 / tiling.subgroup_size)
+            remote_bytes += PACKED_FACTOR_BYTES * row_count / machine_count * sent_columns
             local_bytes = PACKED_FACTOR_BYTES * factor_count
         compute_ns = (sum_count * _SUM_NS + factor_count * _FACTOR_NS) / cluster.thread_count
         layer_times[layer_index] = compute_ns + local_bytes * local_ns + remote_bytes * remote_ns
@@ -222,5 +229,9 @@ def _estimate_costs(
         product_count = float(np.bincount(parts, sizes).max()) * group_rows
         product_count -= int(sizes.sum()) * row_count / cluster.worker_count
         time_ns += product_count * _PRODUCT_NS / cluster.thread_count + _EXCHANGE_NS
-        time_ns += (group_size - 1) * _REMOTE_FRAME_NS + (machine_size - 1) * _LOCAL_FRAME_NS
+        # The workers of a machine send their frames in parallel, but share its network stack.
+        frame_ns = _REMOTE_FRAME_NS * (machine_size + 1) / 2
+        frame_ns = 2 * _LOCAL_FRAME_NS if cluster.is_one_host else frame_ns
+        time_ns += (subgroup_count + tiling.subgroup_size - 2) * frame_ns
+        time_ns += (machine_size - 1) * _LOCAL_FRAME_NS
     return TilingCost(tiling, time_ns, *totals.tolist()), layer_times

@@ -14,7 +14,7 @@ from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
 from exactring.collective.routes import MACHINE_GROUP_SIZE, NO_PEER
 from exactring.job.arrays import Int32Array
-from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
+from exactring.job.layout import CHUNK_VALUE_COUNT, STATE_BYTES_PER_VALUE, Layout
 
 MIN_HOLDER_COUNT = 2  # a save needs every chunk on two machines
 
@@ -34,9 +34,11 @@ def place_on_machines(
             for chunk in chunks:
                 scores[chunk][group] = scores[chunk].get(group, 0) + 1
     first_machines: dict[int, int] = {}
-    for chunks in _split_by_kind(layout, range(layout.chunk_count)):
+    followers = _find_follower_chunks(layout)
+    for chunks in _split_by_kind(layout, [c for c in range(len(sizes)) if c not in followers]):
         kind_scores = {chunk: scores[chunk] for chunk in chunks}
         first_machines |= _balance_chunks(sizes, kind_scores, range(machine_count))
+    first_machines |= {chunk: first_machines[leader] for chunk, leader in followers.items()}
     return [
         [(first_machines[chunk] + offset) % machine_count for offset in range(replica_count)]
         for chunk in range(layout.chunk_count)
@@ -161,11 +163,12 @@ def _place_in_machines(
     holders = np.array([ranks[0] for ranks in machines], np.int32)[groups]
     sizes = layout.chunk_value_counts.tolist()
     positions = {rank: position for ranks in machines for position, rank in enumerate(ranks)}
+    followers = _find_follower_chunks(layout)
     for is_owner in (True, False):
         columns_by_machine: dict[int, dict[int, int]] = {}
         for chunk, group in enumerate(groups):
             for column in (0,) if is_owner else range(1, len(group)):
-                if len(machines[group[column]]) > 1:
+                if len(machines[group[column]]) > 1 and chunk not in followers:
                     columns_by_machine.setdefault(group[column], {})[chunk] = column
         owners = holders[:, 0].tolist()
         for machine, columns in columns_by_machine.items():
@@ -183,7 +186,21 @@ def _place_in_machines(
                 kind_scores = {chunk: scores[chunk] for chunk in chunks}
                 for chunk, rank in _balance_chunks(sizes, kind_scores, order).items():
                     holders[chunk, columns[chunk]] = rank
+    holders[list(followers)] = holders[list(followers.values())]
     return holders
+
+
+def _find_follower_chunks(layout: Layout) -> dict[int, int]:
+    """Map the dense chunks outside the hidden matrices to the first one, if they are a small load.
+
+    Every worker sends its sums of all of them. With the same holders they share one frame.
+    """
+    is_vector = np.array([t.kind != "weight" or t.row_count == 1 for t in layout.tensors])
+    chunks = np.flatnonzero(is_vector[layout.chunk_table[: layout.dense_chunk_count, 0]])
+    is_small = layout.chunk_value_counts[chunks].sum() <= CHUNK_VALUE_COUNT
+    if not is_small or layout.dense_parameter_count < 16 * CHUNK_VALUE_COUNT:
+        return {}
+    return dict.fromkeys(chunks[1:].tolist(), int(chunks[0]))
 
 
 def _split_by_kind(layout: Layout, chunks: Collection[int]) -> tuple[list[int], list[int]]:
