@@ -5,7 +5,7 @@ subclasses of exactring.errors.ExactringError.
 """
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -148,6 +148,7 @@ def evaluate(
     inputs: Inputs,
     *,
     dialect: Dialect | None = None,
+    allow_unknown: Sequence[str] = (),
     credentials: PathName | None = None,
     weighted: bool = False,
 ) -> Metrics:
@@ -156,6 +157,7 @@ def evaluate(
         os.fspath(run),
         inputs,
         dialect=dialect,
+        allow_unknown=allow_unknown,
         credentials=_to_path(credentials),
         is_weighted=weighted,
     )
@@ -166,11 +168,16 @@ def predict(
     inputs: Inputs,
     *,
     dialect: Dialect | None = None,
+    allow_unknown: Sequence[str] = (),
     credentials: PathName | None = None,
 ) -> NDArray[np.float64]:
     """Return one probability for each row of inputs, in order. run may also be a bundle."""
     batches = predict_probabilities(
-        os.fspath(run), inputs, dialect=dialect, credentials=_to_path(credentials)
+        os.fspath(run),
+        inputs,
+        dialect=dialect,
+        allow_unknown=allow_unknown,
+        credentials=_to_path(credentials),
     )
     return np.concatenate([np.empty(0), *batches])
 

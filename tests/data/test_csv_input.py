@@ -14,7 +14,7 @@ import pytest
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from exactring.ingest.parallel import OrderedPool
-from exactring.ingest.tables.reader import read_chunks
+from exactring.ingest.tables.reader import TableReader
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import list_sources
 from tests.support.tables import assert_batches_equal, build_loan_columns, format_csv
@@ -62,6 +62,9 @@ EQUIVALENT_TEXTS = {
         rate=lambda value: str(value).translate(TO_GERMAN),
     ),
     "currency": respell(amount="${:,.2f}".format),
+    "currency code": respell(amount="{} EUR".format),
+    "rupees": respell(amount="₹{:,}".format),
+    "reais": respell(amount="R$ {}".format),
     "exponent": respell(rate="{:.4E}".format),
     "brackets": respell(rate=lambda value: f"({-value})" if value < 0 else f"+{value}"),
     "float label": respell(default="{:.1f}".format),
@@ -73,6 +76,7 @@ EQUIVALENT_TEXTS = {
         for pattern in (
             *("%d/%m/%Y", "%m/%d/%Y", "%d.%m.%Y", "%Y/%m/%d", "%d %b %Y", "%B %d, %Y"),
             *("%Y-%m-%dT01:00:00+01:00", "%m/%d/%Y 12:00:00 AM"),
+            *("%d%b%Y", "%d%b%Y:00:00:00", "%Y-%b-%d", "%Y-%m-%d 02:00:00.000 +0200"),
         )
     },
 }
@@ -161,7 +165,7 @@ def test_compressed_file_is_read_whole_or_refused(preparer, use_small_buffers, s
         ("x,default\n01/02/2024,0\n", {}, "'01/02/2024'.*--date-format"),
         ("x,default\n31/01/24,0\n", {}, "'31/01/24'.*--date-format"),
         ("x,default\n2023-02-28,0\n2023-02-30,0\n", {}, "line 3: .*not a date"),
-        (respell(amount="{} EUR".format), {}, "line 2: column 'amount'.*not a number"),
+        (respell(amount="{} sqft".format), {}, "line 2: column 'amount'.*not a number"),
         (f"{HEADER}\nEUR,%,,,,,\n{BODY}", {}, "line 2: .*--header-rows 2"),
         (CLEAN.encode("cp1252"), {}, r"line \d+ is not utf-8 text; pass --encoding"),
         (CLEAN.encode("utf-16"), {}, "is not utf-8 text; pass --encoding"),
@@ -232,10 +236,12 @@ def test_blocks_give_the_records_of_the_standard_parser(preparer, monkeypatch, s
         required_columns="ab", ignored_columns=None, label=None, dialect=Dialect(), warn=print
     )
     with OrderedPool(2) as pool:
-        chunks = list(read_chunks(list_sources(preparer.write_file(text), print), request, pool))
+        reader = TableReader(list_sources(preparer.write_file(text), print), request, pool)
+        chunks = list(reader.read_chunks())
     records = [row for chunk in chunks for row in chunk.table.to_pylist()]
     rows = [[row["a"] or "", row["b"] or ""] for row in records]
-    assert rows == [row for row in csv.reader(io.StringIO(text, newline="")) if row][1:]
+    expected = csv.reader(io.StringIO(text, newline=""))
+    assert rows == [row for row in expected if "".join(row).strip()][1:]
 
 
 def test_only_the_columns_that_are_read_must_be_utf8(preparer):

@@ -7,6 +7,8 @@ import sys
 from contextlib import ExitStack
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
@@ -26,6 +28,7 @@ from tests.support.commands import (
     wait_for_status,
 )
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.tables import build_loan_columns
 from tests.support.waiting import wait_until
 
 DATASET_URL = f"s3://{BUCKET}/week 1/dataset"
@@ -239,3 +242,49 @@ def test_an_altered_object_is_refused(server, directory, tmp_path):
     job = write_job(tmp_path / "job.toml", f"s3://{BUCKET}/altered", 400)  # one epoch
     result = run_command("train", job, "--run-dir", tmp_path / "run", "--workers", 2, exit_code=2)
     assert f"s3://{BUCKET}/altered/records.bin was altered" in result.stderr
+
+
+@requires_s3
+def test_prepare_reads_and_writes_objects(server, tmp_path):
+    table = pa.table(build_loan_columns(300))
+    for month, name in enumerate(["a.parquet", "000000_0", "b.csv.gz", "c.csv"]):
+        path = tmp_path / "raw" / f"month={month + 8}" / name
+        path.parent.mkdir(parents=True)
+        with pa.output_stream(path) as stream:
+            if ".csv" in name:
+                pyarrow.csv.write_csv(table, stream)
+            else:
+                pq.write_table(table, stream, row_group_size=70)
+        server.write_object(path.relative_to(tmp_path).as_posix(), path.read_bytes())
+    server.write_object("raw/_SUCCESS", b"")
+    server.write_object("grades.txt", b"A\n")
+    server.write_object("prepared/records.bin", b"of an interrupted upload")
+    url = f"s3://{BUCKET}"
+
+    def prepare(inputs, output, *options):
+        arguments = "--label", "default", "--output", output, *options
+        return run_json_command("prepare", inputs, *arguments)["dataset_hash"]
+
+    expected = prepare(tmp_path / "raw", tmp_path / "local", "--exclude-value", "grade=A")
+    exclusion = "--exclude-file", f"grade={url}/grades.txt"
+    assert prepare(f"{url}/raw", f"{url}/prepared", *exclusion) == expected
+    assert (
+        server.read_object("prepared/records.bin") == (tmp_path / "local/records.bin").read_bytes()
+    )
+    options = api.PrepareOptions(
+        label="default", preprocessing=parse_path(f"{url}/prepared"), allow_unknown=["grade"]
+    )
+    remote = api.prepare(f"{url}/raw/month=9/000000_0", tmp_path / "remote", label=options)
+    assert (
+        remote.manifest
+        == api.prepare(tmp_path / "raw/month=9", tmp_path / "reused", label=options).manifest
+    )
+    for output, message in (("prepared", "holds another dataset"), ("raw", "is not a dataset")):
+        with pytest.raises(InputError, match=message):
+            api.prepare(table, f"{url}/{output}", label="default")
+    with pytest.raises(InputError, match="No such object"):
+        api.prepare(f"{url}/raw/absent.csv", tmp_path / "absent", label="default")
+    server.write_object("raw/_delta_log/0.json", b"{}")
+    for name in ("raw", "raw/month=8/a.parquet"):
+        with pytest.raises(InputError, match="Delta Lake table"):
+            api.prepare(f"{url}/{name}", tmp_path / "delta", label="default")

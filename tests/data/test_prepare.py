@@ -18,12 +18,11 @@ import pytest
 
 from exactring.data.manifest import list_preprocessing_files, read_manifest
 from exactring.errors import InputError
-from exactring.ingest.encoding import encode_inputs
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.options import ColumnFilter, PrepareOptions
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.prepare import prepare_dataset
-from exactring.job.arrays import MISSING_LEVEL, Batch
+from exactring.job.arrays import MISSING_LEVEL
 from tests.support.stream_reference import draw
 from tests.support.tables import assert_batches_equal, build_loan_columns, format_csv
 
@@ -55,13 +54,6 @@ def build_typed_table(row_count):
     )
 
 
-def encode_all(preparer, inputs, with_labels=True):
-    batches = encode_inputs(
-        preparer.output, inputs, dataset_hash=preparer.result.dataset_hash, with_labels=with_labels
-    )
-    return Batch(*map(np.concatenate, zip(*batches, strict=True)))
-
-
 @pytest.mark.parametrize("seed", range(4))
 def test_hash_is_independent_of_format_split_and_workers(preparer, use_small_buffers, seed):
     table, generator = build_typed_table(900), random.Random(seed)
@@ -78,7 +70,7 @@ def test_hash_is_independent_of_format_split_and_workers(preparer, use_small_buf
             pyarrow.csv.write_csv(part, directory / f"part-{number}.csv")
     actual = preparer.prepare_inputs(directory, worker_count=seed + 2, **options)
     assert actual.manifest == expected.manifest
-    assert_batches_equal(encode_all(preparer, directory), preparer.read_records())
+    assert_batches_equal(preparer.encode_inputs(directory), preparer.read_records())
 
 
 def test_column_types_are_inferred(preparer):
@@ -181,16 +173,18 @@ def test_a_rare_flag_keeps_its_own_level(preparer):
 
 def test_new_rows_use_the_stored_preprocessing(preparer):
     preparer.prepare_text("x,c,default\n1,a,0\n2,a,1\n3,b,0\n-999,b,0\n", missing_values=["-999"])
-    batch = encode_all(preparer, preparer.write_file("C;X;z\nb;0;1\nnew;9;1\n;-999;1\n;;\n"), False)
+    batch = preparer.encode_inputs(
+        preparer.write_file("C;X;z\nb;0;1\nnew;9;1\n;-999;1\n;;1\n;;\n"), False
+    )
     assert batch.levels[:, 0].tolist() == [-99, 99, MISSING_LEVEL, MISSING_LEVEL]
     assert batch.categories[:, 0].tolist() == [3, 1, 0, 0]
     with pytest.raises(InputError, match="has no column 'x'"):
-        encode_all(preparer, preparer.write_file("c\na\n"), False)
+        preparer.encode_inputs(preparer.write_file("c\na\n"), False)
 
 
 def test_empty_lines_of_a_single_column_are_missing_values(preparer):
     preparer.prepare_text("x,default\n1,0\n2,1\n")
-    batch = encode_all(preparer, preparer.write_file("x\r\n1\r\n\r\n2\r\n"), False)
+    batch = preparer.encode_inputs(preparer.write_file("x\r\n1\r\n\r\n2\r\n"), False)
     assert batch.levels[:, 0].tolist() == [-95, MISSING_LEVEL, 95]
 
 
@@ -199,6 +193,7 @@ def test_data_frame_equals_its_csv(preparer):
     frame = pandas.DataFrame(build_loan_columns() | {"branch": [7, None, 12, 7] * 20})[::-1]
     expected = preparer.prepare_inputs(frame, categorical=["branch"])
     assert preparer.prepare_text(frame.to_csv(), categorical=["branch"])[:2] == expected[:2]
+    preparer.prepare_inputs(frame, categorical=["branch"], format_version=1)
     assert (preparer.output / "vocabulary-0.txt").read_text() == "7\n12\n"
 
 
@@ -261,7 +256,7 @@ def test_identifiers_and_sentinels_get_a_warning(preparer):
 def test_stored_preprocessing_is_reused_unchanged(preparer):
     first = preparer.prepare_inputs(pa.table(build_loan_columns()))
     directory, later = preparer.output, pa.table(build_loan_columns(50, seed=9))
-    expected = encode_all(preparer, later)
+    expected = preparer.encode_inputs(later)
     second = preparer.prepare_inputs(later.append_column("new", later[0]), preprocessing=directory)
     assert second.manifest.preprocessing == first.manifest.preprocessing
     assert_batches_equal(preparer.read_records(), expected)
@@ -308,6 +303,7 @@ def test_row_cache_saves_a_read_and_changes_nothing(
     preparer, use_small_buffers, monkeypatch, max_cache_bytes
 ):
     table, options = build_typed_table(900), {"keys": ["opened"], "excluded_rows": [(90, 300)]}
+    options["numeric"] = ["special"]  # else its value 1e300 causes a survey
     expected = preparer.prepare_inputs(table, **options)
     monkeypatch.setattr("exactring.ingest.fitting.parsed_rows.MAX_CACHE_BYTES", max_cache_bytes)
     map_rows = mock.create_autospec(PrepareInput.map_rows, side_effect=PrepareInput.map_rows)

@@ -9,8 +9,10 @@ from datetime import date, timedelta
 import numpy as np
 
 from exactring.data.dataset import DatasetSource
+from exactring.ingest.encoding import encode_inputs
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.prepare import prepare_dataset
+from exactring.job.arrays import Batch
 
 
 def build_loan_columns(row_count=80, seed=1):
@@ -55,6 +57,19 @@ class Preparer:
 
     def prepare_text(self, text, **options):
         return self.prepare_inputs(self.write_file(text), **options)
+
+    def encode_inputs(self, inputs, with_labels=True, **options):
+        """Return inputs encoded as by the last dataset, and keep the warnings."""
+        self.warnings = []
+        batches = encode_inputs(
+            self.output,
+            inputs,
+            dataset_hash=self.result.dataset_hash,
+            with_labels=with_labels,
+            warn=self.warnings.append,
+            **options,
+        )
+        return Batch(*map(np.concatenate, zip(*batches, strict=True)))
 
     def read_records(self):
         """Return all records of the last dataset."""

@@ -7,14 +7,16 @@ from typer import Argument, Option
 
 from exactring.cli import options
 from exactring.cli.data_commands import (
+    AllowUnknownOption,
+    ColumnNamesOption,
     DecimalMarkOption,
     EncodingOption,
     HeaderRowsOption,
     SeparatorOption,
+    build_dialect,
 )
 from exactring.cli.output import print_result
 from exactring.errors import ExactringError, MismatchError
-from exactring.ingest.options import Dialect
 
 if TYPE_CHECKING:
     from exactring.audit.replay import ReplayResult
@@ -126,19 +128,20 @@ def run_evaluate(
     decimal_mark: DecimalMarkOption = None,
     header_rows: HeaderRowsOption = 1,
     encoding: EncodingOption = "utf-8",
+    column_names: ColumnNamesOption = None,
+    allow_unknown: AllowUnknownOption = None,
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Print AUC, log loss, Brier score and KS statistic of the saved model on labelled rows."""
     from exactring.scoring.prediction import evaluate_run
 
-    dialect = Dialect(
-        separator=separator, decimal_mark=decimal_mark, header_rows=header_rows, encoding=encoding
-    )
+    dialect = build_dialect(separator, decimal_mark, header_rows, encoding, column_names)
     metrics = evaluate_run(
         run,
         inputs,
         dialect=dialect,
+        allow_unknown=allow_unknown or (),
         thread_count=thread_count,
         credentials=credentials,
         is_weighted=is_weighted,
@@ -155,20 +158,21 @@ def run_predict(
     decimal_mark: DecimalMarkOption = None,
     header_rows: HeaderRowsOption = 1,
     encoding: EncodingOption = "utf-8",
+    column_names: ColumnNamesOption = None,
+    allow_unknown: AllowUnknownOption = None,
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Write one bit-exact probability per row, in input order."""
     from exactring.scoring.prediction import write_predictions
 
-    dialect = Dialect(
-        separator=separator, decimal_mark=decimal_mark, header_rows=header_rows, encoding=encoding
-    )
+    dialect = build_dialect(separator, decimal_mark, header_rows, encoding, column_names)
     prediction = write_predictions(
         run,
         inputs,
         output_path,
         dialect=dialect,
+        allow_unknown=allow_unknown or (),
         thread_count=thread_count,
         credentials=credentials,
     )
@@ -191,14 +195,14 @@ def run_report(
     decimal_mark: DecimalMarkOption = None,
     header_rows: HeaderRowsOption = 1,
     encoding: EncodingOption = "utf-8",
+    column_names: ColumnNamesOption = None,
+    allow_unknown: AllowUnknownOption = None,
     credentials: options.CredentialsOption = None,
 ) -> None:
     """Write one self-contained page for an auditor."""
     from exactring.audit.report.page import write_report
 
-    dialect = Dialect(
-        separator=separator, decimal_mark=decimal_mark, header_rows=header_rows, encoding=encoding
-    )
+    dialect = build_dialect(separator, decimal_mark, header_rows, encoding, column_names)
     verdict = write_report(
         run,
         output_path,
@@ -206,6 +210,7 @@ def run_report(
         replay_directories=replay_directories or (),
         public_key_paths=public_key_paths or (),
         dialect=dialect,
+        allow_unknown=allow_unknown or (),
         credentials=credentials,
     )
     print(f"{output_path}: {verdict}")

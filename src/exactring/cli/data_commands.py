@@ -19,6 +19,7 @@ from exactring.ingest.options import (
     Dialect,
     PrepareOptions,
 )
+from exactring.object_store import parse_path
 
 if TYPE_CHECKING:
     from exactring.ingest.prepare import PrepareResult
@@ -41,6 +42,29 @@ HeaderRowsOption = Annotated[
     int, _declare_option("--header-rows", "N", "CSV header rows, from the column names down.")
 ]
 EncodingOption = Annotated[str, _declare_option("--encoding", "NAME", "CSV text encoding.")]
+ColumnNamesOption = Annotated[
+    str | None, _declare_option("--column-names", "NAME,...", "For CSV without a header row.")
+]
+AllowUnknownOption = Annotated[
+    Texts, _declare_option("--allow-unknown", "COLUMN", "Accept values that training never saw.")
+]
+
+
+def build_dialect(
+    separator: str | None,
+    decimal_mark: str | None,
+    header_rows: int,
+    encoding: str,
+    column_names: str | None,
+) -> Dialect:
+    """Return the dialect of the options that every command with input files has."""
+    return Dialect(
+        separator=separator,
+        decimal_mark=decimal_mark,
+        header_rows=header_rows,
+        encoding=encoding,
+        column_names=None if column_names is None else column_names.split(","),
+    )
 
 
 def run_prepare(
@@ -71,7 +95,10 @@ def run_prepare(
         str | None, _declare_option("--percent", "points|fraction", "Read 5% as 5 or as 0.05.")
     ] = None,
     date_format: Annotated[
-        str | None, _declare_option("--date-format", "FORMAT", "Such as %d/%m/%Y.")
+        Texts, _declare_option("--date-format", "[COLUMN=]PATTERN", "Such as %d/%m/%Y.")
+    ] = None,
+    earliest_year: Annotated[
+        int | None, _declare_option("--earliest-year", "YEAR", "That a two-digit year can mean.")
     ] = None,
     min_category_count: Annotated[
         int, _declare_option("--min-category-count", "N", "Rarer keys share one embedding.")
@@ -95,6 +122,7 @@ def run_prepare(
         Path | None,
         _declare_option("--preprocessing", "DIR", "Reuse a dataset's or bundle's features."),
     ] = None,
+    allow_unknown: AllowUnknownOption = None,
     format_version: Annotated[
         int | None,
         _declare_option("--format-version", "N", "Default: 2. Use 1 to rebuild an old dataset."),
@@ -103,6 +131,7 @@ def run_prepare(
     decimal_mark: DecimalMarkOption = None,
     header_rows: HeaderRowsOption = 1,
     encoding: EncodingOption = "utf-8",
+    column_names: ColumnNamesOption = None,
     workers: Annotated[
         int | None, _declare_option("--workers", "N", "Threads; default: up to 16.")
     ] = None,
@@ -121,6 +150,8 @@ def run_prepare(
         literal_values=literal_value or (),
         percent=cast(PercentMode | None, percent),
         date_format=date_format,
+        earliest_year=earliest_year,
+        allow_unknown=allow_unknown or (),
         min_category_count=min_category_count,
         max_categories=max_categories,
         excluded_rows=[_parse_row_range(text) for text in exclude_rows or ()],
@@ -128,9 +159,7 @@ def run_prepare(
         preprocessing=preprocessing,
         format_version=format_version,
     )
-    dialect = Dialect(
-        separator=separator, decimal_mark=decimal_mark, header_rows=header_rows, encoding=encoding
-    )
+    dialect = build_dialect(separator, decimal_mark, header_rows, encoding, column_names)
     with shorten_imports():
         from exactring.ingest.prepare import prepare_dataset
 
@@ -179,7 +208,7 @@ def _parse_filters(values: Texts, files: Texts, ranges: Texts) -> Iterator[Colum
         yield ColumnFilter(column=column, values=[value])
     for column, path in _split_assignments("--exclude-file", files):
         try:
-            lines = Path(path).read_text(encoding="utf-8-sig").split("\n")
+            lines = parse_path(path).read_text(encoding="utf-8-sig").split("\n")
         except (OSError, UnicodeError) as error:
             raise InputError(f"--exclude-file {path}: {error}") from error
         yield ColumnFilter(column=column, values=[line for line in lines if line.strip()])
@@ -214,12 +243,14 @@ def _print_dataset(result: "PrepareResult", as_json: bool) -> None:
     for warning in result.warnings:
         print(f"warning: {warning}", file=sys.stderr)
     manifest, columns = result.manifest, _describe_columns(result)
-    summary = {
+    summary: dict[str, object] = {
         "record_count": manifest.record_count,
         "excluded_count": manifest.record_count - manifest.included_count,
         "positive_count": manifest.positive_count,
         "dataset_hash": result.dataset_hash,
     }
+    if labels := manifest.preprocessing.negative_labels:
+        summary["negative_labels"] = list(labels)
     if as_json:
         print_json({"columns": columns, **summary, "warnings": result.warnings})
         return

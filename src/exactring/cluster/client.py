@@ -70,6 +70,10 @@ class CoordinatorClient:
         """Return the dataset's manifest or vocabulary whose SHA-256 is file_hash."""
         return self._request_with_retries("GET", f"/v1/preprocessing/{file_hash}")
 
+    def read_notation(self, dataset_hash: str) -> bytes:
+        """Return the dataset's notation.json, or no bytes if it has none."""
+        return self._request_with_retries("GET", f"/v1/notation/{dataset_hash}")
+
     def read_dataset_path(self, dataset_hash: str) -> str | None:
         """Return where the coordinator last found the dataset."""
         content = self._request_with_retries("GET", f"/v1/dataset-path/{dataset_hash}")

@@ -13,7 +13,11 @@ from exactring.cluster.client import (
 )
 from exactring.cluster.control.quorum import count_required_readers
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.preprocessing_files import find_dataset_path, find_preprocessing_file
+from exactring.cluster.disk.preprocessing_files import (
+    find_dataset_path,
+    find_notation,
+    find_preprocessing_file,
+)
 from exactring.cluster.disk.run_directory import (
     COORDINATOR_DIRECTORY,
     MACHINES_DIRECTORY,
@@ -113,6 +117,9 @@ class DirectoryReader:
             f"{self.directory} lacks the preprocessing file {file_hash}; "
             "running the job again copies it from the dataset"
         )
+
+    def read_notation(self, dataset_hash: str) -> bytes:
+        return find_notation(self._coordinator_directory, dataset_hash)
 
     def read_dataset_path(self, dataset_hash: str) -> str | None:
         content = find_dataset_path(self._coordinator_directory, dataset_hash)

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
@@ -27,6 +27,7 @@ RESERVED_CATEGORY_COUNT = 2
 ColumnKind = Literal["number", "date", "text"]
 PercentMode = Literal["points", "fraction"]
 Level = Annotated[int, Meta(ge=-127, le=127)]
+Share = Annotated[float, Meta(ge=0, le=1)]
 
 
 class ValueRules(Spec, frozen=True, kw_only=True):
@@ -35,7 +36,11 @@ class ValueRules(Spec, frozen=True, kw_only=True):
     missing_values: tuple[str, ...] = ()  # VALUE for every column, or COLUMN=VALUE
     literal_values: tuple[str, ...] = ()  # default spellings of missing that are ordinary text
     percent: PercentMode | None = None
-    date_format: str | None = None
+    date_format: str | None = None  # for every column
+    # The fields that default to UNSET, here and below, are absent from format 1.
+    other_date_formats: tuple[str, ...] | UnsetType = UNSET  # PATTERN or COLUMN=PATTERN
+    earliest_year: int | UnsetType = UNSET  # of the century that two-digit years are in
+    canonical_form: Literal[2] | UnsetType = UNSET  # 2 also makes 2.50 and 2.5 one key
 
 
 class NumericColumn(Spec, frozen=True, kw_only=True):
@@ -45,6 +50,8 @@ class NumericColumn(Spec, frozen=True, kw_only=True):
     kind: Literal["number", "date"]
     edges: tuple[float, ...]
     levels: tuple[Level, ...]
+    value_range: tuple[float, float] | UnsetType = UNSET  # of the training sample
+    unknown_share: Share | UnsetType = UNSET  # of new values, expected outside value_range
 
     def __post_init__(self) -> None:
         if len(self.levels) != len(self.edges) + 1 or len(self.levels) > 255:
@@ -55,6 +62,7 @@ class CategoricalColumn(Spec, frozen=True, kw_only=True):
     name: str
     cardinality: Annotated[int, Meta(ge=RESERVED_CATEGORY_COUNT, lt=2**31)]
     vocabulary_hash: str
+    unknown_share: Share | UnsetType = UNSET  # of new values, expected outside the vocabulary
 
 
 class KeyColumn(Spec, frozen=True, kw_only=True):
@@ -73,6 +81,7 @@ class Preprocessing(Spec, frozen=True, kw_only=True):
     rules: ValueRules
     numeric_columns: tuple[NumericColumn, ...]
     categorical_columns: tuple[CategoricalColumn, ...]
+    negative_labels: tuple[str, ...] | UnsetType = UNSET  # all others, if positive_labels has any
 
     def list_feature_names(self) -> list[str]:
         numeric_names = [column.name for column in self.numeric_columns]
@@ -87,6 +96,7 @@ class Manifest(Spec, frozen=True, kw_only=True):
     index_hash: str
     key_columns: tuple[KeyColumn, ...]
     preprocessing: Preprocessing
+    weight_sums: tuple[Index, Index] | UnsetType = UNSET  # of the included negatives and positives
 
     def __post_init__(self) -> None:
         if self.positive_count > self.record_count:
@@ -190,4 +200,5 @@ def read_data_summary(dataset_path: Path) -> DataSummary:
         categorical_cardinalities=tuple(column.cardinality for column in columns),
         has_weights=manifest.preprocessing.weight is not None,
         excluded_ranges=manifest.excluded_ranges,
+        weight_sums=manifest.weight_sums,
     )

@@ -1,44 +1,64 @@
 """Raw rows as records, with a dataset's stored preprocessing."""
 
-from collections.abc import Iterator
+import functools
+import logging
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+import msgspec
 import pyarrow as pa
 
 from exactring.data.batches import allocate_batch
 from exactring.data.manifest import (
     RESERVED_CATEGORY_COUNT,
     CategoricalColumn,
+    ColumnKind,
     Preprocessing,
+    ValueRules,
     get_vocabulary_name,
     read_manifest,
     read_verified_file,
 )
+from exactring.data.stored_notation import read_notation
 from exactring.errors import InputError
 from exactring.ingest.features import FeatureParser, Features
 from exactring.ingest.fitting.quantiles import LevelTables
 from exactring.ingest.fitting.vocabulary import Vocabularies
+from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.options import Dialect
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import Chunk
+from exactring.ingest.tables.dates import STRPTIME_EARLIEST_YEAR
 from exactring.ingest.tables.lines import split_lines
-from exactring.ingest.tables.reader import read_chunks
+from exactring.ingest.tables.reader import TableReader
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Inputs, Warn, list_sources
 from exactring.ingest.tables.targets import parse_labels, parse_weights
+from exactring.ingest.tables.text import build_text_array
+from exactring.ingest.unknown_values import UnknownValues
 from exactring.job.arrays import Batch
+
+_logger = logging.getLogger(__name__)
 
 
 class Encoder:
-    """Applies preprocessing, whose vocabulary files are in directory. Thread-safe."""
+    """Applies preprocessing. Thread-safe.
 
-    def __init__(self, preprocessing: Preprocessing, directory: Path, pool: OrderedPool) -> None:
+    vocabularies has the keys of each categorical column, or their hashes if are_hashed is true.
+    unknown_values, if given, counts all encoded rows.
+    """
+
+    def __init__(
+        self,
+        preprocessing: Preprocessing,
+        vocabularies: Sequence[pa.Array],
+        are_hashed: bool = False,
+        unknown_values: UnknownValues | None = None,
+    ) -> None:
         self._tables = LevelTables(preprocessing.numeric_columns)
-        vocabularies = pool.map_items(
-            lambda item: _read_vocabulary(directory / get_vocabulary_name(item[0]), item[1]),
-            enumerate(preprocessing.categorical_columns),
-        )
-        self._vocabularies = Vocabularies(list(vocabularies))
+        self._vocabularies, self._unknown_values = Vocabularies(vocabularies), unknown_values
+        names = [column.name for column in preprocessing.categorical_columns]
+        self._hashed_names = build_text_array(names) if are_hashed else None
 
     def encode_features(self, features: Features) -> Batch:
         """Return the records of features, with label 0 and weight 1."""
@@ -46,16 +66,40 @@ class Encoder:
         batch = allocate_batch(row_count, numeric_count, len(features.codes))
         batch.labels[:] = 0
         self._tables.write_levels(features.values, batch.levels)
+        if self._hashed_names is not None:
+            names = self._hashed_names.take(features.key_columns)
+            features = features._replace(keys=hash_keys(names, features.keys))
         self._vocabularies.write_categories(features, batch.categories)
+        if self._unknown_values is not None:
+            self._unknown_values.add_rows(features.values, batch.categories)
         return batch
 
 
-def build_feature_parser(preprocessing: Preprocessing) -> FeatureParser:
-    return FeatureParser(
-        {column.name: column.kind for column in preprocessing.numeric_columns},
-        [column.name for column in preprocessing.categorical_columns],
-        preprocessing.rules,
+def load_encoder(
+    preprocessing: Preprocessing,
+    format_version: int,
+    directory: Path,
+    pool: OrderedPool,
+    unknown_values: UnknownValues | None = None,
+) -> Encoder:
+    """Return the encoder of preprocessing, whose vocabulary files are in directory."""
+    vocabularies = pool.map_items(
+        lambda item: _read_vocabulary(directory / get_vocabulary_name(item[0]), item[1]),
+        enumerate(preprocessing.categorical_columns),
     )
+    return Encoder(preprocessing, list(vocabularies), format_version > 1, unknown_values)
+
+
+def get_feature_kinds(preprocessing: Preprocessing) -> dict[str, ColumnKind]:
+    kinds: dict[str, ColumnKind] = {item.name: item.kind for item in preprocessing.numeric_columns}
+    return kinds | {column.name: "text" for column in preprocessing.categorical_columns}
+
+
+def get_reading_rules(preprocessing: Preprocessing, format_version: int) -> ValueRules:
+    """Return the rules for new rows. Format 1 implies the century of strptime."""
+    if format_version > 1:
+        return preprocessing.rules
+    return msgspec.structs.replace(preprocessing.rules, earliest_year=STRPTIME_EARLIEST_YEAR)
 
 
 def encode_inputs(
@@ -67,14 +111,22 @@ def encode_inputs(
     with_weights: bool = False,
     dialect: Dialect | None = None,
     worker_count: int | None = None,
-    warn: Warn = lambda message: None,
+    warn: Warn = _logger.warning,
+    allow_unknown: Sequence[str] | None = (),
 ) -> Iterator[Batch]:
     """Yield the rows of inputs in order, in bounded memory.
 
     directory holds the files of list_preprocessing_files. Only the features are read, the
     label if with_labels is true, and the weight if with_weights is true; otherwise weights are 1.
+    After the last row, it raises InputError if a column outside allow_unknown had far more
+    unknown values than in training. None allows every feature.
     """
-    preprocessing = read_manifest(directory, dataset_hash).preprocessing
+    manifest = read_manifest(directory, dataset_hash)
+    preprocessing, version = manifest.preprocessing, manifest.format_version
+    rules, unknown_values = (
+        get_reading_rules(preprocessing, version),
+        UnknownValues(preprocessing, allow_unknown),
+    )
     label = [preprocessing.label] if with_labels else []
     weight = [preprocessing.weight] if with_weights and preprocessing.weight is not None else []
     request = ReadRequest(
@@ -82,23 +134,34 @@ def encode_inputs(
         ignored_columns=None,
         label=preprocessing.label if with_labels else None,
         dialect=dialect or Dialect(),
-        warn=warn,
+        warn=functools.cache(warn),  # each message once
     )
-    parser = build_feature_parser(preprocessing)
+    parser = FeatureParser(
+        {column.name: column.kind for column in preprocessing.numeric_columns},
+        [column.name for column in preprocessing.categorical_columns],
+        rules,
+    )
 
     def encode_chunk(chunk: Chunk) -> Batch:
-        batch, rules = encoder.encode_features(parser.parse_chunk(chunk)), preprocessing.rules
+        chunk.refuse_total()
+        batch = encoder.encode_features(parser.parse_chunk(chunk))
         for name in label:
             column = chunk.get_column(name, rules)
-            batch.labels[:], _ = parse_labels(column, preprocessing.positive_labels)
+            batch.labels[:], _ = parse_labels(
+                column, preprocessing.positive_labels, unknown_values.negative_labels
+            )
         for name in weight:
             batch.weights[:] = parse_weights(chunk.get_column(name, rules))
         return batch
 
     with OrderedPool(worker_count) as pool:
-        encoder = Encoder(preprocessing, directory, pool)
-        chunks = read_chunks(list_sources(inputs, warn), request, pool)
-        yield from pool.map_items(encode_chunk, chunks)
+        encoder = load_encoder(preprocessing, version, directory, pool, unknown_values)
+        reader = TableReader(list_sources(inputs, warn), request, pool, read_notation(directory))
+        reader.notations.set_kinds(
+            get_feature_kinds(preprocessing) | dict.fromkeys(weight, "number")
+        )
+        yield from pool.map_items(encode_chunk, reader.read_chunks())
+    unknown_values.check_counts(warn)
 
 
 def _read_vocabulary(path: Path, column: CategoricalColumn) -> pa.Array:

@@ -14,8 +14,9 @@ from numpy.typing import NDArray
 
 from exactring.data.manifest import ValueRules
 from exactring.errors import InputError
+from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.tables.chunk import Chunk, Column, allocate_array
-from exactring.ingest.tables.dates import SECONDS_PER_DAY, parse_dates
+from exactring.ingest.tables.dates import parse_dates
 from exactring.ingest.tables.numbers import FloatArray, parse_numbers, parse_plain_numbers
 from exactring.ingest.tables.text import build_text_array, encode_texts, list_missing_values
 from exactring.job.arrays import Int32Array, Int64Array
@@ -134,7 +135,7 @@ class FeatureParser:
         # One such column would make all in its stack take the slow path.
         groups = _group_columns(
             name
-            if kind == "date" or name in chunk.notation.currency_symbols
+            if kind == "date" or name in chunk.notation.currencies
             else (types[name], self._missing_values[name])
             for name, kind in self.numeric_kinds.items()
         )

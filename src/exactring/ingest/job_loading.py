@@ -79,8 +79,6 @@ def _resolve_column(section: ExclusionSection, dataset: Path | None) -> list[tup
     from exactring.ingest.key_columns import find_matching_ranges
 
     ranges = find_matching_ranges(dataset, column_filter)
-    if len(ranges) == 0:
-        raise InputError(f"the exclusion on column {section.column!r} matches no record")
     return [(start, stop) for start, stop in ranges.tolist()]
 
 

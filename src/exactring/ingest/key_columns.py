@@ -1,9 +1,11 @@
 """Key columns: raw values stored beside the records, so that a job can exclude rows by value."""
 
 import hashlib
+import logging
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -16,10 +18,10 @@ from exactring.data.manifest import (
     read_manifest,
 )
 from exactring.errors import InputError
+from exactring.ingest.filters import RowMatcher, check_range_count
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.tables.chunk import Column
 from exactring.ingest.tables.dates import parse_dates
-from exactring.ingest.tables.filters import build_matcher, check_range_count
 from exactring.ingest.tables.lines import split_lines
 from exactring.ingest.tables.numbers import parse_numbers
 from exactring.ingest.tables.text import DEFAULT_MISSING_VALUES, parse_texts
@@ -29,12 +31,15 @@ from exactring.numerics.sampling.ranges import convert_mask_to_ranges, merge_ran
 _READ_BYTES = 8 << 20
 _STORED_RULES = ValueRules(literal_values=DEFAULT_MISSING_VALUES)  # only an empty line is missing
 
+_logger = logging.getLogger(__name__)
+
 
 def format_keys(column: Column, kind: ColumnKind) -> pa.Array:
     """Return the values as text that does not depend on the file's types or notation."""
     if kind == "date":
         seconds = parse_dates(column)
-        stamps = pa.array(np.nan_to_num(seconds).astype("datetime64[s]"), mask=np.isnan(seconds))
+        ticks = np.nan_to_num(seconds, posinf=2**53, neginf=-(2**53)).astype("datetime64[s]")
+        stamps = pa.array(ticks, mask=np.isnan(seconds))
         return parse_texts(Column(column.name, column.spelling, stamps))
     texts = parse_texts(column)
     if kind == "text":
@@ -47,8 +52,13 @@ def format_keys(column: Column, kind: ColumnKind) -> pa.Array:
 
 
 def find_matching_ranges(directory: Path, column_filter: ColumnFilter) -> Int64Array:
-    """Return the merged index ranges of the records of a dataset that column_filter selects."""
-    key_columns = read_manifest(directory).key_columns
+    """Return the merged index ranges of the records of a dataset that column_filter selects.
+
+    Raises InputError if it selects none, and logs the values that match no record.
+    """
+    manifest = read_manifest(directory)
+    key_columns, form = manifest.key_columns, manifest.preprocessing.rules.canonical_form
+    rules = msgspec.structs.replace(_STORED_RULES, canonical_form=form)
     names, name = [column.name for column in key_columns], normalize_name(column_filter.column)
     if name not in names:
         raise InputError(
@@ -56,22 +66,28 @@ def find_matching_ranges(directory: Path, column_filter: ColumnFilter) -> Int64A
             f"{directory} are {names}; run `prepare` with --key {column_filter.column}"
         )
     path = directory / get_keys_name(names.index(name))
-    match_rows, ranges, first_index = build_matcher(column_filter), np.empty((0, 2), np.int64), 0
+    matcher, ranges, first_index = RowMatcher(column_filter, rules), np.empty((0, 2), np.int64), 0
     for texts in _read_keys(path, key_columns[names.index(name)].file_hash):
-        column = _build_stored_column(path, name, texts, first_index)
-        found = convert_mask_to_ranges(match_rows(column), first_index)
+        column = _build_stored_column(path, name, texts, rules, first_index)
+        found = convert_mask_to_ranges(matcher.match_rows(column), first_index)
         ranges = merge_ranges(np.vstack((ranges, found)))
         check_range_count(len(ranges))
         first_index += len(texts)
+    if (message := matcher.describe_misses()) is not None:
+        if len(ranges) == 0:
+            raise InputError(message)
+        _logger.warning(message)
     return ranges
 
 
-def _build_stored_column(path: Path, name: str, texts: pa.Array, first_index: int) -> Column:
+def _build_stored_column(
+    path: Path, name: str, texts: pa.Array, rules: ValueRules, first_index: int
+) -> Column:
     return Column(
         name,
         name,
         texts,
-        _STORED_RULES,
+        rules,
         describe_row=lambda row: f"{path}, line {first_index + row + 1}",
     )
 

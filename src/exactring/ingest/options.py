@@ -27,8 +27,13 @@ class Dialect:
     decimal_mark: str | None = None
     header_rows: int = 1  # the row of column names and the rows below it that are not records
     encoding: str = "utf-8"
+    column_names: Sequence[str] | None = None  # of CSV files that have no header row
 
     def __post_init__(self) -> None:
+        if self.column_names is not None and (
+            isinstance(self.column_names, str) or not self.column_names
+        ):
+            raise InputError(f"column_names = {self.column_names!r} must be a list of names")
         separator = self.separator
         if separator is not None and not _is_valid_separator(separator):
             raise InputError(f"--separator {separator!r} must be one ASCII character")
@@ -74,13 +79,15 @@ class PrepareOptions:
     missing_values: Sequence[str] = ()
     literal_values: Sequence[str] = ()
     percent: PercentMode | None = None
-    date_format: str | None = None
+    date_format: str | Sequence[str] | None = None  # each is PATTERN or COLUMN=PATTERN
+    earliest_year: int | None = None  # two-digit years are in the 100 years from this one
     min_category_count: int = DEFAULT_MIN_CATEGORY_COUNT
     max_categories: int = DEFAULT_MAX_CATEGORIES
     excluded_rows: Sequence[tuple[int, int]] = ()
     excluded_filters: Sequence[ColumnFilter] = ()
     preprocessing: Path | None = None  # a dataset or bundle whose features are reused unchanged
     format_version: int | None = None  # None: that of preprocessing, else the newest
+    allow_unknown: Sequence[str] = ()  # with preprocessing: columns whose values may be new
 
     def __post_init__(self) -> None:
         for name, value in vars(self).items():
@@ -93,6 +100,10 @@ class PrepareOptions:
                 f"--format-version {self.format_version} is not one of "
                 f"{list(DATASET_FORMAT_VERSIONS)}"
             )
+        if self.earliest_year is not None and not 1 <= self.earliest_year <= 9900:
+            raise InputError(f"--earliest-year {self.earliest_year} is not 1 to 9900")
+        if self.allow_unknown and self.preprocessing is None:
+            raise InputError(f"--allow-unknown {self.allow_unknown[0]} needs --preprocessing")
         if self.min_category_count < 1:
             raise InputError(f"--min-category-count {self.min_category_count} must be at least 1")
         if not 1 <= self.max_categories <= MAX_CATEGORIES:

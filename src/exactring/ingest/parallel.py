@@ -1,12 +1,13 @@
 """Order-preserving parallel maps with a bounded number of tasks in flight."""
 
-import os
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from typing import Self, TypeVar
 
 from exactring.errors import InputError
+from exactring.resources import count_available_cores
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -23,7 +24,7 @@ class OrderedPool:
 
     def __init__(self, worker_count: int | None = None) -> None:
         if worker_count is None:
-            worker_count = min(_count_usable_cores(), _MAX_DEFAULT_WORKER_COUNT)
+            worker_count = min(count_available_cores(), _MAX_DEFAULT_WORKER_COUNT)
         if not 1 <= worker_count <= MAX_WORKER_COUNT:
             raise InputError(f"--workers {worker_count} must be 1 to {MAX_WORKER_COUNT}")
         self.worker_count = worker_count
@@ -38,6 +39,16 @@ class OrderedPool:
     def close(self) -> None:
         """Cancel the tasks that have not started, and wait for the others."""
         self._executor.shutdown(cancel_futures=True)
+
+    @contextmanager
+    def drain_on_error(self) -> Iterator[None]:
+        """After an exception, end all tasks, so that none uses what the caller then releases."""
+        try:
+            yield
+        except BaseException:
+            self.close()
+            self._executor = ThreadPoolExecutor(self.worker_count, "table")
+            raise
 
     def map_items(
         self, function: Callable[[Item], Result], items: Iterable[Item]
@@ -68,9 +79,3 @@ class OrderedPool:
             failure: Future[Result] = Future()
             failure.set_exception(error)
             yield failure
-
-
-def _count_usable_cores() -> int:
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1

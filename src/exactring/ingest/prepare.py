@@ -1,13 +1,16 @@
 """From raw tables to an immutable dataset whose hash depends only on rows and options."""
 
 import os
+import shutil
 import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from exactring.data.manifest import (
+    DEFAULT_FORMAT_VERSION,
     MANIFEST_NAME,
     Manifest,
     Preprocessing,
@@ -15,19 +18,27 @@ from exactring.data.manifest import (
     encode_manifest,
     hash_manifest,
 )
+from exactring.data.stored_notation import NOTATION_NAME, encode_notation
 from exactring.errors import InputError
-from exactring.files import stage_directory, sync_directory, write_durably
-from exactring.ingest.encoding import build_feature_parser
-from exactring.ingest.fitting.fit import fit_columns
+from exactring.files import write_durably
+from exactring.ingest.dataset_output import stage_dataset
+from exactring.ingest.encoding import Encoder, get_feature_kinds, get_reading_rules, load_encoder
+from exactring.ingest.fitting.fit import FittedColumns, fit_columns
+from exactring.ingest.fitting.kind_checks import UncertainKindError
+from exactring.ingest.fitting.label_leaks import find_label_leaks
 from exactring.ingest.fitting.passes import Passes
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.reuse import StoredFeatures
-from exactring.ingest.fitting.schema import infer_schema
+from exactring.ingest.fitting.schema import Schema
 from exactring.ingest.fitting.writer import DatasetWriter
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.parallel import OrderedPool
+from exactring.ingest.tables.chunk import CellError
+from exactring.ingest.tables.dates import STRPTIME_EARLIEST_YEAR
 from exactring.ingest.tables.sources import Inputs, list_sources
 from exactring.ingest.tables.text import canonicalize_text
+from exactring.ingest.unknown_values import UnknownValues
+from exactring.object_store import parse_path
 
 
 class PrepareResult(NamedTuple):
@@ -51,59 +62,135 @@ def prepare_dataset(
     """
     warnings: set[str] = set()
     sources = list_sources(inputs, warnings.add)
-    rules = _build_value_rules(options)
-    stored = None if options.preprocessing is None else StoredFeatures(Path(options.preprocessing))
+    stored = (
+        None if options.preprocessing is None else StoredFeatures(parse_path(options.preprocessing))
+    )
     if stored is not None:
-        options, rules = stored.adopt_options(options, rules), stored.preprocessing.rules
-    names = None if stored is None else stored.preprocessing.list_feature_names()
+        options = stored.adopt_options(options, _build_value_rules(options, DEFAULT_FORMAT_VERSION))
+    format_version = options.format_version or DEFAULT_FORMAT_VERSION
+    rules = _build_value_rules(options, format_version)
+    if stored is not None:
+        rules = get_reading_rules(stored.preprocessing, format_version)
     with (
-        _stage_dataset(Path(output_directory)) as directory,
+        stage_dataset(parse_path(output_directory)) as directory,
         tempfile.TemporaryDirectory(dir=directory) as spill_directory,
         OrderedPool(worker_count) as pool,
     ):
+        names = None if stored is None else stored.preprocessing.list_feature_names()
+        notation = None if stored is None else stored.notation
         data = PrepareInput(
-            sources, options, rules, dialect or Dialect(), pool, warnings.add, names
+            sources, options, rules, dialect or Dialect(), pool, warnings.add, names, notation
         )
-        manifest, spellings = _write_dataset(data, stored, directory, Path(spill_directory))
-    return PrepareResult(hash_manifest(manifest), manifest, tuple(sorted(warnings)), spellings)
+        schema = Schema(data, None if stored is None else get_feature_kinds(stored.preprocessing))
+        manifest = _write_dataset(data, schema, stored, directory, Path(spill_directory))
+    return PrepareResult(
+        hash_manifest(manifest), manifest, tuple(sorted(warnings)), schema.spellings
+    )
 
 
 def _write_dataset(
-    data: PrepareInput, stored: StoredFeatures | None, directory: Path, spill_directory: Path
-) -> tuple[Manifest, dict[str, str]]:
-    schema = infer_schema(data)
-    if stored is None:
-        parser = schema.build_feature_parser(data.rules)
-    else:
-        parser = build_feature_parser(stored.preprocessing)
-    passes = Passes(data, parser, schema.keys, spill_directory / "rows")
-    if stored is None:
-        fitted = fit_columns(passes, schema.spellings, directory, spill_directory / "keys")
-    else:
-        fitted = stored.copy_columns(passes, directory)
+    data: PrepareInput,
+    schema: Schema,
+    stored: StoredFeatures | None,
+    directory: Path,
+    spill_directory: Path,
+) -> Manifest:
+    unknown_values = None
+    if stored is not None:
+        unknown_values = UnknownValues(stored.preprocessing, data.options.allow_unknown)
+        if (data.label, data.positive_labels) == (
+            stored.preprocessing.label,
+            stored.preprocessing.positive_labels,
+        ):
+            data.negative_labels = unknown_values.negative_labels
+    passes, fitted = _run_first_pass(data, schema, stored, directory, spill_directory)
+    schema.report_inferences()
     _check_exclusions(data, fitted.record_count)
+    is_format_1 = data.format_version == 1
+    negative_labels = {*data.seen_labels, *(data.negative_labels or ())} - {*data.positive_labels}
     preprocessing = Preprocessing(
         label=data.label,
         positive_labels=data.positive_labels,
         weight=data.weight,
-        rules=data.rules,
+        rules=replace(data.rules, earliest_year=UNSET) if is_format_1 else data.rules,
         numeric_columns=fitted.numeric_columns,
         categorical_columns=fitted.categorical_columns,
+        negative_labels=UNSET
+        if is_format_1 or not data.positive_labels
+        else tuple(sorted(negative_labels)),
     )
-    manifest = DatasetWriter(passes, preprocessing, fitted.record_count, directory).write_files()
+    if fitted.vocabularies is None:
+        encoder = load_encoder(
+            preprocessing, data.format_version, directory, data.pool, unknown_values
+        )
+    else:
+        encoder = Encoder(preprocessing, fitted.vocabularies)
+    writer = DatasetWriter(passes, preprocessing, encoder, fitted.record_count, directory)
+    manifest = writer.write_files()
     _check_label_counts(data, manifest)
+    if unknown_values is not None:
+        unknown_values.check_counts(data.warn)
+    for index, auc in find_label_leaks(writer.get_sample()).items():
+        spelling = schema.spellings[preprocessing.list_feature_names()[index]]
+        data.warn(
+            f"column {spelling!r} alone predicts the label (AUC {auc:.2f}); if it is recorded "
+            "after the outcome, pass --ignore COLUMN"
+        )
+    if not is_format_1:
+        write_durably(
+            directory / NOTATION_NAME, encode_notation(data.reader.notations.summarize_decisions())
+        )
     write_durably(directory / MANIFEST_NAME, encode_manifest(manifest))
-    return manifest, schema.spellings
+    return manifest
 
 
-def _build_value_rules(options: PrepareOptions) -> ValueRules:
+def _run_first_pass(
+    data: PrepareInput,
+    schema: Schema,
+    stored: StoredFeatures | None,
+    directory: Path,
+    spill_directory: Path,
+) -> tuple[Passes, FittedColumns]:
+    """Repeat the pass until it confirms every kind. Each survey makes at least one kind final."""
+    while True:
+        passes = Passes(data, schema, spill_directory / "rows")
+        try:
+            if stored is None:
+                return passes, fit_columns(passes, schema, directory, spill_directory / "keys")
+            return passes, stored.copy_columns(passes, directory)
+        except UncertainKindError as error:
+            schema.survey_columns(error.names, spill_directory / "survey")
+        except CellError as error:
+            is_provisional = error.column_name in schema.list_provisional_names()
+            if not is_provisional or not schema.survey_columns(
+                [error.column_name], spill_directory / "survey"
+            ):
+                raise
+        shutil.rmtree(spill_directory / "rows", ignore_errors=True)
+
+
+def _build_value_rules(options: PrepareOptions, format_version: int) -> ValueRules:
     parts = (item.rpartition("=") for item in options.missing_values)
     missing = {normalize_name(name) + sign + canonicalize_text(text) for name, sign, text in parts}
+    items = [options.date_format] if isinstance(options.date_format, str) else options.date_format
+    parts = (item.rpartition("=") for item in items or ())
+    formats = sorted({normalize_name(name) + sign + pattern for name, sign, pattern in parts})
+    is_single = len(formats) == 1 and "=" not in formats[0]
+    if format_version == 1 and (
+        (formats and not is_single) or options.earliest_year not in (None, STRPTIME_EARLIEST_YEAR)
+    ):
+        raise InputError(
+            f"format 1 stores one --date-format for all columns and only --earliest-year "
+            f"{STRPTIME_EARLIEST_YEAR}, not {formats} and {options.earliest_year}"
+        )
     return ValueRules(
         missing_values=tuple(sorted(missing)),
         literal_values=tuple(sorted(set(map(canonicalize_text, options.literal_values)))),
         percent=options.percent,
-        date_format=options.date_format,
+        date_format=formats[0] if is_single else None,
+        other_date_formats=tuple(formats) if formats and not is_single else UNSET,
+        earliest_year=options.earliest_year or UNSET,
+        canonical_form=UNSET if format_version == 1 else 2,
     )
 
 
@@ -111,9 +198,8 @@ def _check_exclusions(data: PrepareInput, record_count: int) -> None:
     for start, stop in data.options.excluded_rows:
         if stop > record_count:
             raise InputError(f"--exclude-rows {start}:{stop} is past the {record_count} records")
-    for index, column_filter in enumerate(data.options.excluded_filters):
-        if index not in data.selector.matched_filter_indices:
-            data.warn(f"an exclusion on column {column_filter.column!r} matches no further record")
+    for message in data.selector.describe_misses():
+        data.warn(message)
 
 
 def _check_label_counts(data: PrepareInput, manifest: Manifest) -> None:
@@ -125,34 +211,3 @@ def _check_label_counts(data: PrepareInput, manifest: Manifest) -> None:
         data.warn(message)
     if manifest.positive_count in (0, manifest.included_count):
         data.warn(f"all records have the same label in column {data.options.label!r}")
-
-
-@contextmanager
-def _stage_dataset(output: Path) -> Iterator[Path]:
-    """Yield a temporary directory whose files become output if no exception is raised."""
-    target = output.resolve()
-    try:
-        is_dataset = (target / MANIFEST_NAME).is_file()
-        if target.exists() and not is_dataset and (target.is_file() or any(target.iterdir())):
-            raise InputError(f"--output {output} exists and is not a dataset")
-        with stage_directory(target) as staging:
-            yield staging
-            if is_dataset:
-                _repair_dataset(output, target, staging)
-            else:
-                staging.rename(target)
-            sync_directory(target)
-            sync_directory(target.parent)
-    except OSError as error:
-        raise InputError(f"cannot write --output {output}: {error}") from error
-
-
-def _repair_dataset(output: Path, target: Path, staging: Path) -> None:
-    """Replace the files of target, which may be damaged, if staging has the same dataset."""
-    if (target / MANIFEST_NAME).read_bytes() != (staging / MANIFEST_NAME).read_bytes():
-        raise InputError(
-            f"--output {output} already holds another dataset, which a run may need; "
-            "choose another path, or delete it"
-        )
-    for path in list(staging.iterdir()):
-        path.replace(target / path.name)

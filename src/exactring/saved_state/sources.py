@@ -14,6 +14,7 @@ from exactring.cluster.record import CheckpointId, History
 from exactring.cluster.run_reader import is_url, open_run
 from exactring.cluster.status import Status
 from exactring.data.manifest import MANIFEST_NAME, list_preprocessing_files, read_manifest
+from exactring.data.stored_notation import NOTATION_NAME
 from exactring.errors import MismatchError
 from exactring.files import create_directory, write_durably
 from exactring.job.arrays import Int32Array
@@ -121,6 +122,8 @@ class ClusterSource:
         for name, expected_hash in list_preprocessing_files(read_manifest(directory)).items():
             if name != MANIFEST_NAME:
                 self._copy_file(name, expected_hash, directory)
+        if notation := self._reader.read_notation(job.data.dataset_hash):
+            write_durably(directory / NOTATION_NAME, notation)
 
     @contextmanager
     def open_preprocessing(self, job: Job) -> Iterator[Path]:

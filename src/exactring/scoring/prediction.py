@@ -46,6 +46,7 @@ def encode_rows(
     *,
     with_labels: bool,
     with_weights: bool = False,
+    allow_unknown: Sequence[str] = (),
 ) -> Iterator[Batch]:
     """Yield inputs in order, encoded with the preprocessing of the run's dataset."""
     dataset_hash = require_dataset_hash(job)
@@ -58,6 +59,7 @@ def encode_rows(
             with_weights=with_weights,
             dialect=dialect,
             warn=_logger.warning,
+            allow_unknown=allow_unknown,
         )
 
 
@@ -66,6 +68,7 @@ def evaluate_run(
     inputs: Inputs,
     *,
     dialect: Dialect | None = None,
+    allow_unknown: Sequence[str] = (),
     thread_count: int | None = None,
     credentials: Path | None = None,
     is_weighted: bool = False,
@@ -75,7 +78,13 @@ def evaluate_run(
     if is_weighted and not model.job.data.has_weights:
         raise InputError("weighted metrics need a run whose dataset was prepared with --weight")
     batches = encode_rows(
-        source, model.job, inputs, dialect, with_labels=True, with_weights=is_weighted
+        source,
+        model.job,
+        inputs,
+        dialect,
+        with_labels=True,
+        allow_unknown=allow_unknown,
+        with_weights=is_weighted,
     )
     return evaluate_batches(model, batches, thread_count, is_weighted=is_weighted).metrics
 
@@ -85,13 +94,16 @@ def predict_probabilities(
     inputs: Inputs,
     *,
     dialect: Dialect | None = None,
+    allow_unknown: Sequence[str] = (),
     thread_count: int | None = None,
     credentials: Path | None = None,
 ) -> Iterator[Float64Array]:
     """Yield one probability per input row, in input order, a batch at a time."""
     source = open_saved_run(run, credentials)
     model = load_model(source)
-    batches = encode_rows(source, model.job, inputs, dialect, with_labels=False)
+    batches = encode_rows(
+        source, model.job, inputs, dialect, with_labels=False, allow_unknown=allow_unknown
+    )
     return (probabilities for _, probabilities in score_batches(model, batches, thread_count))
 
 
@@ -101,6 +113,7 @@ def write_predictions(
     output_path: Path,
     *,
     dialect: Dialect | None = None,
+    allow_unknown: Sequence[str] = (),
     thread_count: int | None = None,
     credentials: Path | None = None,
 ) -> Prediction:
@@ -111,7 +124,9 @@ def write_predictions(
     head, row_count = model.entries[-1], 0
     metadata = {"step": str(head.step), "weights_hash": head.weights_hash}
     schema = pa.schema([(PROBABILITY_COLUMN, pa.float64())], metadata)
-    batches = encode_rows(source, model.job, input_paths, dialect, with_labels=False)
+    batches = encode_rows(
+        source, model.job, input_paths, dialect, with_labels=False, allow_unknown=allow_unknown
+    )
     with write_output_file(output_path) as file, _open_writer(file, output_path, schema) as writer:
         for _, probabilities in score_batches(model, batches, thread_count):
             writer.write_batch(pa.record_batch([probabilities], schema=schema))

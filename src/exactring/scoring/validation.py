@@ -72,6 +72,7 @@ def _store_rows(settings: RunSettings, inputs: Inputs, dialect: Dialect, file: I
         with_labels=True,
         dialect=dialect,
         warn=_logger.warning,
+        allow_unknown=None,  # the counts are logged, but do not keep the job from training
     ):
         row_count += len(batch.labels)
         for array in batch:

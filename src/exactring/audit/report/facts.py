@@ -1,6 +1,6 @@
 """Collecting what a report states about a run."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -72,6 +72,7 @@ def collect_facts(
     dialect: Dialect | None,
     credentials: Path | None,
     trusted_signers: frozenset[str],
+    allow_unknown: Sequence[str] = (),
 ) -> Facts:
     """Raises MismatchError if the ledger, the weights or any file of a bundle is altered."""
     source = open_saved_run(run, credentials)
@@ -95,7 +96,7 @@ def collect_facts(
             for path in replay_directories
         ],
         events=[event for event, _ in _decode_events(event_log)],
-        quality=_measure_quality(source, model, inputs, dialect, event_log),
+        quality=_measure_quality(source, model, inputs, dialect, allow_unknown, event_log),
         trusted_signers=trusted_signers,
     )
 
@@ -109,12 +110,19 @@ def _decode_events(event_log: bytes) -> Iterator[tuple[Event, bytes]]:
 
 
 def _measure_quality(
-    source: Source, model: SavedModel, inputs: Inputs | None, dialect: Dialect | None, log: bytes
+    source: Source,
+    model: SavedModel,
+    inputs: Inputs | None,
+    dialect: Dialect | None,
+    allow_unknown: Sequence[str],
+    log: bytes,
 ) -> Quality | None:
     """Use the best labelled rows that are available."""
     job = model.job
     if inputs is not None:
-        batches = encode_rows(source, job, inputs, dialect, with_labels=True)
+        batches = encode_rows(
+            source, job, inputs, dialect, with_labels=True, allow_unknown=allow_unknown
+        )
         return Quality("On the rows given to `report`.", evaluate_batches(model, batches))
     if evaluation := _find_validation(log, model.entries[-1].step):
         return Quality("On the rows of `train --validate`, from the event log.", evaluation)

@@ -48,13 +48,16 @@ def write_report(
     inputs: Inputs | None = None,
     replay_directories: Sequence[Path] = (),
     dialect: Dialect | None = None,
+    allow_unknown: Sequence[str] = (),
     credentials: Path | None = None,
     public_key_paths: Sequence[Path] = (),
 ) -> str:
     """Write the page and return its verdict. inputs are labelled rows for ROC and calibration."""
     check_output_file(output_path, (".html", ".htm"))
     signers = load_fingerprints(public_key_paths)
-    facts = collect_facts(run, inputs, list(replay_directories), dialect, credentials, signers)
+    facts = collect_facts(
+        run, inputs, list(replay_directories), dialect, credentials, signers, allow_unknown
+    )
     content = render_page(facts)
     with write_output_file(output_path) as file:
         file.write(content)

@@ -18,7 +18,11 @@ from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.storage import EventLog
-from exactring.cluster.disk.preprocessing_files import find_dataset_path, find_preprocessing_file
+from exactring.cluster.disk.preprocessing_files import (
+    find_dataset_path,
+    find_notation,
+    find_preprocessing_file,
+)
 from exactring.cluster.protocol import WORKER_PATH
 from exactring.cluster.record import History
 from exactring.cluster.settings import CoordinatorSettings
@@ -65,6 +69,7 @@ class HttpApi:
                 web.get("/v1/events", route(self._get_events)),
                 web.get("/v1/preprocessing/{hash:[0-9a-f]{64}}", self._get_preprocessing_file),
                 web.get("/v1/dataset-path/{hash:[0-9a-f]{64}}", self._get_dataset_path),
+                web.get("/v1/notation/{hash:[0-9a-f]{64}}", self._get_notation),
                 web.post("/v1/stop", route(self._post_stop)),
                 web.post("/v1/retire", route(_post_retire)),
                 web.get(WORKER_PATH, self._serve_worker),
@@ -119,6 +124,10 @@ class HttpApi:
         return web.Response(
             body=await asyncio.to_thread(find_dataset_path, directory, dataset_hash)
         )
+
+    async def _get_notation(self, request: web.Request) -> web.Response:
+        directory, dataset_hash = self._settings.run_directory, request.match_info["hash"]
+        return web.Response(body=await asyncio.to_thread(find_notation, directory, dataset_hash))
 
     async def _post_stop(self, _: web.Request, driver: LeaderDriver) -> web.Response:
         record_count = driver.record_count

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from exactring.cluster.settings import RunSettings
 from exactring.data.manifest import list_preprocessing_files, read_manifest, read_verified_file
+from exactring.data.stored_notation import encode_notation, read_notation
 from exactring.files import create_directory, write_durably
 
 PREPROCESSING_DIRECTORY = "preprocessing"
@@ -24,6 +25,11 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
         if find_preprocessing_file(run_directory, file_hash) is None:
             content = read_verified_file(dataset / name, file_hash)
             write_durably(run_directory / PREPROCESSING_DIRECTORY / file_hash, content)
+    if manifest.format_version > 1:
+        notation_path = (
+            run_directory / PREPROCESSING_DIRECTORY / f"{run.job.data.dataset_hash}.notation"
+        )
+        write_durably(notation_path, encode_notation(read_notation(dataset)))
     hint_path = run_directory / PREPROCESSING_DIRECTORY / f"{run.job.data.dataset_hash}.path"
     write_durably(hint_path, os.fsencode(str(dataset.absolute())))
 
@@ -33,6 +39,14 @@ def find_dataset_path(run_directory: Path, dataset_hash: str) -> bytes:
     try:
         return (run_directory / PREPROCESSING_DIRECTORY / f"{dataset_hash}.path").read_bytes()
     except OSError:
+        return b""
+
+
+def find_notation(run_directory: Path, dataset_hash: str) -> bytes:
+    """Return the dataset's notation.json, which no hash names; empty if there is none."""
+    try:
+        return (run_directory / PREPROCESSING_DIRECTORY / f"{dataset_hash}.notation").read_bytes()
+    except FileNotFoundError:
         return b""
 
 

@@ -6,7 +6,9 @@ from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
+import pyarrow as pa
 
 from exactring.data.manifest import (
     RESERVED_CATEGORY_COUNT,
@@ -16,19 +18,29 @@ from exactring.data.manifest import (
 )
 from exactring.files import write_durably
 from exactring.ingest.features import NumericKind
+from exactring.ingest.fitting.inference import KindProfiles
 from exactring.ingest.fitting.key_counts import (
     CountedKeys,
     KeyCounter,
-    build_vocabulary,
+    keep_most_frequent,
     select_frequent_keys,
 )
+from exactring.ingest.fitting.kind_checks import UncertainKindError
 from exactring.ingest.fitting.parsed_rows import ParsedRows
 from exactring.ingest.fitting.passes import Passes
 from exactring.ingest.fitting.quantiles import QuantileSampler, fit_levels
+from exactring.ingest.fitting.schema import Schema
+from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.tables.lines import join_lines
+from exactring.job.arrays import Int32Array
 
 _MIN_IDENTIFIER_VALUE_COUNT = 20
 _IDENTIFIER_NAME = re.compile(r"(.*[^a-z])?(id|uuid|key|index|no|nr)|(loan|account).?(id|number)")
+_PERSONAL_NAME = re.compile(
+    r"(.*[^a-z])?(e-?mail|phone|mobile|ssn|iban|passport|address|(first|last|full|sur).?name"
+    r"|(customer|client|borrower|member|loan|account).?(id|no|nr|number|name))([^a-z].*)?"
+)
+_EMAIL_ADDRESS = re.compile(r"\S+@\S+\.\w+")
 _SENTINEL = re.compile(r"9{3,}|-9{2,}")
 
 
@@ -36,28 +48,36 @@ class FittedColumns(NamedTuple):
     record_count: int
     numeric_columns: tuple[NumericColumn, ...]
     categorical_columns: tuple[CategoricalColumn, ...]
+    vocabularies: list[pa.Array] | None = None  # the keys themselves, if they are known
 
 
-def fit_columns(
-    passes: Passes, spellings: dict[str, str], directory: Path, spill_path: Path
-) -> FittedColumns:
-    """Fit the features of passes, and write their vocabularies to directory."""
-    with closing(KeyCounter(spill_path)) as counter:
-        fitter = _Fitter(passes, spellings, counter, directory)
-        try:
-            return FittedColumns(passes.run_first_pass(fitter.add_rows), *fitter.finish_columns())
-        except BaseException:
-            passes.data.pool.close()  # running tasks may still write to the spill files
-            raise
+def fit_columns(passes: Passes, schema: Schema, directory: Path, spill_path: Path) -> FittedColumns:
+    """Fit the features of passes, and write their vocabularies to directory.
+
+    Raises UncertainKindError before it writes one, if a column of text may be none.
+    """
+    with closing(KeyCounter(spill_path)) as counter, passes.data.pool.drain_on_error():
+        fitter = _Fitter(passes, schema, counter, directory)
+        record_count = passes.run_first_pass(fitter.add_rows)
+        return FittedColumns(record_count, *fitter.finish_columns(), fitter.vocabularies)
 
 
 class _Fitter:
     def __init__(
-        self, passes: Passes, spellings: dict[str, str], counter: KeyCounter, directory: Path
+        self, passes: Passes, schema: Schema, counter: KeyCounter, directory: Path
     ) -> None:
-        self._data, self._parser, self._spellings = passes.data, passes.parser, spellings
+        self._data, self._parser, self._spellings = passes.data, passes.parser, schema.spellings
         self._counter, self._directory = counter, directory
         self._sampler = QuantileSampler(len(passes.parser.numeric_kinds))
+        names = self._parser.categorical_names
+        self._provisional_names = schema.list_provisional_features("text")
+        self._is_provisional = np.isin(names, self._provisional_names)
+        self._profiles = KindProfiles(names, self._data.rules)
+        self.vocabularies: list[pa.Array] = [None] * len(names)
+
+    def _inspect_keys(self, texts: pa.Array, columns: Int32Array) -> None:
+        is_kept = self._is_provisional[columns]
+        self._profiles.add_texts(texts.filter(is_kept), columns[is_kept])
 
     def add_rows(self, rows: ParsedRows) -> None:
         indices = rows.first_index + np.flatnonzero(rows.is_included)
@@ -72,7 +92,10 @@ class _Fitter:
             options.min_category_count,
             options.max_categories,
             pool,
+            self._inspect_keys,
         )
+        if names := [n for n in self._provisional_names if self._profiles.infer_kind(n) != "text"]:
+            raise UncertainKindError(names)
         numeric_columns = pool.map_items(
             lambda item: self._finish_numeric(item[0], *item[1]),
             enumerate(self._parser.numeric_kinds.items()),
@@ -85,12 +108,23 @@ class _Fitter:
     def _finish_numeric(self, index: int, name: str, kind: NumericKind) -> NumericColumn:
         values, counts = self._sampler.count_values(index)
         column = fit_levels(name, kind, values, counts, self._data.format_version)
+        if self._data.format_version > 1 and len(values) > 0:
+            column = msgspec.structs.replace(
+                column,
+                value_range=(float(values[0]), float(values[-1])),
+                unknown_share=round(2 / (int(counts.sum()) + 1), 4),
+            )
         if column.kind == "date" or len(values) == 0:
             return column
         is_integer = bool((values == np.floor(values)).all())
         is_sequence = len(values) == counts.sum() == float(values[-1]) - float(values[0]) + 1
+        is_personal = _PERSONAL_NAME.fullmatch(name) and counts.sum() < 10 * len(values)
         is_long = counts.sum() >= _MIN_IDENTIFIER_VALUE_COUNT
-        if is_integer and ((is_sequence and is_long) or _IDENTIFIER_NAME.fullmatch(name)):
+        if is_integer and (
+            (is_sequence and is_long)
+            or _IDENTIFIER_NAME.fullmatch(name)
+            or (is_personal and len(values) >= _MIN_IDENTIFIER_VALUE_COUNT)
+        ):
             self._warn_of_identifier(name)
         for end in {0, len(values) - 1}:
             text = np.format_float_positional(values[end], trim="-")
@@ -103,20 +137,34 @@ class _Fitter:
 
     def _finish_categorical(self, index: int, keys: CountedKeys) -> CategoricalColumn:
         name, options = self._parser.categorical_names[index], self._data.options
-        vocabulary = build_vocabulary(keys, options.max_categories)
-        if 10 * keys.distinct_count >= 9 * keys.value_count >= 9 * _MIN_IDENTIFIER_VALUE_COUNT:
+        counted = keep_most_frequent(keys.frequent, options.max_categories)
+        vocabulary = self.vocabularies[index] = counted["key"].combine_chunks()
+        has_addresses = any(map(_EMAIL_ADDRESS.fullmatch, vocabulary[:3].to_pylist()))
+        is_personal = has_addresses or _PERSONAL_NAME.fullmatch(name)
+        is_unique = (
+            10 * keys.distinct_count >= 9 * keys.value_count >= 9 * _MIN_IDENTIFIER_VALUE_COUNT
+        )
+        if is_unique or (is_personal and keys.distinct_count >= _MIN_IDENTIFIER_VALUE_COUNT):
             self._warn_of_identifier(name)
         elif len(vocabulary) == options.max_categories < keys.distinct_count:
             self._data.warn(
                 f"column {self._spellings[name]!r} has {keys.distinct_count} distinct values; all "
                 f"but the {options.max_categories} most frequent (--max-categories) share one row"
             )
+        unknown_share: float | msgspec.UnsetType = msgspec.UNSET
+        if self._data.format_version > 1:
+            vocabulary = hash_keys(pa.scalar(name, pa.large_string()), vocabulary)
+            # Leave one out: a value counts as known if its key is frequent enough without it.
+            counts = counted["count"].to_numpy()
+            known_count = int(counts[counts > options.min_category_count].sum())
+            unknown_share = round(1 - known_count / max(1, keys.value_count), 4)
         content = join_lines(vocabulary)
         write_durably(self._directory / get_vocabulary_name(index), content)
         return CategoricalColumn(
             name=name,
             cardinality=RESERVED_CATEGORY_COUNT + len(vocabulary),
             vocabulary_hash=hashlib.sha256(content).hexdigest(),
+            unknown_share=unknown_share,
         )
 
     def _warn_of_identifier(self, name: str) -> None:

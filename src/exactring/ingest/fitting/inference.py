@@ -1,50 +1,131 @@
-"""Inferring a column's kind from its first values, as text, so that CSV and Parquet agree."""
+"""A column's kind from its distinct values, as text, so that CSV and Parquet agree."""
 
+import math
 import re
+import threading
+from collections import Counter
 from collections.abc import Sequence
 
-from exactring.data.manifest import ColumnKind
-from exactring.ingest.tables.dates import looks_like_date
-from exactring.ingest.tables.numbers import CURRENCY_SYMBOLS
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 
-_NUMBER = (
-    rf"[-+\u2212( {CURRENCY_SYMBOLS}]*"
-    rf"(?:[.,]?\d+(?:[.,]\d*|[' ]\d{{3}})*(?:e[-+]?\d{{1,3}})?|inf|infinity)"
-    rf"[-)% {CURRENCY_SYMBOLS}]*"
+from exactring.data.manifest import ColumnKind, ValueRules
+from exactring.ingest.tables.chunk import Mask, convert_to_mask
+from exactring.ingest.tables.dates import (
+    DATE_LIKE_PATTERN,
+    STRPTIME_EARLIEST_YEAR,
+    DateRules,
+    list_date_formats,
+    parse_date,
 )
-_NUMBER_PATTERN = re.compile(_NUMBER, re.IGNORECASE)
-_QUANTITY_PATTERN = re.compile(rf"{_NUMBER}(?P<unit>[^\d]{{1,12}})", re.IGNORECASE)
-# A leading zero, or more digits than a float holds exactly.
-_CODE_PATTERN = re.compile(r"0\d+|-?\d{16,}")
-_FRACTION_PATTERN = re.compile(r"-?\d*[.,]\d+")
-_PLAIN_LINES_PATTERN = re.compile(r"(?:-?\d{1,30}(?:\.\d{1,30})?\n)+", re.ASCII)
-_MAX_NUMBER_LENGTH = 64
+from exactring.ingest.tables.notation import AFFIX, CURRENCY, GROUP_SPACES
+from exactring.job.arrays import Int32Array
+
+_DIGIT = r"[0-9\x{660}-\x{669}\x{ff10}-\x{ff19}]"
+_NUMBER = (
+    rf"{AFFIX}(?:[.,]?{_DIGIT}+(?:[.,]{_DIGIT}*|[{GROUP_SPACES}]\d{{3}})*(?:[eE][-+]?\d{{1,3}})?"
+    rf"|(?i:inf|infinity)){AFFIX}"
+)
+_PLAIN_PATTERNS = {
+    "boolean": "true|false",
+    "digits": r"\d+",
+    "code": r"0\d+|-?\d{16,}",  # a leading zero, or more digits than a float holds exactly
+    "fraction": r"-?\d*[.,]\d+",
+}
+_PLAIN_NUMBER = r"-?\d+(?:\.\d{1,3})?|-?(?:\d|\d{3,})\.\d+"  # 10.2020 may be a month
+_QUANTITY = rf"{_NUMBER}(?P<unit>[^\d]{{1,12}})"
+_MAGNITUDES = {"k", "m", "mm", "mn", "mio", "b", "bn", "cr", "dr"}
+_MAX_LENGTH = 64
 _MIN_QUANTITY_COUNT = 16  # fewer distinct quantities, like "36 months", work well as categories
 
 
-def infer_kind(texts: Sequence[str], date_format: str | None) -> ColumnKind:
-    """Return the kind of most of the distinct canonical texts.
+class KindProfiles:
+    """Counts the distinct texts of the columns names, by what they look like. Thread-safe."""
 
-    A few other texts among numbers or dates make `prepare` stop at them. Falling back to
-    categories would silently discard the order of the values.
-    """
-    if set(texts) <= {"true", "false"}:
-        return "number"
-    # The common case, without trying each pattern on each text.
-    is_plain = date_format is None and _PLAIN_LINES_PATTERN.fullmatch("\n".join([*texts, ""]))
-    short_texts = [text for text in texts if len(text) <= _MAX_NUMBER_LENGTH]
-    is_date = (looks_like_date(text, date_format) for text in short_texts)
-    if not is_plain and 2 * sum(is_date) > len(texts):
-        return "date"
-    if not any(map(_FRACTION_PATTERN.fullmatch, texts)) and any(
-        map(_CODE_PATTERN.fullmatch, texts)
-    ):
-        return "text"
-    if is_plain or 2 * sum(1 for text in short_texts if _NUMBER_PATTERN.fullmatch(text)) > len(
-        texts
-    ):
-        return "number"
-    matches = [_QUANTITY_PATTERN.fullmatch(text) for text in short_texts]
-    units = {match["unit"] for match in matches if match}
-    has_one_unit = len(matches) >= _MIN_QUANTITY_COUNT and all(matches) and len(units) == 1
-    return "number" if has_one_unit else "text"
+    def __init__(self, names: Sequence[str], rules: ValueRules) -> None:
+        self.names, self._rules = list(names), rules
+        self._counts: list[Counter[str]] = [Counter() for _ in names]
+        self._units: list[Counter[str]] = [Counter() for _ in names]
+        self._lock = threading.Lock()
+
+    def add_texts(self, texts: pa.Array, columns: Int32Array) -> None:
+        """Add canonical texts, each with its index into names. None may be added twice."""
+        self._add_counts("all", columns)
+        if formats := list_date_formats(self._rules, None):
+            is_date = _match_formats(texts, formats)
+            self._add_counts("date", columns[is_date])
+            texts, columns = texts.filter(~is_date), columns[~is_date]
+        is_short = convert_to_mask(pc.less_equal(pc.binary_length(texts), _MAX_LENGTH))
+        is_kept = is_short & _match_texts(texts, r"(?i:.*\pN.*|.*inf.*|true|false)")
+        texts, columns = texts.filter(is_kept), columns[is_kept]
+        for name, pattern in _PLAIN_PATTERNS.items():
+            self._add_counts(name, columns[_match_texts(texts, pattern)])
+        # Each pattern gets what the cheaper ones before it left.
+        for name, pattern in (
+            ("number", _PLAIN_NUMBER),
+            ("date", DATE_LIKE_PATTERN),
+            ("number", _NUMBER),
+        ):
+            is_match = _match_texts(texts, pattern)
+            self._add_counts(name, columns[is_match])
+            if pattern == _NUMBER:
+                is_amount = is_match & _match_texts(texts, rf".*(?:{CURRENCY}).*")
+                self._add_counts("fraction", columns[is_amount])
+            texts, columns = texts.filter(~is_match), columns[~is_match]
+        is_quantity = _match_texts(texts, _QUANTITY)
+        if is_quantity.any():
+            units = pc.extract_regex(texts.filter(is_quantity), f"^{_QUANTITY}$").field(0)
+            with self._lock:
+                for column, unit in zip(columns[is_quantity], units.to_pylist(), strict=True):
+                    if len(self._units[column]) <= len(_MAGNITUDES):  # more are no units at all
+                        self._units[column][unit.strip().lower()] += 1
+
+    def get_counts(self, name: str) -> Counter[str]:
+        """Return the counts of all, date, number, and the names of _PLAIN_PATTERNS."""
+        return self._counts[self.names.index(name)]
+
+    def infer_kind(self, name: str) -> ColumnKind:
+        """Return the kind of most of the column's distinct texts.
+
+        A few other texts among numbers or dates make `prepare` stop at them. Falling back to
+        categories would silently discard the order of the values.
+        """
+        counts, units = self.get_counts(name), self._units[self.names.index(name)]
+        has_format = list_date_formats(self._rules, name) != list_date_formats(self._rules, None)
+        if has_format or 2 * counts["date"] > counts["all"]:
+            return "date"
+        if counts["boolean"] == counts["all"]:
+            return "number"
+        if counts["code"] > 0 and counts["fraction"] == 0:
+            return "text"
+        number_count = counts["number"]
+        is_mask = any(not unit.strip("x*#") for unit in units)  # like the postal code 100xx
+        has_unit = (len(units) == 1 and not is_mask) or units.keys() <= _MAGNITUDES
+        if has_unit and counts["all"] >= _MIN_QUANTITY_COUNT:
+            number_count += units.total()
+        return "number" if 2 * number_count > counts["all"] else "text"
+
+    def _add_counts(self, count_name: str, columns: Int32Array) -> None:
+        with self._lock:
+            for column, count in enumerate(np.bincount(columns).tolist()):
+                self._counts[column][count_name] += count
+
+
+def _match_texts(texts: pa.Array, pattern: str) -> Mask:
+    if len(texts) == 0:  # compiling the pattern can take milliseconds
+        return np.zeros(0, np.bool_)
+    return convert_to_mask(pc.match_substring_regex(texts, f"^(?:{pattern})$"))
+
+
+def _match_formats(texts: pa.Array, formats: tuple[str, ...]) -> Mask:
+    """Return which texts are dates. strptime is slow, so it gets only those of a similar shape."""
+    shapes = (
+        r"[^\pL]*" if not re.search(r"%[aAbBcpZz]|(?<!%)[^\W\d]", item) else ".*"
+        for item in formats
+    )
+    is_date = _match_texts(texts, "|".join(shapes)).copy()
+    rules = DateRules(formats, STRPTIME_EARLIEST_YEAR)
+    candidates = texts.filter(is_date).to_pylist()
+    is_date[is_date] = [math.isfinite(parse_date(text, rules)) for text in candidates]
+    return is_date

@@ -1,7 +1,7 @@
 """Exact counts of the keys of all columns in bounded memory, and the vocabularies they select."""
 
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import NamedTuple
@@ -15,7 +15,7 @@ from exactring.ingest.fitting.vocabulary import assign_partitions, index_keys
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import convert_to_numpy
 from exactring.ingest.tables.lines import get_text_buffers
-from exactring.job.arrays import Int64Array
+from exactring.job.arrays import Int32Array, Int64Array
 
 MAX_PENDING_KEY_COUNT = 1 << 18
 _MAX_PENDING_BATCH_COUNT = 256
@@ -102,9 +102,17 @@ class CountedKeys(NamedTuple):
 
 
 def select_frequent_keys(
-    counter: KeyCounter, column_count: int, min_count: int, max_key_count: int, pool: OrderedPool
+    counter: KeyCounter,
+    column_count: int,
+    min_count: int,
+    max_key_count: int,
+    pool: OrderedPool,
+    inspect_keys: Callable[[pa.Array, Int32Array], None],
 ) -> list[CountedKeys]:
-    """Return for each column the candidates for build_vocabulary that occur min_count times."""
+    """Return for each column the candidates for its vocabulary that occur min_count times.
+
+    inspect_keys receives every distinct key once, with its column.
+    """
     kept: list[list[pa.RecordBatch]] = [[] for _ in range(column_count)]
     kept_counts, distinct_counts, value_counts = np.zeros((3, column_count), np.int64)
     lock = threading.Lock()
@@ -112,6 +120,7 @@ def select_frequent_keys(
     def add_partition(partition: Iterable[pa.RecordBatch]) -> None:
         for totals in partition:
             columns, counts = convert_to_numpy(totals["column"]), convert_to_numpy(totals["count"])
+            inspect_keys(totals["key"], columns)
             is_frequent = counts >= min_count
             frequent_columns = columns[is_frequent].astype(np.int16)
             parts = _split_counts(totals.filter(is_frequent), frequent_columns, column_count)
@@ -124,17 +133,12 @@ def select_frequent_keys(
                     kept[column] += [part] if len(part) > 0 else []
                     kept_counts[column] += len(part)
                     if kept_counts[column] > 2 * max_key_count:
-                        table = _keep_most_frequent(_build_table(kept[column]), max_key_count)
+                        table = keep_most_frequent(_build_table(kept[column]), max_key_count)
                         kept[column], kept_counts[column] = table.to_batches(), len(table)
 
     list(pool.map_items(add_partition, counter.list_partitions()))
     columns = map(_build_table, kept), distinct_counts.tolist(), value_counts.tolist()
     return list(map(CountedKeys, *columns))
-
-
-def build_vocabulary(keys: CountedKeys, max_key_count: int) -> pa.Array:
-    """Return the max_key_count first keys by falling count, then by UTF-8 bytes."""
-    return _keep_most_frequent(keys.frequent, max_key_count)["key"].combine_chunks()
 
 
 def _build_table(parts: list[pa.RecordBatch]) -> pa.Table:
@@ -164,7 +168,8 @@ def _split_counts(
     return list(map(counts.slice, starts.tolist(), sizes.tolist()))
 
 
-def _keep_most_frequent(counts: pa.Table, max_key_count: int) -> pa.Table:
+def keep_most_frequent(counts: pa.Table, max_key_count: int) -> pa.Table:
+    """Return the max_key_count first keys by falling count, then by UTF-8 bytes."""
     counts = counts.combine_chunks()
     order = pc.sort_indices(counts, [("count", "descending"), ("key", "ascending")])
     return counts.take(order[:max_key_count])

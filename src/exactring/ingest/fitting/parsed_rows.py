@@ -13,9 +13,10 @@ from exactring.ingest.features import Features
 from exactring.ingest.tables.chunk import Mask
 from exactring.ingest.tables.lines import get_text_buffers
 from exactring.job.arrays import Bytes, Int32Array
+from exactring.resources import read_available_memory_bytes
 
 # Beyond the page cache, a slow disk would cost more than parsing again (journal/prepare.md).
-MAX_CACHE_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 4
+MAX_CACHE_BYTES = read_available_memory_bytes() // 4
 _ALIGNMENT_BYTES = 8
 
 

@@ -7,11 +7,11 @@ from typing import TypeVar
 import numpy as np
 import pyarrow as pa
 
-from exactring.data.manifest import ColumnKind
-from exactring.ingest.features import FeatureParser
+from exactring.ingest.fitting.kind_checks import check_for_codes
 from exactring.ingest.fitting.parsed_rows import ParsedRows, RowCache
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.row_selection import IncludedRows
+from exactring.ingest.fitting.schema import Schema
 from exactring.ingest.key_columns import format_keys
 from exactring.ingest.tables.lines import join_lines
 
@@ -19,14 +19,12 @@ Result = TypeVar("Result")
 
 
 class Passes:
-    def __init__(
-        self,
-        data: PrepareInput,
-        parser: FeatureParser,
-        keys: dict[str, ColumnKind],
-        cache_directory: Path,
-    ) -> None:
-        self.data, self.parser, self.keys = data, parser, keys
+    def __init__(self, data: PrepareInput, schema: Schema, cache_directory: Path) -> None:
+        self.data, self.parser, self.keys = data, schema.build_feature_parser(), schema.keys
+        names = list(self.parser.numeric_kinds)
+        self._integer_columns = {
+            name: names.index(name) for name in schema.list_provisional_features("number")
+        }
         self._cache = RowCache(cache_directory)
 
     def run_first_pass(self, add_rows: Callable[[ParsedRows], None]) -> int:
@@ -34,11 +32,14 @@ class Passes:
 
         def visit_rows(included: IncludedRows) -> int:
             rows = self._parse_rows(included)
+            values = rows.features.values
+            check_for_codes(included.chunk, values, self._integer_columns, self.data.rules)
             add_rows(rows)
             self._cache.add_rows(rows)
             return len(rows.is_included)
 
-        return sum(self.data.map_rows(visit_rows))
+        with self.data.pool.drain_on_error():
+            return sum(self.data.map_rows(visit_rows))
 
     def map_last_pass(self, function: Callable[[ParsedRows], Result]) -> Iterator[Result]:
         """Apply function to all chunks in parallel, and yield the results in order."""

@@ -1,21 +1,23 @@
 """The input of `prepare`, which each of its passes reads again."""
 
 from collections.abc import Callable, Generator, Iterator, Sequence
+from dataclasses import replace
 from typing import TypeVar
 
 import numpy as np
 
-from exactring.data.manifest import DEFAULT_FORMAT_VERSION, ValueRules
+from exactring.data.manifest import DEFAULT_FORMAT_VERSION, ColumnKind, ValueRules
+from exactring.data.stored_notation import StoredNotation
 from exactring.errors import InputError
 from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import Chunk
-from exactring.ingest.tables.reader import read_chunks
+from exactring.ingest.tables.reader import TableReader
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Source, Warn
 from exactring.ingest.tables.targets import parse_labels, parse_weights
-from exactring.ingest.tables.text import canonicalize_text
+from exactring.ingest.tables.text import get_canonicalizer
 from exactring.job.arrays import UNIT_SAMPLE_WEIGHT, Bytes, Int32Array
 
 Result = TypeVar("Result")
@@ -33,6 +35,7 @@ class PrepareInput:
         pool: OrderedPool,
         warn: Warn,
         feature_names: Sequence[str] | None,
+        stored_notation: StoredNotation | None,
     ) -> None:
         """feature_names is None if every column without another role is a feature."""
         self.options, self.rules, self.pool, self.warn = options, rules, pool, warn
@@ -41,9 +44,11 @@ class PrepareInput:
         self.ignored_names = frozenset(map(normalize_name, options.ignore))
         self.label = normalize_name(options.label)
         self.weight = None if options.weight is None else normalize_name(options.weight)
-        self.positive_labels = tuple(sorted(set(map(canonicalize_text, options.positive_labels))))
+        self.positive_labels = tuple(
+            sorted(set(map(get_canonicalizer(rules), options.positive_labels)))
+        )
         self.seen_labels: set[str] = set()
-        self._sources = sources
+        self.negative_labels: Sequence[str] | None = None  # if set, other labels are refused
         self._request = ReadRequest(
             required_columns=[*options.list_named_columns(), *(feature_names or ())],
             ignored_columns=self.ignored_names if feature_names is None else None,
@@ -51,6 +56,13 @@ class PrepareInput:
             dialect=dialect,
             warn=warn,
         )
+        if self.format_version == 1:
+            sources = _remove_outer_partitions(sources, self._request.required_columns)
+        self.reader = TableReader(sources, self._request, pool, stored_notation)
+
+    def set_kinds(self, feature_kinds: dict[str, ColumnKind]) -> None:
+        weight: dict[str, ColumnKind] = {} if self.weight is None else {self.weight: "number"}
+        self.reader.notations.set_kinds(feature_kinds | weight)
 
     def map_rows(self, function: Callable[[IncludedRows], Result]) -> Generator[Result, None, None]:
         """Apply function to all chunks in parallel, and yield the results in order."""
@@ -65,7 +77,7 @@ class PrepareInput:
     def parse_targets(self, chunk: Chunk) -> tuple[Bytes, Int32Array]:
         """Return labels and weights, and add the labels' texts to seen_labels."""
         column = chunk.get_column(self.label, self.rules)
-        labels, texts = parse_labels(column, self.positive_labels)
+        labels, texts = parse_labels(column, self.positive_labels, self.negative_labels)
         self.seen_labels.update(texts)
         if len(self.seen_labels) > MAX_LABEL_COUNT:
             raise InputError(
@@ -78,8 +90,9 @@ class PrepareInput:
 
     def _read_chunks(self) -> Iterator[Chunk]:
         first: tuple[str, dict[str, str]] | None = None
-        for chunk in read_chunks(self._sources, self._request, self.pool):
-            first = first or (chunk.source_name, chunk.spellings)
+        for chunk in self.reader.read_chunks():
+            spellings = {name: chunk.spellings[name] for name in chunk.table.column_names}
+            first = first or (chunk.source_name, spellings)
             if self._request.ignored_columns is not None:
                 self._check_same_columns(*first, chunk)
             yield chunk
@@ -87,8 +100,30 @@ class PrepareInput:
             raise InputError("the input has no rows")
 
     def _check_same_columns(self, first_name: str, spellings: dict[str, str], chunk: Chunk) -> None:
-        for name in sorted((spellings.keys() ^ chunk.spellings.keys()) - self.ignored_names):
+        for name in sorted((spellings.keys() ^ chunk.table.column_names) - self.ignored_names):
             raise InputError(
                 f"column {(spellings | chunk.spellings)[name]!r} is in only one of {first_name} "
                 f"and {chunk.source_name}; add it to both, or pass --ignore COLUMN"
             )
+
+
+def _remove_outer_partitions(sources: Sequence[Source], required: Sequence[str]) -> list[Source]:
+    """Format 1 has no column for a directory like month=2024-03 that contains the whole input."""
+    first = sources[0].partition_values if sources else {}
+    constant_names = {
+        name
+        for name, value in first.items()
+        if normalize_name(name) not in map(normalize_name, required)
+        and all(
+            name in s.outer_partition_names and s.partition_values[name] == value for s in sources
+        )
+    }
+    return [
+        replace(
+            s,
+            partition_values={
+                n: v for n, v in s.partition_values.items() if n not in constant_names
+            },
+        )
+        for s in sources
+    ]

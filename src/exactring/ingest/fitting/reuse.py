@@ -10,11 +10,13 @@ from exactring.data.manifest import (
     read_manifest,
     read_verified_file,
 )
+from exactring.data.stored_notation import read_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.fitting.fit import FittedColumns
 from exactring.ingest.fitting.passes import Passes
 from exactring.ingest.options import PrepareOptions, normalize_name
+from exactring.ingest.tables.text import get_text_rules
 
 _BUNDLE_SUBDIRECTORY = "preprocessing"
 
@@ -27,6 +29,7 @@ class StoredFeatures:
         self._directory = directory / _BUNDLE_SUBDIRECTORY if is_bundle else directory
         self._manifest = read_manifest(self._directory)
         self.preprocessing: Preprocessing = self._manifest.preprocessing
+        self.notation = read_notation(self._directory)
 
     def adopt_options(self, options: PrepareOptions, rules: ValueRules) -> PrepareOptions:
         """Refuse options that contradict the stored features, and default the others to theirs."""
@@ -37,7 +40,7 @@ class StoredFeatures:
                 f"{self._directory}, which has format {format_version}"
             )
         options = replace(options, format_version=format_version)
-        if rules not in (ValueRules(), stored.rules):
+        if get_text_rules(rules) not in (ValueRules(), get_text_rules(stored.rules)):
             raise InputError(f"{self._directory} was prepared with {stored.rules}, not {rules}")
         numeric = {column.name for column in stored.numeric_columns}
         categorical = {column.name for column in stored.categorical_columns}

@@ -1,122 +1,182 @@
-"""The role and the kind of each column, from the options and the first rows."""
+"""The role and the kind of each column, from the options and from its values.
+
+The first rows give a provisional kind. The first pass checks it against every value, and where
+that leaves a doubt, the column's distinct values are counted and the pass starts again. So the
+kind is always that of the whole column, and ordinary input is still read once.
+"""
 
 import contextlib
-from dataclasses import dataclass, field
-from typing import NamedTuple
+import itertools
+from collections.abc import Collection, Iterator
+from pathlib import Path
 
 import numpy as np
 
-from exactring.data.manifest import ColumnKind, ValueRules
+from exactring.data.manifest import ColumnKind
 from exactring.errors import InputError
 from exactring.ingest.features import FeatureParser
-from exactring.ingest.fitting.inference import infer_kind
+from exactring.ingest.fitting.inference import KindProfiles
+from exactring.ingest.fitting.key_counts import KeyCounter
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.options import normalize_name
-from exactring.ingest.tables.chunk import Chunk, Column, convert_to_numpy, has_text_type
+from exactring.ingest.tables.arrow_types import has_text_type
+from exactring.ingest.tables.chunk import Chunk, Column, convert_to_numpy
 from exactring.ingest.tables.request import build_missing_column_error, is_index_name
-from exactring.ingest.tables.text import encode_texts, parse_texts
+from exactring.ingest.tables.text import build_text_array, encode_texts, get_text_rules, parse_texts
 
 INFERENCE_ROW_COUNT = 1024
+# What reset_index() and its like call a row index. Only distinct integers make it one.
+_ROW_NUMBER_NAMES = "index", "level_0", "row_nr"
+_MIN_ROW_NUMBER_COUNT = 16
 
 
-class Schema(NamedTuple):
-    spellings: dict[str, str]
-    features: dict[str, ColumnKind]  # sorted by name
-    keys: dict[str, ColumnKind]  # sorted by name
-
-    def build_feature_parser(self, rules: ValueRules) -> FeatureParser:
-        return FeatureParser(
-            {name: kind for name, kind in self.features.items() if kind != "text"},
-            [name for name, kind in self.features.items() if kind == "text"],
-            rules,
-        )
-
-
-@dataclass
 class _Sample:
     """What the first rows show of a column."""
 
-    texts: set[str] = field(default_factory=set)  # if they have none: the column's first value
-    missing_spellings: set[str] = field(default_factory=set)
+    def __init__(self) -> None:
+        self.texts: set[str] = set()  # if they have none: the column's first value
+        self.missing_spellings: set[str] = set()
+        self.row_count = 0
 
     def add_column(self, column: Column) -> None:
         texts = parse_texts(column)
         self.texts.update(texts.drop_null().to_pylist())
+        self.row_count += len(texts)
         if has_text_type(column.cells):
             spellings = column.cells.filter(texts.is_null()).to_pylist()
             self.missing_spellings.update((text or "").strip() for text in spellings)
 
 
-def infer_schema(data: PrepareInput) -> Schema:
-    options = data.options
-    spellings, samples = _sample_columns(data)
-    key_names = sorted(set(map(normalize_name, options.keys)))
-    numeric_names = set(map(normalize_name, options.numeric))
-    categorical_names = set(map(normalize_name, options.categorical))
-    kinds = {
-        name: infer_kind(list(sample.texts), data.rules.date_format)
-        for name, sample in samples.items()
-    }
-    features: dict[str, ColumnKind] = dict.fromkeys(categorical_names, "text")
-    for name in numeric_names:
-        features[name] = "date" if kinds[name] == "date" else "number"
-    for name in samples.keys() - {*key_names, *features}:
-        _warn_of_inference(data, spellings[name], kinds[name], samples[name])
-        if samples[name].texts:
-            features[name] = kinds[name]
-    if not features and options.preprocessing is None:
-        raise InputError(f"no feature column is left among {list(spellings.values())}")
-    keys = {name: _choose_key_kind(kinds[name], samples[name]) for name in key_names}
-    return Schema(spellings, dict(sorted(features.items())), keys)
+class Schema:
+    """features and keys have the kinds by name, in order. stored_kinds are those of a model."""
 
+    def __init__(self, data: PrepareInput, stored_kinds: dict[str, ColumnKind] | None) -> None:
+        self._data, self._stored_kinds = data, stored_kinds
+        self._rules = get_text_rules(data.rules)
+        self._surveys: dict[str, KindProfiles] = {}
+        if data.options.excluded_filters:  # they need the notation, which numeric columns show
+            self._sample_columns(data.reader.read_chunks())
+        self._sample_columns(data.iterate_included_chunks())
 
-def _choose_key_kind(kind: ColumnKind, sample: _Sample) -> ColumnKind:
-    """Identifiers that are digits in the first rows may have letters in later ones."""
-    return "text" if kind == "number" and all(map(str.isalnum, sample.texts)) else kind
-
-
-def _warn_of_inference(data: PrepareInput, name: str, kind: ColumnKind, sample: _Sample) -> None:
-    if not sample.texts:
-        data.warn(f"column {name!r} has no values and is ignored")
-    elif kind == "text" and all(map(str.isdecimal, sample.texts)):
-        data.warn(
-            f"column {name!r} has leading zeros or over 15 digits and is read as categories; "
-            "pass --numeric COLUMN if it holds amounts"
-        )
-    if kind == "text" and len(sample.missing_spellings) > 1:
-        data.warn(
-            f"column {name!r} has {sorted(sample.missing_spellings)}, which are all read as "
-            "missing; pass --literal-value VALUE for one that is a category"
+    def build_feature_parser(self) -> FeatureParser:
+        return FeatureParser(
+            {name: kind for name, kind in self.features.items() if kind != "text"},
+            [name for name, kind in self.features.items() if kind == "text"],
+            self._data.rules,
         )
 
+    def list_provisional_names(self) -> set[str]:
+        """Return the columns whose kind follows from the first rows only."""
+        return {*self._inferred_names, *self.keys} - self._surveys.keys()
 
-def _sample_columns(data: PrepareInput) -> tuple[dict[str, str], dict[str, _Sample]]:
-    spellings: dict[str, str] = {}
-    samples: dict[str, _Sample] = {}
-    row_count = 0
-    with contextlib.closing(data.iterate_included_chunks()) as chunks:
-        for chunk in chunks:
-            if not spellings:
-                _check_option_names(data, chunk)
-                spellings = chunk.spellings
-                samples = {name: _Sample() for name in _list_sampled_names(data, chunk)}
+    def list_provisional_features(self, kind: ColumnKind) -> list[str]:
+        """Return those of kind "text", or those of kind "number" that may still be codes."""
+        return [
+            name
+            for name in sorted(self._inferred_names - self._surveys.keys())
+            if self.features[name] == kind
+            and (kind == "text" or self._head.get_counts(name)["fraction"] == 0)
+        ]
+
+    def survey_columns(self, names: Collection[str], spill_path: Path) -> bool:
+        """Infer these kinds from all included rows, and return whether one of them changed."""
+        profiles, old_kinds = KindProfiles(sorted(names), self._rules), (self.features, self.keys)
+        parser = FeatureParser({}, profiles.names, self._rules)
+        with (
+            contextlib.closing(KeyCounter(spill_path)) as counter,
+            self._data.pool.drain_on_error(),
+        ):
+            for _ in self._data.map_rows(
+                lambda rows: counter.add_features(parser.parse_chunk(rows.chunk))
+            ):
+                pass
+            for totals in itertools.chain.from_iterable(counter.list_partitions()):
+                profiles.add_texts(totals["key"], convert_to_numpy(totals["column"]))
+        self._surveys |= dict.fromkeys(names, profiles)
+        self._assign_kinds()
+        return old_kinds != (self.features, self.keys)
+
+    def report_inferences(self) -> None:
+        """Warn of the inferences that a user may want to override."""
+        warn = self._data.warn
+        for name in self._samples.keys() - {*self.keys, *self.features}:
+            problem = "is a row index" if self._samples[name].texts else "has no values"
+            warn(f"column {self.spellings[name]!r} {problem} and is ignored")
+        for name in (name for name in self._inferred_names if self.features[name] == "text"):
+            counts = self._surveys.get(name, self._head).get_counts(name)
+            if counts["digits"] == counts["all"]:
+                warn(
+                    f"column {self.spellings[name]!r} has leading zeros or over 15 digits and is "
+                    "read as categories; pass --numeric COLUMN if it holds amounts"
+                )
+            if len(spellings := sorted(self._samples[name].missing_spellings)) > 1:
+                warn(
+                    f"column {self.spellings[name]!r} has {spellings}, which are all read as "
+                    "missing; pass --literal-value VALUE for one that is a category"
+                )
+
+    def _assign_kinds(self) -> None:
+        options = self._data.options
+        profiles = {name: self._surveys.get(name, self._head) for name in self._samples}
+        self.keys: dict[str, ColumnKind] = {}
+        for name in sorted(set(map(normalize_name, options.keys))):
+            kind, counts = profiles[name].infer_kind(name), profiles[name].get_counts(name)
+            is_identifier = kind == "number" and counts["number"] == counts["digits"]
+            self.keys[name] = "text" if is_identifier else kind
+        features: dict[str, ColumnKind] = {normalize_name(n): "text" for n in options.categorical}
+        for name in map(normalize_name, options.numeric):
+            features[name] = "date" if profiles[name].infer_kind(name) == "date" else "number"
+        self._inferred_names = {
+            name
+            for name, sample in self._samples.items()
+            if name not in features and name not in self.keys and _is_feature(name, sample)
+        }
+        features |= {name: profiles[name].infer_kind(name) for name in self._inferred_names}
+        if self._stored_kinds is not None:
+            features, self._inferred_names = self._stored_kinds, set()
+        if not features:
+            raise InputError(f"no feature column is left among {list(self.spellings.values())}")
+        self.features = dict(sorted(features.items()))
+        self._data.set_kinds(self.features)
+
+    def _sample_columns(self, chunks: Iterator[Chunk]) -> None:
+        data, first = self._data, next(chunks, None)
+        if first is None:
+            raise InputError("the input has no rows")
+        _check_option_names(data, first)
+        self.spellings, row_count = first.spellings, 0
+        names = {*first.table.column_names} - {data.label, data.weight, *data.ignored_names}
+        if self._stored_kinds is not None:
+            names = {*map(normalize_name, data.options.numeric)}
+        names |= {*map(normalize_name, data.options.keys)}
+        samples = self._samples = {name: _Sample() for name in sorted(names)}
+        for chunk in itertools.chain([first], chunks):
             head = chunk.take_rows(np.arange(min(chunk.row_count, INFERENCE_ROW_COUNT - row_count)))
             row_count += head.row_count
-            for name, sample in samples.items():
+            for name in samples.keys() & chunk.table.column_names:
                 if head.row_count > 0:
-                    sample.add_column(head.get_column(name, data.rules))
-                if not sample.texts and row_count == INFERENCE_ROW_COUNT:
-                    sample.texts.update(_find_first_value(chunk.get_column(name, data.rules)))
+                    samples[name].add_column(head.get_column(name, self._rules))
+                if not samples[name].texts and row_count == INFERENCE_ROW_COUNT:
+                    samples[name].texts.update(
+                        _find_first_value(chunk.get_column(name, self._rules))
+                    )
             if row_count == INFERENCE_ROW_COUNT and all(item.texts for item in samples.values()):
                 break
-    if row_count == 0:
-        raise InputError("the exclusions cover every record")
-    return spellings, samples
+        if row_count == 0:
+            raise InputError("the exclusions cover every record")
+        self._head = KindProfiles(list(samples), self._rules)
+        sizes = np.array([len(sample.texts) for sample in samples.values()], np.int64)
+        self._head.add_texts(
+            build_text_array(text for sample in samples.values() for text in sample.texts),
+            np.repeat(np.arange(len(sizes), dtype=np.int32), sizes),
+        )
+        self._assign_kinds()
 
 
-def _list_sampled_names(data: PrepareInput, chunk: Chunk) -> list[str]:
-    names = set(chunk.table.column_names) - {data.label, data.weight, *data.ignored_names}
-    return sorted({*names, *map(normalize_name, data.options.keys)})
+def _is_feature(name: str, sample: _Sample) -> bool:
+    is_unique = len(sample.texts) == sample.row_count >= _MIN_ROW_NUMBER_COUNT
+    is_index = name in _ROW_NUMBER_NAMES and is_unique and all(map(str.isdecimal, sample.texts))
+    return bool(sample.texts) and not is_index
 
 
 def _find_first_value(column: Column) -> list[str]:
@@ -126,10 +186,12 @@ def _find_first_value(column: Column) -> list[str]:
 
 
 def _check_option_names(data: PrepareInput, chunk: Chunk) -> None:
-    for item in data.rules.missing_values:
-        name, equals_sign, _ = item.rpartition("=")
-        if equals_sign and name not in chunk.spellings:
-            raise build_missing_column_error(chunk.source_name, name, chunk.spellings)
-    for name in data.options.ignore:  # a misspelled name would leave the column in the model
-        if normalize_name(name) not in chunk.spellings and not is_index_name(normalize_name(name)):
-            raise build_missing_column_error(chunk.source_name, name, chunk.spellings)
+    """A misspelled name would leave a column in the model, or its rule unapplied."""
+    rules = (*data.rules.missing_values, *(data.rules.other_date_formats or ()))
+    names = [item.rpartition("=")[0] for item in rules if "=" in item]
+    if data.options.preprocessing is not None:  # the rules were checked when they were stored
+        names = []
+    for spelling in (*names, *data.options.ignore):
+        name = normalize_name(spelling)
+        if not (name in chunk.spellings or is_index_name(name) or data.reader.has_column(name)):
+            raise build_missing_column_error(chunk.source_name, spelling, chunk.spellings)

@@ -118,6 +118,13 @@ class Vocabularies:
         slots, _ = index_keys(texts, columns)
         self._stored = (*get_text_buffers(texts), columns), slots, np.cumsum(sizes) - sizes
 
+    def find_categories(self, texts: pa.Array) -> Int32Array:
+        """Return the category of each of texts in the first column."""
+        keys = (*get_text_buffers(texts), np.zeros(len(texts), np.int32))
+        table, no_rows = np.empty(len(texts), np.int32), np.empty((0, 0), np.int32)
+        _find_categories(*self._stored, keys, table, no_rows, no_rows)
+        return table
+
     def write_categories(self, features: Features, categories: Int32Array) -> None:
         keys = (*get_text_buffers(features.keys), features.key_columns)
         table = np.empty(len(features.keys), np.int32)

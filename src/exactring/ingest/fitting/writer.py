@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 
 from exactring.data.manifest import (
     INDEX_NAME,
@@ -20,10 +21,11 @@ from exactring.data.pages import pack_records, plan_pages, seal_groups
 from exactring.errors import InputError
 from exactring.files import replace_durably, write_durably
 from exactring.ingest.encoding import Encoder
+from exactring.ingest.filters import check_range_count
+from exactring.ingest.fitting.label_leaks import SAMPLE_ROW_COUNT
 from exactring.ingest.fitting.parsed_rows import ParsedRows
 from exactring.ingest.fitting.passes import Passes
-from exactring.ingest.tables.filters import check_range_count
-from exactring.job.arrays import Bytes, Int64Array
+from exactring.job.arrays import Batch, Bytes, Int64Array
 from exactring.numerics.sampling.ranges import convert_mask_to_ranges, merge_ranges
 
 _MIN_SEALED_BYTES = 8 << 20  # sealing makes as many calls that need the GIL for fewer bytes
@@ -34,20 +36,33 @@ class _EncodedChunk(NamedTuple):
     positive_count: int
     excluded_ranges: Int64Array
     key_lines: list[Bytes]
+    weight_sums: Int64Array  # of negatives and positives
+    sample: Batch
 
 
 class DatasetWriter:
     def __init__(
-        self, passes: Passes, preprocessing: Preprocessing, record_count: int, directory: Path
+        self,
+        passes: Passes,
+        preprocessing: Preprocessing,
+        encoder: Encoder,
+        record_count: int,
+        directory: Path,
     ) -> None:
         self._passes, self._preprocessing, self._keys = passes, preprocessing, passes.keys
         self._directory = directory
-        self._encoder = Encoder(preprocessing, directory, passes.data.pool)
+        self._encoder = encoder
         self._layout = plan_pages(preprocessing, record_count)
         self._key_digests = [hashlib.sha256() for _ in passes.keys]
         self._excluded_ranges = [np.empty((0, 2), np.int64)]
         self._range_count = 0
         self._positive_count = 0
+        self._weight_sums = np.zeros(2, np.int64)
+        self._samples: list[Batch] = []
+
+    def get_sample(self) -> Batch:
+        """Return evenly spaced ones of the included records that were written."""
+        return Batch._make(map(np.concatenate, zip(*self._samples, strict=True)))
 
     def write_files(self) -> Manifest:
         """Write records, index and keys, and return the manifest that describes them."""
@@ -60,6 +75,8 @@ class DatasetWriter:
                 roots += page_roots.tobytes()
         write_durably(self._directory / INDEX_NAME, bytes(roots))
         ranges = merge_ranges(np.vstack(self._excluded_ranges))
+        negative_sum, positive_sum = self._weight_sums.tolist()
+        has_weight_sums = self._passes.data.format_version > 1 and self._preprocessing.weight
         return Manifest(
             format_version=self._passes.data.format_version,
             record_count=self._layout.record_count,
@@ -71,6 +88,7 @@ class DatasetWriter:
                 for name, digest in zip(self._keys, self._key_digests, strict=True)
             ),
             preprocessing=self._preprocessing,
+            weight_sums=(negative_sum, positive_sum) if has_weight_sums else UNSET,
         )
 
     def _iterate_groups(self) -> Iterator[Bytes]:
@@ -103,6 +121,8 @@ class DatasetWriter:
             ]
             for encoded in self._passes.map_last_pass(self._encode_rows):
                 self._positive_count += encoded.positive_count
+                self._weight_sums += encoded.weight_sums
+                self._samples.append(encoded.sample)
                 if len(encoded.excluded_ranges) > 0:
                     self._add_ranges(encoded.excluded_ranges)
                 for index, lines in enumerate(encoded.key_lines):
@@ -118,9 +138,9 @@ class DatasetWriter:
 
     def _encode_rows(self, rows: ParsedRows) -> _EncodedChunk:
         batch = self._encoder.encode_features(rows.features)
-        records = pack_records(
-            self._layout, batch._replace(labels=rows.labels, weights=rows.weights)
-        )
+        batch = batch._replace(labels=rows.labels, weights=rows.weights)
+        records = pack_records(self._layout, batch)
+        stride = self._layout.record_count // SAMPLE_ROW_COUNT | 1
         excluded_ranges = np.empty((0, 2), np.int64)
         if len(records) < len(rows.is_included):  # excluded rows keep their index and nothing else
             included_records = records
@@ -132,4 +152,6 @@ class DatasetWriter:
             int(np.count_nonzero(rows.labels)),
             excluded_ranges,
             rows.key_lines,
+            np.bincount(rows.labels, rows.weights, 2).astype(np.int64),
+            Batch._make(array[-rows.first_index % stride :: stride].copy() for array in batch),
         )

@@ -1,16 +1,19 @@
 """A Parquet file or an in-memory table as chunks of typed columns."""
 
+import contextlib
 import functools
-import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from exactring.errors import InputError
-from exactring.ingest.tables.chunk import Chunk, has_text_type
+from exactring.ingest.tables.arrow_types import apply_logical_type, has_text_type
+from exactring.ingest.tables.chunk import Chunk
 from exactring.ingest.tables.request import ReadRequest, Selection
 from exactring.ingest.tables.sources import Source
+from exactring.object_store import S3Path
 
 # A chunk ends at the first of these limits.
 CHUNK_CELL_COUNT = 1 << 21
@@ -18,7 +21,10 @@ CHUNK_ROW_COUNT = 1 << 17
 CHUNK_BYTES = 16 << 20
 _READ_BUFFER_BYTES = 1 << 16  # without one, Arrow reads a row group's columns whole
 
-_Tables = Iterator[tuple[Selection, pa.Table, float]]  # each with the bytes per row of its source
+_LOGICAL_TYPES = "UUID", "INTERVAL"
+
+# Each with the Parquet types, by column index, that apply_logical_type converts.
+_Tables = Iterator[tuple[Selection, pa.Table, dict[int, str | None]]]
 
 
 def split_arrow_source(
@@ -34,9 +40,9 @@ def split_arrow_source(
         tables = _slice_table(source, request)
     first_row = 1
     try:
-        for selection, table, row_bytes in tables:
+        for selection, table, logical_types in tables:
             yield functools.partial(
-                _build_chunk, source.name, selection, table, first_row, row_bytes
+                _build_chunk, source.name, selection, table, first_row, logical_types
             )
             first_row += table.num_rows
     except (OSError, UnicodeError, pa.ArrowException) as error:
@@ -44,12 +50,19 @@ def split_arrow_source(
 
 
 def _build_chunk(
-    source_name: str, selection: Selection, table: pa.Table, first_row: int, row_bytes: float
+    source_name: str,
+    selection: Selection,
+    table: pa.Table,
+    first_row: int,
+    logical_types: dict[int, str | None],
 ) -> Chunk:
     table = table.rename_columns(list(selection.positions))
+    for index, logical_type in logical_types.items():
+        cells = apply_logical_type(table.column(index), logical_type)
+        table = table.set_column(index, table.column_names[index], cells)
     _check_texts(source_name, table)
     describe_row = functools.partial(_describe_row, source_name, first_row)
-    return Chunk(source_name, selection.spellings, table, describe_row, row_bytes * table.num_rows)
+    return Chunk(source_name, selection.spellings, table, describe_row)
 
 
 def _choose_row_count(column_count: int, row_bytes: float) -> int:
@@ -58,27 +71,35 @@ def _choose_row_count(column_count: int, row_bytes: float) -> int:
 
 
 def _read_parquet(source: Source, request: ReadRequest, use_threads: bool) -> _Tables:
-    if os.path.getsize(source.name) == 0:
-        return
-    with (
-        pa.OSFile(source.name) as stream,  # a path given as text could be taken for a URL
-        pq.ParquetFile(
+    is_remote = isinstance(source.path, S3Path)
+    with contextlib.ExitStack() as stack:
+        # A path given as text could be taken for a URL.
+        stream = source.path.open("rb", buffering=0) if is_remote else pa.OSFile(source.name)
+        if stack.enter_context(stream).seek(0, 2) == 0:
+            return
+        file = pq.ParquetFile(
             stream,
             buffer_size=_READ_BUFFER_BYTES,
-            pre_buffer=False,
+            pre_buffer=is_remote,  # a few large requests for each row group
             page_checksum_verification=True,
-        ) as file,
-    ):
-        metadata, header = file.metadata, file.schema_arrow.names
+            coerce_int96_timestamp_unit="us",  # nanoseconds wrap around after the year 2262
+        )
+        metadata, schema = file.metadata, file.schema_arrow
+        header = schema.names
         if metadata.num_rows == 0:
             return
-        selection = request.select_columns(source, header)
+        selection = request.select_columns(source, header, _list_index_names(schema))
         names = [header[position] for position in selection.positions.values()]
+        logical_types = _list_logical_types(pa.schema(map(schema.field, names)), file.schema)
         groups = map(metadata.row_group, range(metadata.num_row_groups))
         row_bytes = sum(group.total_byte_size for group in groups) / metadata.num_rows
         row_count = _choose_row_count(len(names), row_bytes)
-        for batch in file.iter_batches(row_count, columns=names, use_threads=use_threads):
-            yield selection, pa.Table.from_batches([batch.select(names)]), row_bytes
+        # Arrow would buffer all the row groups of one call at once.
+        for indices in (
+            ([index] for index in range(metadata.num_row_groups)) if is_remote else [None]
+        ):
+            for batch in file.iter_batches(row_count, indices, names, use_threads):
+                yield selection, pa.Table.from_batches([batch.select(names)]), logical_types
 
 
 def _slice_table(source: Source, request: ReadRequest) -> _Tables:
@@ -86,12 +107,33 @@ def _slice_table(source: Source, request: ReadRequest) -> _Tables:
     assert table is not None
     if table.num_rows == 0:
         return
-    selection = request.select_columns(source, table.column_names)
+    selection = request.select_columns(source, table.column_names, _list_index_names(table.schema))
     table = table.select(list(selection.positions.values()))
     row_bytes = table.get_total_buffer_size() / table.num_rows
     row_count = _choose_row_count(table.num_columns, row_bytes)
     for start in range(0, table.num_rows, row_count):
-        yield selection, table.slice(start, row_count), row_bytes
+        yield selection, table.slice(start, row_count), _list_logical_types(table.schema, ())
+
+
+def _list_index_names(schema: pa.Schema) -> list[str]:
+    """Return the columns that pandas or Dask wrote from the index of a data frame."""
+    try:
+        return [name for name in schema.pandas_metadata["index_columns"] if isinstance(name, str)]
+    except (TypeError, KeyError, ValueError):  # no such metadata
+        return []
+
+
+def _list_logical_types(schema: pa.Schema, parquet_columns: Iterable[Any]) -> dict[int, str | None]:
+    names = {
+        column.path: str(column.logical_type).upper()
+        for column in parquet_columns
+        if column.physical_type == "FIXED_LEN_BYTE_ARRAY"
+    }
+    return {
+        index: names.get(field.name)
+        for index, field in enumerate(schema)
+        if names.get(field.name) in _LOGICAL_TYPES or isinstance(field.type, pa.BaseExtensionType)
+    }
 
 
 def _check_texts(source_name: str, table: pa.Table) -> None:

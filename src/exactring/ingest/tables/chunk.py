@@ -11,12 +11,21 @@ from numpy.typing import DTypeLike, NDArray
 
 from exactring.data.manifest import ValueRules
 from exactring.errors import InputError
+from exactring.ingest.tables.arrow_types import simplify_cells
 from exactring.ingest.tables.notation import Notation
 from exactring.job.arrays import Int64Array
 
 Mask = NDArray[np.bool_]
 
 _MAX_QUOTED_LENGTH = 80
+
+
+class CellError(InputError):
+    """A value that does not fit the type of the column column_name."""
+
+    def __init__(self, message: str, column_name: str = "") -> None:
+        super().__init__(message)
+        self.column_name = column_name
 
 
 @dataclass(frozen=True)
@@ -44,11 +53,12 @@ class Column:
             row = int(is_invalid.argmax())
             try:
                 value = self.cells[row].as_py()
-            except ValueError:  # nanoseconds, which only pandas has a type for
+            except (ValueError, OverflowError):  # nanoseconds or years that datetime lacks
                 value = self.cells[row].cast(pa.string()).as_py()
             text = "no value" if value is None else repr(str(value)[:_MAX_QUOTED_LENGTH])
-            raise InputError(
-                f"{self.describe_row(row)}: column {self.spelling!r} has {text}, {problem}"
+            raise CellError(
+                f"{self.describe_row(row)}: column {self.spelling!r} has {text}, {problem}",
+                self.name,
             )
 
 
@@ -58,8 +68,8 @@ class Chunk:
     spellings: dict[str, str]  # by normalized name, for all named columns of the file
     table: pa.Table  # the requested columns, under their normalized names
     describe_row: Callable[[int], str]  # locates a row of table
-    byte_count: float  # about the size of these rows in the uncompressed source
     separator: str | None = None  # of a CSV file
+    total_word: str | None = None  # shows that the last row of table is a total, not a record
     notation: Notation = field(default_factory=Notation)
     first_index: int = 0  # the global index of the first row of table
     rows: Int64Array | None = None  # the rows of table that belong to the chunk, or None for all
@@ -76,12 +86,21 @@ class Chunk:
         name, row_count = names[0], self.table.num_rows
         parts = [part for item in names for part in self.table[item].chunks if len(part) > 0]
         if pa.types.is_dictionary(parts[0].type):
-            parts = [_simplify_cells(part) for part in parts]
-        cells = _simplify_cells(parts[0] if len(parts) == 1 else pa.concat_arrays(parts))
+            parts = [simplify_cells(part) for part in parts]
+        cells = simplify_cells(parts[0] if len(parts) == 1 else pa.concat_arrays(parts))
         column = Column(name, self.spellings[name], cells, rules, self.notation, self.describe_row)
         if self.rows is None:
             return column
         return column.take_rows((np.arange(len(names))[:, None] * row_count + self.rows).ravel())
+
+    def refuse_total(self) -> None:
+        """Raise InputError if the chunk includes a row of totals."""
+        row = self.table.num_rows - 1
+        if self.total_word is not None and (self.rows is None or row in self.rows[-1:]):
+            raise InputError(
+                f"{self.describe_row(row)} starts with {self.total_word!r}, so it is a footer and "
+                "not a record; remove the line"
+            )
 
     def take_rows(self, rows: Int64Array) -> "Chunk":
         """Return the chunk of the given increasing row numbers."""
@@ -94,15 +113,6 @@ def allocate_array(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
     """Like np.empty, from Arrow's pool, which reuses large buffers without page faults."""
     buffer = pa.allocate_buffer(math.prod(shape) * np.dtype(dtype).itemsize)
     return np.ndarray(shape, dtype, buffer)
-
-
-def _simplify_cells(cells: pa.Array) -> pa.Array:
-    """Replace the layouts for which Arrow lacks compute functions."""
-    if isinstance(cells, pa.DictionaryArray):
-        return _simplify_cells(cells.dictionary).take(cells.indices)
-    if cells.type == pa.string_view():
-        return cells.cast(pa.large_string())
-    return cells.cast(pa.float32()) if cells.type == pa.float16() else cells
 
 
 def convert_to_mask(condition: pa.Array) -> Mask:
@@ -122,7 +132,3 @@ def convert_to_numpy(values: pa.Array) -> NDArray[Any]:
         )
     array: NDArray[Any] = values.to_numpy(zero_copy_only=False)
     return array
-
-
-def has_text_type(cells: pa.Array | pa.ChunkedArray) -> bool:
-    return bool(cells.type == pa.string() or cells.type == pa.large_string())

@@ -15,6 +15,7 @@ from exactring.errors import InputError
 from exactring.ingest.tables.chunk import allocate_array
 from exactring.job.arrays import Bytes
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
+from exactring.object_store import S3Path
 
 BLOCK_BYTES = 8 << 20  # a block is a chunk: smaller ones need the GIL more often
 MAX_RECORD_BYTES = 16 << 20
@@ -26,6 +27,8 @@ _QUOTE, _LINE_FEED, _CARRIAGE_RETURN = b'"\n\r'
 class Block(NamedTuple):
     content: Bytes
     first_line: int
+    line_count: int = 0
+    is_last: bool = False
 
 
 @inline_kernel
@@ -80,15 +83,18 @@ def open_as_utf8(path: Path, encoding: str) -> Iterator[pa.NativeFile]:
     """Open path, decompressed according to its suffix and transcoded from encoding."""
     suffix = path.suffix.lower()
     with contextlib.ExitStack() as stack:
+        # Arrow's own files are read without the GIL.
+        is_native = not isinstance(path, S3Path) and suffix not in (".xz", ".zip")
+        file = stack.enter_context(pa.OSFile(str(path)) if is_native else path.open("rb"))
         if suffix == ".xz":
-            stream = pa.PythonFile(stack.enter_context(lzma.open(path)), "r")
+            stream = pa.PythonFile(stack.enter_context(lzma.open(file)), "r")
         elif suffix == ".zip":
-            archive = stack.enter_context(zipfile.ZipFile(path))
+            archive = stack.enter_context(zipfile.ZipFile(file))
             if len(names := archive.namelist()) != 1:
                 raise InputError(f"{path} has {len(names)} members, not 1; extract it")
             stream = pa.PythonFile(stack.enter_context(archive.open(names[0])), "r")
         else:
-            stream = stack.enter_context(pa.input_stream(path, _ARROW_CODECS.get(suffix)))
+            stream = stack.enter_context(pa.input_stream(file, _ARROW_CODECS.get(suffix)))
         yield pa.transcoding_input_stream(stream, codecs.lookup(encoding).name, "utf-8")
 
 
@@ -104,7 +110,7 @@ def split_blocks(
     stream: pa.NativeFile, start: Block, separator: str, source_name: str
 ) -> Iterator[Block]:
     """Yield the records of start.content, already read from stream, and of all that follows."""
-    remainder, line = start
+    remainder, line = start.content, start.first_line
     is_last = False
     while not is_last:
         content = allocate_array((len(remainder) + BLOCK_BYTES + 2,), np.uint8)
@@ -116,8 +122,9 @@ def split_blocks(
             size += 1 + lacks_line_end  # the scanner looks one byte past a line end
         end = _find_last_record_end(content[:size], ord(separator), _TAIL_BYTES)
         if end > 0:
-            yield Block(content[:end], line)
-            line += _count_lines(content[: end + 1])
+            line_count = _count_lines(content[: end + 1])
+            yield Block(content[:end], line, line_count, is_last)
+            line += line_count
         remainder = content[end:size]
         if len(remainder) > (1 if is_last else MAX_RECORD_BYTES):
             raise InputError(

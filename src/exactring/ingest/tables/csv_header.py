@@ -37,6 +37,8 @@ def iterate_records(content: bytes, separator: str) -> Iterator[tuple[list[str],
 
 def find_header(head: bytes, request: ReadRequest, source_name: str) -> Header:
     """Return the first of the widest rows among those that name the most required columns."""
+    if request.dialect.column_names is not None:
+        return _build_given_header(head, request)
     required = {normalize_name(name) for name in request.required_columns}
     candidates = [
         Header(fields, separator, row, line_count)
@@ -53,11 +55,25 @@ def find_header(head: bytes, request: ReadRequest, source_name: str) -> Header:
                 header, best_score = candidate, score
     if any(map(_has_bad_bytes, header.names)):
         raise build_encoding_error(f"{source_name}, line {header.line_count}", request)
-    rows = itertools.islice(
-        iterate_records(head, header.separator),
-        header.title_row_count + request.dialect.header_rows,
-    )
-    return header._replace(line_count=max((line_count for _, line_count in rows), default=0))
+    row_count = header.title_row_count + request.dialect.header_rows
+    return header._replace(line_count=_count_lines(head, header.separator, row_count))
+
+
+def _build_given_header(head: bytes, request: ReadRequest) -> Header:
+    """Choose the separator that splits the first record nearest to the number of given names."""
+    names, row_count = list(request.dialect.column_names or ()), request.dialect.header_rows - 1
+
+    def measure_mismatch(separator: str) -> int:
+        records = itertools.islice(iterate_records(head, separator), row_count, None)
+        return abs(len(next((fields for fields, _ in records if fields), [])) - len(names))
+
+    separator = min(request.dialect.separator or _SEPARATORS, key=measure_mismatch)
+    return Header(names, separator, 0, _count_lines(head, separator, row_count))
+
+
+def _count_lines(head: bytes, separator: str, row_count: int) -> int:
+    rows = itertools.islice(iterate_records(head, separator), row_count)
+    return max((line_count for _, line_count in rows), default=0)
 
 
 def build_encoding_error(location: str, request: ReadRequest) -> InputError:

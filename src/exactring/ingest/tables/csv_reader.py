@@ -7,7 +7,6 @@ import lzma
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -25,6 +24,7 @@ from exactring.ingest.tables.csv_header import (
     find_header,
     iterate_records,
 )
+from exactring.ingest.tables.csv_rows import check_quotes, find_total
 from exactring.ingest.tables.lines import is_utf8
 from exactring.ingest.tables.request import ReadRequest, Selection
 from exactring.ingest.tables.sources import Source
@@ -37,7 +37,7 @@ _READ_ERRORS = (OSError, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.erro
 def split_csv_source(source: Source, request: ReadRequest) -> Iterator[Callable[[], Chunk]]:
     """Read source sequentially, and yield for each block a thread-safe function that parses it."""
     try:
-        with open_as_utf8(Path(source.name), request.dialect.encoding) as stream:
+        with open_as_utf8(source.path, request.dialect.encoding) as stream:
             head = stream.read(HEAD_BYTES)
             if len(head) < HEAD_BYTES and not head.decode("utf-8", "replace").strip(SPACES):
                 return
@@ -53,56 +53,54 @@ def split_csv_source(source: Source, request: ReadRequest) -> Iterator[Callable[
         raise InputError(f"cannot read {source.name}: {error}") from error
 
 
+def _skip_blank_row(row: Any) -> str:
+    return "error" if row.text.strip() else "skip"
+
+
 class _BlockParser:
     def __init__(self, source: Source, request: ReadRequest, header: Header) -> None:
         self._source, self._request, self._header = source, request, header
         self._selection: Selection = request.select_columns(source, header.names)
         self._field_names = [str(position) for position in range(len(header.names))]
-        self._convert_options = {
-            checks_cells: pyarrow.csv.ConvertOptions(
-                check_utf8=checks_cells,
-                column_types=dict.fromkeys(self._field_names, pa.string()),
-                include_columns=[str(position) for position in self._selection.positions.values()],
-                null_values=[""],
-                strings_can_be_null=True,
-            )
-            for checks_cells in (False, True)
-        }
+        self._selected_fields = [str(position) for position in self._selection.positions.values()]
         if header.title_row_count > 0:
             request.warn(
                 f"{source.name}: {header.title_row_count} rows above the column names are skipped"
             )
 
     def parse_block(self, block: Block) -> Chunk:
+        separator, field_count = self._header.separator, len(self._header.names)
         table = self._read_table(block)
-        table = table.rename_columns([*self._selection.positions] or table.column_names)
+        check_quotes(block, separator, field_count, table.num_rows, self._source.name)
         kept_rows: Int64Array | range = range(table.num_rows)
         if self._may_have_non_records(table):
-            kept_rows = np.flatnonzero(~self._find_non_records(table))
+            kept_rows = np.flatnonzero(~self._find_non_records(block, table))
         if len(kept_rows) < table.num_rows:
             table = table.take(kept_rows)
+        table = table.rename_columns([*self._selection.positions] or table.column_names)
         return Chunk(
             self._source.name,
             self._selection.spellings,
             table,
             lambda row: self._describe_row(block, int(kept_rows[row])),
-            len(block.content),
-            self._header.separator,
+            separator,
+            find_total(block, separator) if block.is_last else None,
         )
 
     def _read_table(self, block: Block) -> pa.Table:
         with contextlib.suppress(pa.ArrowInvalid):
             return self._run_parser(block, None)
+        check_quotes(block, self._header.separator, len(self._field_names), -1, self._source.name)
         self._check_rows(block)  # before any handler: Arrow prints a traceback for non-UTF-8 rows
         try:
-            return self._run_parser(block, lambda row: "error" if row.text.strip() else "skip")
+            return self._run_parser(block, _skip_blank_row)
         except pa.ArrowInvalid as error:
             raise InputError(
                 f"{self._source.name}, from line {block.first_line}: {error}"
             ) from error
 
     def _run_parser(
-        self, block: Block, handle_invalid_row: Callable[[Any], str] | None
+        self, block: Block, handle_invalid_row: Callable[[Any], str] | None, reads_all: bool = False
     ) -> pa.Table:
         names = self._field_names
         # As one Arrow block: at a block boundary Arrow drops the LF of a CRLF inside quotes.
@@ -117,33 +115,57 @@ class _BlockParser:
                 ignore_empty_lines=len(names) > 1,
                 invalid_row_handler=handle_invalid_row,
             ),
-            # Checking each cell takes a third of the time. Ignored columns may have any bytes.
-            self._convert_options[not is_utf8(block.content)],
+            pyarrow.csv.ConvertOptions(
+                # Checking each cell takes a third of the time. Ignored columns may have any bytes.
+                check_utf8=not reads_all and not is_utf8(block.content),
+                column_types=dict.fromkeys(names, pa.string()),
+                include_columns=names if reads_all else self._selected_fields,
+                null_values=[""],
+                strings_can_be_null=True,
+            ),
         )
 
     def _may_have_non_records(self, table: pa.Table) -> bool:
         """Rule them out by the few distinct labels, with fewer calls that need the GIL."""
-        label = self._request.label
-        if label not in self._selection.positions:
+        position = self._selection.positions.get(self._request.label or "")
+        if position is None:
             return True
-        texts = {(text or "").strip(SPACES) for text in pc.unique(table[label]).to_pylist()}
-        return not texts.isdisjoint(("", self._selection.spellings[label]))
+        texts = {(text or "").strip(SPACES) for text in pc.unique(table[str(position)]).to_pylist()}
+        return not texts.isdisjoint(("", self._header.names[position].strip(SPACES)))
 
-    def _find_non_records(self, table: pa.Table) -> Mask:
-        """Find repeated headers, as concatenated files have them, and rows of empty cells."""
-        label = self._request.label
-        names = sorted(self._selection.positions, key=lambda name: name != label)
-        is_header = np.full(table.num_rows, len(names) > 1)  # one cell proves nothing
-        is_blank = is_header & (label is not None)
-        for name in names:
+    def _find_non_records(self, block: Block, table: pa.Table) -> Mask:
+        """Find repeated headers, as concatenated files have them, and rows of bare separators."""
+        is_header, is_blank = self._compare_rows(table)
+        # Without a label, a row with only an identifier is a record whose features are missing.
+        needs_all = self._request.label is None or table.num_columns == 1
+        if (
+            needs_all
+            and table.num_columns < len(self._field_names)
+            and (is_header | is_blank).any()
+        ):
+            table = self._run_parser(block, _skip_blank_row, reads_all=True)
+            is_header, is_blank = self._compare_rows(table)
+        if len(self._field_names) == 1:  # one cell proves nothing
+            return np.zeros(table.num_rows, np.bool_)
+        if self._request.label is None and is_blank.any():
+            self._request.warn(f"{self._source.name}: rows of bare separators are skipped")
+        return is_header | is_blank
+
+    def _compare_rows(self, table: pa.Table) -> tuple[Mask, Mask]:
+        """Return for each row of table whether it equals the header, and whether it is empty."""
+        is_header, is_blank = np.ones((2, table.num_rows), np.bool_)
+        for field_name in table.column_names:
             if not (is_header.any() or is_blank.any()):
                 break
-            cells = pc.utf8_trim(table[name].combine_chunks(), SPACES)
-            expected = pa.array([self._selection.spellings[name], "", None], pa.string())
-            positions = convert_to_numpy(pc.index_in(cells, expected))
-            is_header &= positions == 0
-            is_blank &= positions > 0
-        return is_header | is_blank
+            # By bytes, because an ignored column need not be UTF-8.
+            cells = pc.ascii_trim(table[field_name].combine_chunks(), SPACES)
+            name = self._header.names[int(field_name)].encode().strip(SPACES.encode())
+            positions = convert_to_numpy(
+                pc.index_in(cells.view(pa.binary()), pa.array([b"", None, name]))
+            )
+            is_header &= positions == 2 if name else positions < 2
+            is_blank &= positions < 2
+        return is_header, is_blank
 
     def _iterate_rows(self, block: Block) -> Iterator[tuple[list[str], str]]:
         """Yield the fields and the location of each row that Arrow's parser does not skip."""

@@ -4,130 +4,180 @@ import contextlib
 import functools
 import math
 import re
+from dataclasses import replace
 from datetime import UTC, datetime
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
+from exactring.data.manifest import ValueRules
 from exactring.ingest.tables.chunk import Column, convert_to_numpy
 from exactring.ingest.tables.numbers import FloatArray
-from exactring.ingest.tables.text import encode_texts, list_missing_values
+from exactring.ingest.tables.text import (
+    convert_typed_dates,
+    encode_texts,
+    get_text_rules,
+    has_date_type,
+    list_missing_values,
+)
 
-SECONDS_PER_DAY = 86_400
-_TICKS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
+STRPTIME_EARLIEST_YEAR = 1969
+# Without --earliest-year: a birth in 1955 is as plausible as a maturity in 2055.
+_AMBIGUOUS_YEARS = range(2040, 2069)
 _MONTH_NAMES = (
     *("january", "february", "march", "april", "may", "june", "july", "august"),
     *("september", "october", "november", "december"),
 )
-_MONTHS = {
+_MONTHS = {"sept": "9"} | {
     spelling: str(number)
     for number, name in enumerate(_MONTH_NAMES, start=1)
     for spelling in (name, name[:3])
 }
+_INFINITIES = {"infinity": math.inf, "-infinity": -math.inf}
 _MONTH = rf"(?P<month>{'|'.join(_MONTHS)})\.?"
 _YEAR = r"(?P<year>\d{4})"
+_RECENT_YEAR = r"(?P<year>(?:19|20)\d\d)"
 _DAY = r"(?P<day>\d\d?)"
-_TIME = r"(?:[ T](?P<time>\d\d?:\d\d\S*?) ?(?P<suffix>am|pm|utc)?)?"
-_PATTERNS = [
-    re.compile(pattern + _TIME, re.ASCII | re.IGNORECASE)
-    for pattern in (
-        rf"{_YEAR}[-/.](?P<month>\d\d?)[-/.]{_DAY}",
-        r"(?P<year>(?:19|20)\d\d)-(?P<month>0[1-9]|1[0-2])",
-        rf"{_DAY}\.(?P<month>\d\d?)\.{_YEAR}",
-        r"(?P<first>\d\d?)[-/](?P<second>\d\d?)[-/]" + _YEAR,
-        rf"(?:{_DAY}[- ])?{_MONTH}[- ]{_YEAR}",
-        rf"{_MONTH} {_DAY},? {_YEAR}",
-    )
-]
-# Recognized, so that such a column is refused and not taken for categories.
-_SHORT_YEAR = re.compile(
-    rf"(?:\d\d?/\d\d?/|\d\d[-.]\d\d[-.]|(?:\d\d?-)?{_MONTH}-)\d\d{_TIME}", re.I
+_TIME = (
+    r"(?:[ T:](?P<time>\d\d?:\d\d(?::\d\d(?:[.,]\d+)?)?) ?(?P<suffix>am|pm)?"
+    r" ?(?:utc|gmt|z)?(?P<zone>[-+]\d\d(?::?\d\d){0,2})?)?"
+)
+_DAY_OR_MONTH_FIRST = r"(?P<first>\d\d?)[-/](?P<second>\d\d?)[-/]" + _YEAR
+_SPELLINGS = (
+    rf"{_YEAR}[-/.](?P<month>\d\d?)[-/.]{_DAY}",
+    rf"{_RECENT_YEAR}[-/m](?P<month>0[1-9]|1[0-2])",
+    rf"(?P<month>0?[1-9]|1[0-2])[-/]{_RECENT_YEAR}",
+    rf"{_DAY}\.(?P<month>\d\d?)\.{_YEAR}",
+    _DAY_OR_MONTH_FIRST,
+    rf"(?:{_DAY}[-/ ]?)?{_MONTH}[-/ ]?{_YEAR}",
+    rf"{_MONTH}[- ]{_DAY},?[- ]{_YEAR}",
+    rf"{_YEAR}[-/ ]{_MONTH}(?:[-/ ]{_DAY})?",
+    rf"{_RECENT_YEAR}[- ]?q(?P<quarter>[1-4])",
+    rf"q(?P<quarter>[1-4])[-/ ]{_RECENT_YEAR}",
+)
+_PATTERNS = [re.compile(spelling + _TIME, re.ASCII | re.IGNORECASE) for spelling in _SPELLINGS]
+
+# These are recognized too, so that such a column is refused and not taken for categories.
+_ANY_MONTH = (
+    "(?:jan|ene|gen|f[eé][bv]|m[aä]r|mr[tz]|a[pvb]r|ma[iygj]|mei|ju[nil]|giu|lug|aug|ao[uû]|ago"
+    r"|se[pt]|o[cktu]t|nov|d[eéi][cz])[a-zéû]{0,6}\.?"
+)
+_ANY_DAY = r"\d\d?(?:st|nd|rd|th|er|\.)?"
+_OTHER_SPELLINGS = (
+    r"\d\d?/\d\d?/\d\d|\d\d[-.]\d\d[-.]\d\d|(?:0[1-9]|1[0-2])\.(?:19|20)\d\d",
+    r"\d\d?[-/. ] ?\d\d?[-/. ] ?(?:19|20)\d\d\.?|(?:19|20)\d\d[-/. _] ?\d\d?[-/. _] ?\d\d?\.?",
+    r"(?:19|20)\d\d(?:-?w\d\d|\d{4}t\d{4,6}z?|\d{4} \d\d:\d\d| ?[年년].*[月日월일])",
+    rf"(?:{_ANY_DAY}[-/ ]?(?:de )?)?{_MONTH}[-/ ']?\d\d|\d\d-{_MONTH}",
+    rf"{_ANY_DAY}[-/ ]?(?:de )?{_ANY_MONTH},?[-/ ]?(?:de )?\d\d(?:\d\d)?",
+    rf"{_ANY_MONTH}[- ](?:{_ANY_DAY},? (?:[\d:]+ (?:\S+ )?)?)?(?:19|20)\d\d",
+)
+DATE_LIKE_PATTERN = re.sub(
+    r"\?P<\w+>",
+    "?:",
+    rf"(?i:(?:[a-z]{{2,9}}\.?, |(?:mon|tue|wed|thu|fri|sat|sun)[a-z]* )?"
+    rf"(?:{'|'.join((*_SPELLINGS, *_OTHER_SPELLINGS))})(?:(?:[-_ T:,]+| at )\d\d?[:.]\d\d.*)?)",
 )
 
 
-def has_date_type(cells: pa.Array) -> bool:
-    return bool(pa.types.is_date(cells.type) or pa.types.is_timestamp(cells.type))
+class DateRules(NamedTuple):
+    formats: tuple[str, ...] = ()  # strptime patterns
+    earliest_year: int | None = None
+    order: str | None = None  # "day-first" or "month-first"
 
 
-def looks_like_date(text: str, date_format: str | None) -> bool:
-    if date_format is None and text.replace(".", "", 1).isdecimal():
-        return False  # the common case, without trying each pattern
-    if any(pattern.fullmatch(text) for pattern in (*_PATTERNS, _SHORT_YEAR)):
-        return True
-    return not math.isnan(parse_date(text, date_format, None))
+def list_date_formats(rules: ValueRules, column_name: str | None) -> tuple[str, ...]:
+    """Return the column's own strptime patterns, or else those for every column."""
+    parts = [item.rpartition("=") for item in rules.other_date_formats or ()]
+    own = [pattern for name, sign, pattern in parts if sign and name == column_name]
+    shared = [pattern for _, sign, pattern in parts if not sign]
+    return tuple(own or ([] if rules.date_format is None else [rules.date_format]) + shared)
 
 
 def parse_dates(column: Column) -> FloatArray:
     """Return the values of column. Raises InputError for the first cell that is no date."""
-    date_format, is_day_first = column.rules.date_format, column.notation.is_day_first
+    rules = DateRules(
+        list_date_formats(column.rules, column.name), column.rules.earliest_year or None
+    )
     if has_date_type(column.cells):
-        seconds = _convert_typed_dates(column.cells)
+        seconds: FloatArray = convert_typed_dates(column.cells)
     else:
-        texts, codes = encode_texts(column)
-        seconds = _parse_distinct_texts(texts, date_format, is_day_first)[codes]
+        # A key's form would turn 10.2020 into 10.202, and drop the zone that a pattern expects.
+        texts, codes = encode_texts(replace(column, rules=get_text_rules(column.rules)))
+        distinct_seconds = None if rules.formats else _parse_iso_texts(texts)
+        if distinct_seconds is None:
+            needs_order = pc.any(pc.match_substring_regex(texts, f"^{_DAY_OR_MONTH_FIRST}")).as_py()
+            if needs_order and not rules.formats:
+                rules = rules._replace(order=column.notation.find_date_order(column.name))
+            distinct_seconds = np.array(
+                [parse_date(text or "", rules) for text in texts.to_pylist()]
+            )
+        seconds = distinct_seconds[codes]
         column.refuse_rows(
             np.isnan(seconds) & convert_to_numpy(texts.is_valid())[codes],
             "which is not a date, or is ambiguous about day, month or century. Pass "
-            "--date-format to `prepare`, such as '%d/%m/%Y' or '%m/%d/%y'; if it means a missing "
-            "value, --missing-value VALUE; if the column has no dates, --categorical COLUMN",
+            "--date-format [COLUMN=]PATTERN to `prepare`, such as '%d/%m/%Y', and for two-digit "
+            "years also --earliest-year YEAR; if it means a missing value, --missing-value VALUE; "
+            "if the column has no dates, --categorical COLUMN",
         )
     for text in list_missing_values(column.rules, column.name):
-        if text[:1].isdigit():
-            seconds[seconds == parse_date(text, date_format, is_day_first)] = np.nan
+        if text[:1].isdigit() or text in _INFINITIES:
+            seconds[seconds == parse_date(text, rules)] = np.nan
     return seconds
 
 
 @functools.lru_cache(maxsize=1 << 15)  # each chunk has mostly the same dates
-def parse_date(text: str, date_format: str | None, is_day_first: bool | None) -> float:
+def parse_date(text: str, rules: DateRules) -> float:
     """Return the seconds of text, or NaN. A time without a zone is in UTC."""
-    if date_format is not None:
-        with contextlib.suppress(ValueError, re.error):
-            moment = datetime.strptime(text, date_format)
-            # strptime lets fields be short, so it would read the amount 200011 as %Y%m%d.
-            if not text.isdecimal() or moment.strftime(date_format) == text:
-                return _convert_to_seconds(moment)
-        is_day_first = None  # a guess must not override the stated order
+    results = {_apply_format(text, item, rules.earliest_year) for item in rules.formats} - {None}
+    if results:  # two patterns must not disagree
+        return (results.pop() or 0.0) if len(results) == 1 else math.nan
     for pattern in _PATTERNS:
         if match := pattern.fullmatch(text):
             with contextlib.suppress(ValueError):
-                return _convert_to_seconds(_build_datetime(match.groupdict(), is_day_first))
-    return math.nan
+                return _convert_to_seconds(_build_datetime(match.groupdict(), rules.order))
+    return _INFINITIES.get(text, math.nan)
 
 
-def _build_datetime(fields: dict[str, str | None], is_day_first: bool | None) -> datetime:
+def _apply_format(text: str, date_format: str, earliest_year: int | None) -> float | None:
+    """Return None if text does not have date_format, and NaN if its century is ambiguous."""
+    for spelling in (text, f"{text} 00:00:00", f"{text}T00:00:00"):  # canonical text lacks midnight
+        with contextlib.suppress(ValueError, re.error):
+            moment = datetime.strptime(spelling, date_format)
+            # strptime lets fields be short, so it would read the amount 200011 as %Y%m%d.
+            if text.isdecimal() and moment.strftime(date_format) != spelling:
+                return None
+            if "%y" in date_format and earliest_year is not None:
+                moment = moment.replace(year=earliest_year + (moment.year - earliest_year) % 100)
+            elif "%y" in date_format and moment.year in _AMBIGUOUS_YEARS:
+                return math.nan
+            return _convert_to_seconds(moment)
+    return None
+
+
+def _build_datetime(fields: dict[str, str | None], order: str | None) -> datetime:
     day, month = fields.get("day") or "1", fields.get("month")
+    if quarter := fields.get("quarter"):
+        month = str(3 * int(quarter) - 2)
     if month is None:
-        if is_day_first is None:
-            raise ValueError("the order of day and month is unknown")
         first, second = str(fields["first"]), str(fields["second"])
-        day, month = (first, second) if is_day_first else (second, first)
+        if order is None and int(first) != int(second):
+            raise ValueError(f"the order of day and month in {first}/{second} is unknown")
+        day, month = (first, second) if order == "day-first" else (second, first)
     hour, _, rest = (fields["time"] or "0:00").partition(":")
-    suffix = (fields["suffix"] or "").lower()
-    if suffix in ("am", "pm"):
-        hour = str(int(hour) % 12 + (12 if suffix == "pm" else 0))
-    month = _MONTHS.get(month.lower(), month)
-    return datetime.fromisoformat(f"{fields['year']}-{month:0>2}-{day:0>2}T{hour:0>2}:{rest}")
+    if suffix := fields["suffix"]:
+        hour = str(int(hour) % 12 + (12 if suffix.lower() == "pm" else 0))
+    month, zone = _MONTHS.get(month.lower(), month), fields["zone"] or ""
+    return datetime.fromisoformat(f"{fields['year']}-{month:0>2}-{day:0>2}T{hour:0>2}:{rest}{zone}")
 
 
 def _convert_to_seconds(moment: datetime) -> float:
     return moment.replace(microsecond=0, tzinfo=moment.tzinfo or UTC).timestamp()
 
 
-def _parse_distinct_texts(
-    texts: pa.Array, date_format: str | None, is_day_first: bool | None
-) -> FloatArray:
-    if date_format is None:
-        for zone in (None, "UTC"):  # Arrow parses ISO 8601 either all without a zone or all with
-            with contextlib.suppress(pa.ArrowInvalid):
-                return _convert_typed_dates(texts.cast(pa.timestamp("us", zone)))
-    return np.array(
-        [parse_date(text or "", date_format, is_day_first) for text in texts.to_pylist()], float
-    )
-
-
-def _convert_typed_dates(cells: pa.Array) -> FloatArray:
-    if pa.types.is_date(cells.type):
-        cells = cells.cast(pa.timestamp("ms"))
-    ticks = convert_to_numpy(cells.cast(pa.int64()).fill_null(0))
-    seconds = ticks // _TICKS_PER_SECOND[cells.type.unit]
-    return np.where(convert_to_numpy(cells.is_valid()), seconds, np.nan)
+def _parse_iso_texts(texts: pa.Array) -> FloatArray | None:
+    for zone in (None, "UTC"):  # Arrow parses ISO 8601 either all without a zone or all with
+        with contextlib.suppress(pa.ArrowInvalid):
+            return convert_typed_dates(texts.cast(pa.timestamp("us", zone)))
+    return None

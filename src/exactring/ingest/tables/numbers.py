@@ -8,23 +8,22 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from exactring.ingest.tables.chunk import (
-    Column,
-    Mask,
-    convert_to_mask,
-    convert_to_numpy,
-    has_text_type,
+from exactring.ingest.tables.arrow_types import has_text_type
+from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask, convert_to_numpy
+from exactring.ingest.tables.notation import (
+    CURRENCY,
+    GROUP_SPACES,
+    NumberFormat,
+    build_ambiguous_pattern,
 )
-from exactring.ingest.tables.notation import build_ambiguous_pattern
 from exactring.ingest.tables.text import build_type_error, list_missing_values, trim_cells
 
 FloatArray = NDArray[np.floating]
 
-CURRENCY_SYMBOLS = "$€£¥"
-GROUP_SPACES = r" '\x{a0}\x{2009}\x{202f}"
+_SPACES = r"[\s\x{a0}\x{202f}]*"
 _DECORATIONS = (
     (r"\x{2212}", "-"),
-    (rf"[\s\x{{a0}}]*[{CURRENCY_SYMBOLS}][\s\x{{a0}}]*|[\s\x{{a0}}]*%$", ""),
+    (rf"{_SPACES}(?:{CURRENCY}){_SPACES}|{_SPACES}%(\)?)$", r"\1"),
     (r"^\((.*)\)$", r"-\1"),
     (r"^(.*\d)-$", r"-\1"),
     (r"^(?i:true)$", "1"),
@@ -81,16 +80,22 @@ def _list_sentinels(missing_values: tuple[str, ...]) -> tuple[float, ...]:
     return tuple(sentinel for sentinel in sentinels if not np.isnan(sentinel))
 
 
+def _find_number_format(column: Column) -> NumberFormat:
+    """Integers need no decision, which could take a search of the whole input."""
+    content = np.frombuffer(column.cells.buffers()[2] or b"", np.uint8)
+    # Setting bit 1 turns a comma into a point.
+    has_mark = any(((part | 2) == ord(".")).any() for part in np.split(content, [1 << 12]))
+    return column.notation.find_number_format(column.name) if has_mark else NumberFormat()
+
+
 def _parse_plain_text(column: Column) -> FloatArray | None:
     """Try the cheapest reading first; each later one accepts more and agrees on the rest."""
-    notation = column.notation
-    is_point_decimal = notation.decimal_mark == "." or (
-        notation.decimal_mark is None and not notation.may_group_with_points
-    )
+    decimal_mark, ambiguous_marks = _find_number_format(column)
+    is_point_decimal = decimal_mark == "." and "." not in ambiguous_marks
     if not is_point_decimal and _match_substring(column.cells, ".").any():
         return None
-    values = _cast_texts(column.cells, notation.decimal_mark)
-    return _cast_texts(trim_cells(column), notation.decimal_mark) if values is None else values
+    values = _cast_texts(column.cells, decimal_mark)
+    return _cast_texts(trim_cells(column), decimal_mark) if values is None else values
 
 
 def _cast_texts(texts: pa.Array, decimal_mark: str | None) -> FloatArray | None:
@@ -104,12 +109,19 @@ def _cast_texts(texts: pa.Array, decimal_mark: str | None) -> FloatArray | None:
 
 def _parse_decorated(column: Column) -> FloatArray:
     texts = trim_cells(column)
-    is_percentage = convert_to_mask(pc.match_substring_regex(texts, r"\d[\s\x{a0}]*%$"))
+    is_percentage = convert_to_mask(pc.match_substring_regex(texts, rf"\d{_SPACES}%\)?$"))
     _check_units(column, texts, is_percentage)
     for pattern, replacement in _DECORATIONS:
         texts = pc.replace_substring_regex(texts, pattern, replacement)
-    decimal_mark = column.notation.decimal_mark or "."
+    decimal_mark, ambiguous_marks = _find_number_format(column)
     group_marks = GROUP_SPACES + ("," if decimal_mark == "." else ".")
+    if ambiguous_marks:
+        column.refuse_rows(
+            convert_to_mask(
+                pc.match_substring_regex(texts, build_ambiguous_pattern(ambiguous_marks))
+            ),
+            "whose mark could be decimal or group thousands; pass --decimal-mark '.' or ','",
+        )
     _check_syntax(column, texts, decimal_mark, group_marks)
     values = _cast_texts(pc.replace_substring_regex(texts, f"[{group_marks}]", ""), decimal_mark)
     assert values is not None
@@ -125,25 +137,19 @@ def _check_units(column: Column, texts: pa.Array, is_percentage: Mask) -> None:
             "a percentage. Pass --percent points to `prepare` to read 12.5% as 12.5, "
             "or --percent fraction to read it as 0.125",
         )
-    symbols = column.notation.currency_symbols.setdefault(column.name, set())
-    masks = {symbol: _match_substring(texts, symbol) for symbol in CURRENCY_SYMBOLS}
-    masks = {symbol: mask for symbol, mask in masks.items() if mask.any()}
-    symbols.update(masks)
-    if masks and len(symbols) > 1:  # the other symbol may be in another chunk of the file
-        column.refuse_rows(
-            list(masks.values())[:2][-1],
-            "but also amounts in another currency; convert them to one",
-        )
+    currencies = column.notation.currencies.setdefault(column.name, set())
+    pattern = rf"^[^\pL\p{{Sc}}]*(?P<currency>{CURRENCY})[^\pL]*$"
+    symbols = pc.struct_field(pc.extract_regex(texts, pattern), 0)
+    for symbol in pc.unique(symbols).drop_null().to_pylist():
+        currencies.add(symbol)
+        if len(currencies) > 1:  # the other one may be in another chunk or file
+            column.refuse_rows(
+                convert_to_mask(pc.equal(symbols, symbol)),
+                "but also amounts in another currency; convert them to one",
+            )
 
 
 def _check_syntax(column: Column, texts: pa.Array, decimal_mark: str, group_marks: str) -> None:
-    notation = column.notation
-    if notation.decimal_mark is None:
-        pattern = build_ambiguous_pattern(".," if notation.may_group_with_points else ",")
-        column.refuse_rows(
-            convert_to_mask(pc.match_substring_regex(texts, pattern)),
-            "whose mark could be decimal or group thousands; pass --decimal-mark '.' or ','",
-        )
     integer = rf"(\d+|[1-9]\d{{0,2}}([{group_marks}]\d{{3}})+)"
     mantissa = rf"({integer}([{decimal_mark}]\d*)?|[{decimal_mark}]\d+)"
     pattern = rf"^[-+]?({mantissa}([eE][-+]?\d+)?|(?i:inf|infinity|nan))$"

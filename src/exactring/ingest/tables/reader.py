@@ -7,78 +7,83 @@ from dataclasses import replace
 
 import pyarrow as pa
 
+from exactring.data.stored_notation import StoredNotation
 from exactring.ingest.options import normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.arrow_reader import split_arrow_source
-from exactring.ingest.tables.chunk import Chunk, has_text_type
+from exactring.ingest.tables.chunk import Chunk
 from exactring.ingest.tables.csv_reader import split_csv_source
-from exactring.ingest.tables.notation import Notation
+from exactring.ingest.tables.notation import FileNotation, NotationFinder
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Source
 
-# The first of these limits ends the rows that show a file's notation. They affect dataset hashes.
-_NOTATION_TEXT_COUNT = 1 << 16
-_NOTATION_CELL_COUNT = 1 << 24
-_NOTATION_BYTES = 160 << 20
 
+class TableReader:
+    """Reads the columns of request from sources, any number of times.
 
-def read_chunks(
-    sources: Sequence[Source], request: ReadRequest, pool: OrderedPool
-) -> Iterator[Chunk]:
-    """Yield the non-empty chunks of sources in order, each with its first global index."""
-    loaders = (
-        (number, load_chunk)
-        for number, source in enumerate(sources)
-        for load_chunk in _split_source(source, request, pool)
-    )
-    loaded = pool.map_items(lambda item: (item[0], item[1]()), loaders)
-    non_empty = (item for item in loaded if item[1].row_count > 0)
-    empty_sources = dict(enumerate(sources))
-    first_index = 0
-    for number, items in itertools.groupby(non_empty, operator.itemgetter(0)):
-        source = empty_sources.pop(number)
-        for chunk in _add_notation((item[1] for item in items), request.dialect.decimal_mark):
-            table = _add_partition_columns(chunk.table, source)
-            yield replace(chunk, table=table, first_index=first_index)
-            first_index += chunk.row_count
-    for source in empty_sources.values():
-        request.warn(f"{source.name} has no rows")
+    stored_notation is that of the training files, if the rows are for an existing model.
+    """
+
+    def __init__(
+        self,
+        sources: Sequence[Source],
+        request: ReadRequest,
+        pool: OrderedPool,
+        stored_notation: StoredNotation | None = None,
+    ) -> None:
+        self._sources, self._request, self._pool = sources, request, pool
+        self.notations = NotationFinder(
+            len(sources),
+            self._read_columns,
+            request.dialect.decimal_mark,
+            stored_notation or StoredNotation(),
+        )
+
+    def read_chunks(self) -> Iterator[Chunk]:
+        """Yield the non-empty chunks in order, each with its first global index."""
+        loaders = (
+            (source_index, load_chunk)
+            for source_index, source in enumerate(self._sources)
+            for load_chunk in _split_source(source, self._request, self._pool.worker_count > 1)
+        )
+        loaded = self._pool.map_items(lambda item: (item[0], item[1]()), loaders)
+        non_empty = (item for item in loaded if item[1].row_count > 0)
+        empty_sources = dict(enumerate(self._sources))
+        first_index = 0
+        for source_index, items in itertools.groupby(non_empty, operator.itemgetter(0)):
+            source, notation = empty_sources.pop(source_index), None
+            for _, chunk in items:
+                table = _add_partition_columns(chunk.table, source)
+                notation = notation or FileNotation(
+                    self.notations, source_index, table, chunk.separator
+                )
+                yield replace(chunk, table=table, notation=notation, first_index=first_index)
+                first_index += chunk.row_count
+        for source in empty_sources.values():
+            self._request.warn(f"{source.name} has no rows")
+
+    def has_column(self, name: str) -> bool:
+        """Return whether any source has the column with this normalized name."""
+        return any(
+            name in load_chunk().spellings
+            for source in self._sources
+            for load_chunk in itertools.islice(_split_source(source, self._request, False), 1)
+        )
+
+    def _read_columns(self, source_index: int, names: Sequence[str]) -> Iterator[pa.Table]:
+        """Read on the calling thread, which may be a worker of the pool."""
+        source = self._sources[source_index]
+        request = replace(self._request, ignored_columns=None, optional_columns=frozenset(names))
+        for load_chunk in _split_source(source, request, False):
+            yield _add_partition_columns(load_chunk().table, source)
 
 
 def _split_source(
-    source: Source, request: ReadRequest, pool: OrderedPool
+    source: Source, request: ReadRequest, use_threads: bool
 ) -> Iterator[Callable[[], Chunk]]:
     if source.format == "csv":
         return split_csv_source(source, request)
-    return split_arrow_source(source, request, use_threads=pool.worker_count > 1)
-
-
-def _add_notation(chunks: Iterator[Chunk], decimal_mark: str | None) -> Iterator[Chunk]:
-    """Yield the chunks of one source, with the notation of its first rows."""
-    head = [next(chunks)]
-    positions = [index for index, cells in enumerate(head[0].table) if has_text_type(cells)]
-    while sum(chunk.row_count for chunk in head) < _count_notation_rows(head, len(positions)):
-        if (chunk := next(chunks, None)) is None:
-            break
-        head.append(chunk)
-    sample = pa.concat_tables(chunk.table.select(positions) for chunk in head)
-    row_count = _count_notation_rows(head, len(positions))
-    notation = Notation(sample[:row_count].columns, head[0].separator, decimal_mark)
-    while head:
-        yield replace(head.pop(0), notation=notation)
-    for chunk in chunks:
-        yield replace(chunk, notation=notation)
-
-
-def _count_notation_rows(head: list[Chunk], text_column_count: int) -> int:
-    if text_column_count == 0:
-        return 0
-    row_bytes = sum(chunk.byte_count for chunk in head) / sum(chunk.row_count for chunk in head)
-    return min(
-        _NOTATION_TEXT_COUNT // text_column_count,
-        _NOTATION_CELL_COUNT // head[0].table.num_columns,
-        max(1, int(_NOTATION_BYTES / max(1, row_bytes))),
-    )
+    return split_arrow_source(source, request, use_threads)
 
 
 def _add_partition_columns(table: pa.Table, source: Source) -> pa.Table:

@@ -11,35 +11,52 @@ from exactring.ingest.tables.sources import Source, Warn
 
 MAX_COLUMN_COUNT = 4096
 _MAX_LISTED_COLUMNS = 60
-_INDEX_NAME = re.compile(r"|__index_level_\d+__|unnamed: \d+")  # as data frame libraries write it
+_HEADER_HINT = ". If the file has no header row, pass --column-names NAME,..."
+# As pandas, Dask and R write a row index.
+_INDEX_NAME = re.compile(r"|__index_level_\d+__|__null_dask_index__|unnamed: [\d.]+|\.\.\.\d+")
 
 
 @dataclass(frozen=True, kw_only=True)
 class ReadRequest:
     required_columns: Sequence[str]
     ignored_columns: frozenset[str] | None  # normalized; None ignores all that are not required
-    label: str | None  # normalized; with a label, a row of only empty cells is not a record
+    label: str | None  # normalized
     dialect: Dialect
     warn: Warn
+    optional_columns: frozenset[str] = frozenset()  # normalized; read if the file has them
 
-    def select_columns(self, source: Source, header: Sequence[str]) -> "Selection":
-        """Raises InputError if header has a name twice, or lacks a required column."""
+    def select_columns(
+        self, source: Source, header: Sequence[str], index_names: Sequence[str] = ()
+    ) -> "Selection":
+        """Raises InputError if header has a name twice, or lacks a required column.
+
+        index_names are the columns that the file declares as the index of a data frame.
+        """
         required = {normalize_name(name): name for name in self.required_columns}
         spellings = {normalize_name(name): name for name in source.partition_values}
+        present = spellings | {normalize_name(spelling): spelling.strip() for spelling in header}
+        for name, spelling in required.items():
+            if name not in present:
+                error = build_missing_column_error(source.name, spelling, present)
+                is_headerless = source.format == "csv" and not required.keys() & present.keys()
+                raise InputError(f"{error}{_HEADER_HINT if is_headerless else ''}")
         positions: dict[str, int] = {}
         for position, spelling in enumerate(header):
             name = normalize_name(spelling)
-            if is_index_name(name) and name not in required:
-                self.warn(f"column {position + 1} has no name, or is a row index, and is ignored")
+            if (is_index_name(name) or spelling in index_names) and name not in required:
+                if name and not is_index_name(name):
+                    spellings[name] = spelling.strip()
+                if self._is_requested(name):
+                    self.warn(
+                        f"column {spelling or position + 1!r} has no name, or is a row index, and "
+                        "is ignored; pass --numeric COLUMN or --categorical COLUMN to use an index"
+                    )
                 continue
             spellings[name] = spelling.strip()
             if name in positions:
                 raise InputError(f"{source.name} has column {spelling!r} twice, ignoring case")
-            if name in required or self._is_requested(name):
+            if name in required or name in self.optional_columns or self._is_requested(name):
                 positions[name] = position
-        for name, spelling in required.items():
-            if name not in spellings:
-                raise build_missing_column_error(source.name, spelling, spellings)
         if len(positions) > MAX_COLUMN_COUNT:
             raise InputError(
                 f"{source.name} has {len(positions)} columns; the limit is {MAX_COLUMN_COUNT}"

@@ -1,5 +1,6 @@
 """From the inputs that a user names to an ordered list of files and in-memory tables."""
 
+import itertools
 import os
 import re
 from collections.abc import Callable, Iterator, Sequence
@@ -11,6 +12,8 @@ from urllib.parse import unquote
 import pyarrow as pa
 
 from exactring.errors import InputError
+from exactring.ingest.tables.table_formats import check_table_formats
+from exactring.object_store import S3Path, parse_path
 
 Inputs = Any  # a path, an Arrow table or a data frame, or a sequence of those
 Warn = Callable[[str], None]
@@ -28,6 +31,12 @@ class Source:
     format: Literal["csv", "parquet", "table"]
     table: pa.Table | None = None
     partition_values: dict[str, str | None] = field(default_factory=dict)
+    # The partition columns of directories at or above the path that the user named.
+    outer_partition_names: set[str] = field(default_factory=set)
+
+    @property
+    def path(self) -> Path:
+        return parse_path(self.name)
 
 
 def list_sources(inputs: Inputs, warn: Warn) -> list[Source]:
@@ -37,12 +46,12 @@ def list_sources(inputs: Inputs, warn: Warn) -> list[Source]:
     for number, item in enumerate(inputs if is_sequence else [inputs], start=1):
         if isinstance(item, str | os.PathLike):
             try:
-                sources += _list_files(Path(item), warn)
+                sources += _list_files(parse_path(item), warn)
             except OSError as error:
                 raise InputError(f"cannot read input: {error}") from error
         else:
             sources.append(Source(f"table {number}", "table", _convert_to_table(item, number)))
-    paths = [os.path.realpath(source.name) for source in sources if source.table is None]
+    paths = [source.path.resolve() for source in sources if source.table is None]
     if len(set(paths)) < len(paths):
         warn("a file is named more than once, so its rows are repeated")
     return sources
@@ -56,38 +65,53 @@ def _convert_to_table(item: object, number: int) -> pa.Table:
 
 
 def _list_files(path: Path, warn: Warn) -> list[Source]:
-    if not path.is_dir():
-        if path.exists() and not path.is_file():
-            raise InputError(f"{path} is not a regular file, and inputs are read more than once")
-        if path.suffix.lower() in _UNSUPPORTED_SUFFIXES:
-            raise InputError(f"{path} has an unsupported format; save it as Parquet or CSV")
-        return [Source(str(path), "parquet" if _is_parquet(path) else "csv")]
-    sources = []
-    for file in _walk_directory(path, ()):
+    listings: dict[Path, list[Path]] = {}
+    if is_directory := path.is_dir():
+        listings = _list_objects(path) if isinstance(path, S3Path) else {}
+        root, files = path, list(_walk_directory(path, (), listings))
+    elif path.exists() and not path.is_file():
+        raise InputError(f"{path} is not a regular file, and inputs are read more than once")
+    elif path.suffix.lower() in _UNSUPPORTED_SUFFIXES:
+        raise InputError(f"{path} has an unsupported format; save it as Parquet or CSV")
+    else:
+        root, files = path.parent, [path]
+    outer, sources = _parse_partition_values(_list_outer_partitions(root)), []
+    for file in files:
         is_parquet = _is_parquet(file)
-        if is_parquet or _CSV_NAME.fullmatch(file.name):
-            values = _parse_partition_values(file.parent.relative_to(path))
-            sources.append(Source(str(file), "parquet" if is_parquet else "csv", None, values))
+        if is_parquet or not is_directory or _CSV_NAME.fullmatch(file.name):
+            inner = _parse_partition_values(file.parts[len(root.parts) : -1])
+            source_format: Literal["csv", "parquet"] = "parquet" if is_parquet else "csv"
+            sources.append(
+                Source(str(file), source_format, None, outer | inner, outer.keys() - inner)
+            )
         else:
             warn(f"{file} is skipped: it is not Parquet, and is not named *.csv or *.tsv")
     if not sources:
         raise InputError(f"directory {path} has no Parquet or CSV file")
+    check_table_formats((item.path for item in sources if item.format == "parquet"), listings)
     return sources
 
 
-def _walk_directory(directory: Path, ancestors: tuple[Path, ...]) -> Iterator[Path]:
+def _list_objects(directory: S3Path) -> dict[Path, list[Path]]:
+    """Return the children of each directory, from one listing of the prefix."""
+    listings: dict[Path, list[Path]] = {directory: []}
+    for path in directory.rglob("*"):
+        listings.setdefault(path.parent, []).append(path)
+    return listings
+
+
+def _walk_directory(
+    directory: Path, ancestors: tuple[Path, ...], listings: dict[Path, list[Path]]
+) -> Iterator[Path]:
+    """listings is that of _list_objects, or empty for a local directory."""
     if directory.resolve() in ancestors:
         raise InputError(f"{directory} is a symbolic link to a directory that contains it")
-    if (directory / "_delta_log").is_dir():
-        raise InputError(
-            f"{directory} is a Delta Lake table, whose files include deleted rows; "
-            "export it to plain Parquet"
-        )
-    for path in sorted(directory.iterdir(), key=_build_natural_key):
+    children = listings[directory] if listings else directory.iterdir()
+    for path in sorted(children, key=_build_natural_key):
         if path.name.startswith(".") or (path.name.startswith("_") and "=" not in path.name):
             continue
-        if path.is_dir():
-            yield from _walk_directory(path, (*ancestors, directory.resolve()))
+        if path in listings or (not listings and path.is_dir()):
+            yield from _walk_directory(path, (*ancestors, directory.resolve()), listings)
         else:
             yield path
 
@@ -99,16 +123,25 @@ def _build_natural_key(path: Path) -> tuple[list[str | int], str]:
 
 
 def _is_parquet(path: Path) -> bool:
-    if path.exists() and not path.is_file():
+    if _CSV_NAME.fullmatch(path.name):
         return False
-    with path.open("rb") as file:
-        has_magic = file.read(len(_PARQUET_MAGIC)) == _PARQUET_MAGIC
-    is_named_csv = _CSV_NAME.fullmatch(path.name)
-    return bool(_PARQUET_NAME.fullmatch(path.name) or (has_magic and not is_named_csv))
+    if _PARQUET_NAME.fullmatch(path.name):  # a named pipe would block the reader
+        return isinstance(path, S3Path) or not path.exists() or path.is_file()
+    if not path.is_file():
+        return False
+    with path.open("rb", buffering=0) as file:
+        return file.read(len(_PARQUET_MAGIC)) == _PARQUET_MAGIC
 
 
-def _parse_partition_values(directory: Path) -> dict[str, str | None]:
-    pairs = (part.split("=", 1) for part in directory.parts if "=" in part)
+def _list_outer_partitions(directory: Path) -> list[str]:
+    """Return the trailing NAME=VALUE parts of directory, however its path is spelled."""
+    absolute = directory if isinstance(directory, S3Path) else Path(os.path.abspath(directory))
+    parts = reversed(absolute.parts)
+    return list(itertools.takewhile(lambda part: "=" in part, parts))[::-1]
+
+
+def _parse_partition_values(parts: Sequence[str]) -> dict[str, str | None]:
+    pairs = (part.split("=", 1) for part in parts if "=" in part)
     return {
         unquote(name): None if text == _NULL_PARTITION else unquote(text) for name, text in pairs
     }

@@ -1,5 +1,6 @@
 """Cells as labels and as sample weights."""
 
+import re
 from collections.abc import Sequence
 
 import numpy as np
@@ -10,18 +11,24 @@ from exactring.ingest.tables.text import encode_texts
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, UNIT_SAMPLE_WEIGHT, Bytes, Int32Array
 
 _BINARY_LABELS = {"0": 0, "1": 1, "false": 0, "true": 1, "no": 0, "yes": 1, "n": 0, "y": 1}
-_MISSING, _NOT_BINARY, _DIFFERS_IN_CASE = 2, 3, 4
+_BINARY_LABELS |= {"f": 0, "t": 1}
+_MISSING, _NOT_BINARY, _DIFFERS_IN_CASE, _TOTAL, _UNKNOWN = range(2, 7)
 _NOT_A_RECORD = (
     "If the line is a second header, pass --header-rows 2; if it is a total or otherwise "
     "not a record, remove it"
 )
 
 
-def parse_labels(column: Column, positive_labels: Sequence[str]) -> tuple[Bytes, list[str]]:
-    """Return the label of each row, and the texts that occur."""
+def parse_labels(
+    column: Column, positive_labels: Sequence[str], negative_labels: Sequence[str] | None = None
+) -> tuple[Bytes, list[str]]:
+    """Return the label of each row, and the texts that occur.
+
+    negative_labels are those of the training data; None takes every other text as negative.
+    """
     encoded_texts, codes = encode_texts(column)
     texts = encoded_texts.to_pylist()
-    classes = [_classify_label(text, positive_labels) for text in texts]
+    classes = [_classify_label(text, positive_labels, negative_labels) for text in texts]
     labels: Bytes = np.array(classes, np.uint8)[codes]
     if max(classes, default=0) > 1:
         _refuse_labels(column, labels, positive_labels)
@@ -40,16 +47,29 @@ def _refuse_labels(column: Column, labels: Bytes, positive_labels: Sequence[str]
         f"which differs only in letter case from one of the positive labels {list(positive_labels)}"
         "; pass it with --positive-label too, or correct it",
     )
+    column.refuse_rows(labels == _TOTAL, "so the line is a total and not a record; remove it")
+    column.refuse_rows(
+        labels == _UNKNOWN,
+        f"a label that `prepare` never saw, as have {np.count_nonzero(labels == _UNKNOWN)} of "
+        f"{len(labels)} rows near it. The positive labels are {list(positive_labels)}; correct the "
+        f"labels, or pass --allow-unknown {column.spelling} to count unknown ones as negative",
+    )
 
 
-def _classify_label(text: str | None, positive_labels: Sequence[str]) -> int:
+def _classify_label(
+    text: str | None, positive_labels: Sequence[str], negative_labels: Sequence[str] | None
+) -> int:
     if text is None:
         return _MISSING
     if not positive_labels:
         return _BINARY_LABELS.get(text.lower().replace(",0", ""), _NOT_BINARY)
     if text in positive_labels:
         return 1
-    return _DIFFERS_IN_CASE if text.casefold() in map(str.casefold, positive_labels) else 0
+    if text.casefold() in map(str.casefold, positive_labels):
+        return _DIFFERS_IN_CASE
+    if re.fullmatch(r"(sub-?|grand ?)?totals?:?|sum|summe|gesamt", text, re.IGNORECASE):
+        return _TOTAL
+    return 0 if negative_labels is None or text in negative_labels else _UNKNOWN
 
 
 def parse_weights(column: Column) -> Int32Array:

@@ -1,12 +1,15 @@
 """Cells as canonical text, so that a key is the same in CSV and in any Parquet type."""
 
+import contextlib
 import functools
 import math
 import re
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from datetime import UTC, datetime
 from decimal import Decimal
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -14,7 +17,8 @@ from numpy.typing import NDArray
 
 from exactring.data.manifest import ValueRules
 from exactring.errors import InputError
-from exactring.ingest.tables.chunk import Column, convert_to_mask, convert_to_numpy, has_text_type
+from exactring.ingest.tables.arrow_types import TICKS_PER_SECOND, has_text_type
+from exactring.ingest.tables.chunk import Column, convert_to_mask, convert_to_numpy
 from exactring.job.arrays import Int32Array
 
 DEFAULT_MISSING_VALUES = (
@@ -26,7 +30,14 @@ SPACES = " \t\r\n\0\u00a0\u2009\u202f\u3000\ufeff"
 _TO_PLAIN_SPACES = str.maketrans(SPACES, " " * len(SPACES))
 _MAX_FEW_TEXT_COUNT = 64  # Python rewrites these in less time than Arrow compiles a pattern
 _MIDNIGHT = r"^(\d{4}-\d\d-\d\d)[ T]00:00:00(\.0+)?$"
-_NEEDS_REWRITING = rf"[^ -~]|^(?i:true|false)$|^-?\d+\.0+$|{_MIDNIGHT}"
+_FRACTION = r"-?(?:0|[1-9]\d*)\.\d*0"
+_SCIENTIFIC = r"-?[0-9](?:\.\d+[eE][-+]?|[eE][-+])\d{1,3}"  # but 1E5 may be a code
+_CLOCK = (
+    r"(?:(?P<date>\d{4}-\d\d-\d\d)[ T])?(?P<time>\d\d:\d\d:\d\d)(?P<fraction>\.\d+)?"
+    r" ?(?P<zone>Z|UTC|[-+]\d\d(?::?\d\d)?)?"
+)
+_NEEDS_REWRITING = rf"[^ -~]|^(?:(?i:true|false)|-0|-?\d+\.0+|{_FRACTION}|{_SCIENTIFIC}|{_CLOCK})$"
+_MAX_SECONDS = 10**12  # databases write an infinite date as one far beyond the year 9999
 
 
 @functools.lru_cache(maxsize=1 << 15)  # each chunk has mostly the same keys
@@ -37,6 +48,36 @@ def canonicalize_text(text: str) -> str:
         return text.lower()
     match = re.match(r"^(-?\d+)\.0+$", text, re.ASCII) or re.match(_MIDNIGHT, text, re.ASCII)
     return match[1] if match else text
+
+
+@functools.lru_cache(maxsize=1 << 15)
+def canonicalize_key(text: str) -> str:
+    """Like canonicalize_text, and without the scale of a number or the unit and zone of a time."""
+    text = canonicalize_text(text)
+    if re.fullmatch(rf"-0|{_FRACTION}|{_SCIENTIFIC}", text, re.ASCII):
+        if "e" in text.lower() and abs(float(text)) >= 1e16:
+            return np.format_float_scientific(float(text), trim="-")
+        digits = f"{Decimal(text):f}"
+        digits = digits.rstrip("0").rstrip(".") if "." in digits else digits
+        return "0" if digits == "-0" else digits
+    if (clock := re.fullmatch(_CLOCK, text, re.ASCII)) is None:
+        return text
+    zone = (clock["zone"] or "Z").replace("UTC", "Z")
+    with contextlib.suppress(ValueError, OverflowError):
+        moment = datetime.fromisoformat(f"{clock['date'] or '2000-01-01'}T{clock['time']}{zone}")
+        day, time = moment.astimezone(UTC).replace(tzinfo=None).isoformat().split("T")
+        time += (clock["fraction"] or "").rstrip("0").rstrip(".")
+        return f"{day} {time}".removesuffix(" 00:00:00") if clock["date"] else time
+    return text
+
+
+def get_text_rules(rules: ValueRules) -> ValueRules:
+    """Return rules under which a text keeps the digits and the zone that it was written with."""
+    return msgspec.structs.replace(rules, canonical_form=msgspec.UNSET)
+
+
+def get_canonicalizer(rules: ValueRules) -> Callable[[str], str]:
+    return canonicalize_key if rules.canonical_form else canonicalize_text
 
 
 def build_text_array(texts: Iterable[str | None]) -> pa.Array:
@@ -50,7 +91,7 @@ def list_missing_values(rules: ValueRules, column_name: str) -> tuple[str, ...]:
     for item in rules.missing_values:
         name, equals_sign, value = item.rpartition("=")
         if not equals_sign or name == column_name:
-            values.append(value)
+            values += {value: None, get_canonicalizer(rules)(value): None}
     return tuple(values)
 
 
@@ -75,7 +116,7 @@ def encode_texts(column: Column) -> tuple[pa.Array, Int32Array]:
     """Return (texts, codes), where row i has texts[codes[i]]: canonical, or null if missing."""
     try:
         encoded = pc.dictionary_encode(column.cells, null_encoding="encode")
-        texts = _convert_to_texts(encoded.dictionary)
+        texts = _convert_to_texts(encoded.dictionary, column.rules)
     except (pa.ArrowNotImplementedError, pa.ArrowInvalid) as error:
         raise build_type_error(column) from error
     return remove_missing(column, texts), convert_to_numpy(encoded.indices)
@@ -93,25 +134,51 @@ def build_type_error(column: Column) -> InputError:
     )
 
 
-def _convert_to_texts(values: pa.Array) -> pa.Array:
+def _convert_to_texts(values: pa.Array, rules: ValueRules) -> pa.Array:
     if pa.types.is_integer(values.type):
         return values.cast(pa.large_string())
     if pa.types.is_floating(values.type):
         return _format_floats(values.to_numpy(zero_copy_only=False))
     if pa.types.is_decimal(values.type):
         values = build_text_array(map(_format_decimal, values.to_pylist()))
-    elif pa.types.is_duration(values.type):
-        raise pa.ArrowNotImplementedError("the text of a duration would depend on its unit")
+    elif has_date_type(values):
+        values = _format_dates(values, rules)
     elif not has_text_type(values):
         values = values.cast(pa.large_string())
+    canonicalize = get_canonicalizer(rules)
     if len(values) <= _MAX_FEW_TEXT_COUNT:
-        return build_text_array(text and canonicalize_text(text) for text in values.to_pylist())
+        return build_text_array(text and canonicalize(text) for text in values.to_pylist())
     texts = pc.utf8_trim(values, SPACES).cast(pa.large_string())
     needs_rewriting = convert_to_mask(pc.match_substring_regex(texts, _NEEDS_REWRITING))
     if not needs_rewriting.any():
         return texts
-    rewritten = build_text_array(map(canonicalize_text, texts.filter(needs_rewriting).to_pylist()))
+    rewritten = build_text_array(map(canonicalize, texts.filter(needs_rewriting).to_pylist()))
     return pc.replace_with_mask(texts, needs_rewriting, rewritten)
+
+
+def has_date_type(cells: pa.Array) -> bool:
+    return bool(pa.types.is_date(cells.type) or pa.types.is_timestamp(cells.type))
+
+
+def convert_typed_dates(cells: pa.Array) -> NDArray[np.float64]:
+    """Return whole seconds since 1970-01-01 UTC, with NaN for null."""
+    if pa.types.is_date(cells.type):
+        cells = cells.cast(pa.timestamp("ms"))
+    ticks = convert_to_numpy(cells.cast(pa.int64()).fill_null(0))
+    seconds = ticks // TICKS_PER_SECOND[cells.type.unit]
+    is_infinite = (abs(seconds) > _MAX_SECONDS) | (abs(ticks) == np.iinfo(np.int64).max)
+    seconds = np.where(is_infinite, np.copysign(np.inf, seconds), seconds)
+    return np.where(convert_to_numpy(cells.is_valid()), seconds, np.nan)
+
+
+def _format_dates(values: pa.Array, rules: ValueRules) -> pa.Array:
+    if rules.canonical_form and pa.types.is_timestamp(values.type):
+        values = values.cast(pa.timestamp(values.type.unit))  # UTC needs no time zone database
+    seconds = convert_typed_dates(values)
+    is_infinite = np.isinf(seconds)
+    texts = pc.if_else(is_infinite, None, values).cast(pa.large_string())
+    infinities = build_text_array(np.where(seconds[is_infinite] > 0, "infinity", "-infinity"))
+    return pc.replace_with_mask(texts, is_infinite, infinities)
 
 
 def _format_floats(values: NDArray[np.floating]) -> pa.Array:

@@ -1,0 +1,157 @@
+"""Which rows a ColumnFilter selects."""
+
+import math
+import operator
+import re
+from collections.abc import Callable
+from decimal import Decimal
+
+import numpy as np
+import pyarrow.compute as pc
+
+from exactring.data.manifest import RESERVED_CATEGORY_COUNT, ValueRules
+from exactring.errors import InputError
+from exactring.ingest.fitting.vocabulary import Vocabularies
+from exactring.ingest.options import ColumnFilter
+from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
+from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
+from exactring.ingest.tables.dates import DateRules, parse_date, parse_dates
+from exactring.ingest.tables.numbers import FloatArray, parse_numbers
+from exactring.ingest.tables.text import (
+    build_text_array,
+    encode_texts,
+    get_canonicalizer,
+    parse_texts,
+)
+from exactring.job.arrays import Int64Array
+
+_MAX_LISTED_COUNT = 20
+MAX_EXCLUDED_RANGE_COUNT = 1_000_000
+
+_NUMBER = re.compile(r"[-+]?\d+(\.\d+)?([eE][-+]?\d{1,3})?", re.ASCII)
+_INTEGER = re.compile(r"[-+]?\d+", re.ASCII)
+_ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d([ T].+)?", re.ASCII)
+_OPERATORS = {"greater_equal": operator.ge, "less_equal": operator.le}
+
+
+class RowMatcher:
+    """Says which rows match column_filter, and remembers which values did. Thread-safe.
+
+    The filter's own texts decide whether the column is compared as dates, numbers or text.
+    A missing value never matches.
+    """
+
+    def __init__(self, column_filter: ColumnFilter, rules: ValueRules) -> None:
+        self._filter, self.has_matched = column_filter, False
+        self._values = list(dict.fromkeys(text.strip() for text in column_filter.values or ()))
+        self._is_matched = np.zeros(len(self._values), np.bool_)
+        self.interprets_cells = True  # so it raises InputError for a cell of another kind
+        values = self._values
+        if column_filter.values is None:
+            self._match = _build_range_matcher(column_filter)
+        elif values and all(map(_ISO_DATE.fullmatch, values)):
+            self._targets = np.array([_parse_iso_date(text) for text in values])
+            self._is_day = np.array([":" not in text for text in values])
+            self._match = self._match_dates
+        elif all(map(_NUMBER.fullmatch, values)) and any("." in text for text in values):
+            self._targets, self._match = np.array(values, np.float64), self._match_numbers
+        else:
+            keys = pc.dictionary_encode(build_text_array(map(get_canonicalizer(rules), values)))
+            self._keys, self._key_indices = (
+                Vocabularies([keys.dictionary]),
+                np.asarray(keys.indices),
+            )
+            self._match, self.interprets_cells = self._match_texts, False
+
+    def match_rows(self, column: Column) -> Mask:
+        is_match = self._match(column)
+        if is_match.any():
+            self.has_matched = True
+        return is_match
+
+    def describe_misses(self) -> str | None:
+        """Return which of the filter's values matched nothing, or None if all did."""
+        start = f"the exclusion on column {self._filter.column!r}"
+        is_matched = (
+            self._is_matched if self.interprets_cells else self._is_matched[self._key_indices]
+        )
+        misses = [self._values[index] for index in np.flatnonzero(~is_matched)]
+        if not misses:
+            return None if self.has_matched else f"{start} matches no record"
+        more = ", ..." if len(misses) > _MAX_LISTED_COUNT else ""
+        return (
+            f"{start} matches no record for {len(misses)} of its {len(self._values)} values: "
+            f"{', '.join(map(repr, misses[:_MAX_LISTED_COUNT]))}{more}"
+        )
+
+    def _match_texts(self, column: Column) -> Mask:
+        texts, codes = encode_texts(column)
+        indices = self._keys.find_categories(texts.fill_null("")) - RESERVED_CATEGORY_COUNT
+        self._is_matched[indices[indices >= 0]] = True
+        is_match: Mask = (indices >= 0)[codes]
+        return is_match
+
+    def _match_dates(self, column: Column) -> Mask:
+        seconds = parse_dates(column)
+        midnights = np.floor(seconds / SECONDS_PER_DAY) * SECONDS_PER_DAY
+        is_day_match = self._match_targets(midnights, np.flatnonzero(self._is_day))
+        return is_day_match | self._match_targets(seconds, np.flatnonzero(~self._is_day))
+
+    def _match_numbers(self, column: Column) -> Mask:
+        return self._match_targets(parse_numbers(column), np.arange(len(self._targets)))
+
+    def _match_targets(self, values: FloatArray, indices: Int64Array) -> Mask:
+        targets = self._targets[indices].astype(values.dtype)
+        is_match = np.isin(values, targets)
+        self._is_matched[indices[np.isin(targets, values[is_match])]] = True
+        return is_match
+
+
+def _build_range_matcher(column_filter: ColumnFilter) -> Callable[[Column], Mask]:
+    bounds = {"greater_equal": column_filter.minimum, "less_equal": column_filter.maximum}
+    texts = {name: text.strip() for name, text in bounds.items() if text is not None}
+    compare = _compare_texts
+    if all(map(_ISO_DATE.fullmatch, texts.values())):
+        compare = _compare_dates
+    elif all(map(_NUMBER.fullmatch, texts.values())):
+        compare = _compare_numbers
+    return lambda column: np.logical_and.reduce([compare(column, *item) for item in texts.items()])
+
+
+def check_range_count(range_count: int) -> None:
+    if range_count > MAX_EXCLUDED_RANGE_COUNT:
+        raise InputError(
+            f"the exclusions select more than {MAX_EXCLUDED_RANGE_COUNT} separate ranges of rows; "
+            "sort the files by the column, or remove those rows from them"
+        )
+
+
+def _compare_texts(column: Column, name: str, bound: str) -> Mask:
+    bound = get_canonicalizer(column.rules)(bound)
+    return convert_to_mask(pc.call_function(name, [parse_texts(column), bound]))
+
+
+def _compare_dates(column: Column, name: str, bound: str) -> Mask:
+    covers_day = name == "less_equal" and ":" not in bound
+    limit = _parse_iso_date(bound) + (SECONDS_PER_DAY - 1 if covers_day else 0)
+    mask: Mask = _OPERATORS[name](parse_dates(column), limit)
+    return mask
+
+
+def _parse_iso_date(text: str) -> float:
+    seconds = parse_date(text, DateRules())
+    if math.isnan(seconds):
+        raise InputError(f"the exclusion has {text!r}, which is not a valid date")
+    return seconds
+
+
+def _compare_numbers(column: Column, name: str, bound: str) -> Mask:
+    values = parse_numbers(column)
+    mask: Mask = _OPERATORS[name](values, float(bound))
+    if abs(float(bound)) >= 2**53:  # neighbouring 64-bit keys round to the same float
+        tied_rows: Int64Array = np.flatnonzero(values == float(bound))
+        texts = parse_texts(column.take_rows(tied_rows)).to_pylist()
+        for row, text in zip(tied_rows, texts, strict=True):
+            if _INTEGER.fullmatch(text):
+                mask[row] = _OPERATORS[name](Decimal(text), Decimal(bound))
+    return mask
