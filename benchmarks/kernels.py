@@ -3,8 +3,9 @@
     python -m benchmarks.kernels dense --samples 4096 --threads 16
     python -m benchmarks.kernels dense --samples 256 --processes 16
 
-The roofline is 6 operations per dense parameter and sample, at the rate of the GEMM tile on
-operands in L1, measured on the same threads between the steps. Data is read beforehand.
+The roofline is 2 operations per dense parameter and sample, and 4 more for a sample that runs
+backward. Its rate is that of the GEMM tile on operands in L1, measured on the same threads between
+the steps. Data is read beforehand.
 """
 
 import argparse
@@ -18,6 +19,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks import workloads
+from benchmarks.model_health import average_final_losses, measure_active_shares
 from exactring.data.source import open_source
 from exactring.ingest.job_loading import load_job
 from exactring.job.arrays import Batch
@@ -28,6 +30,7 @@ from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS, multiply_tile
 from exactring.kernels.jit import compile_kernel
 from exactring.kernels.memory import get_address
 from exactring.kernels.threads import ThreadPool
+from exactring.numerics.model.statistics import summarize_backward_samples
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.step.local_trainer import LocalTrainer
 
@@ -67,18 +70,24 @@ def measure_peak_rate(pool):
     return sum(rates)
 
 
-def load_synthetic_job(name):
+def load_synthetic_job(options):
+    name, settings = options.workload, workloads.get_job_settings(options)
     workloads.WORKLOADS[name] = replace(workloads.WORKLOADS[name], is_prepared=False)
     with tempfile.TemporaryDirectory() as directory:
-        return load_job(workloads.write_job_file(name, Path(directory), batch_size=512))[0]
+        return load_job(
+            workloads.write_job_file(name, Path(directory), options.samples, **settings)
+        )[0]
 
 
 def run_process(options, barrier, results):
-    job, pool = load_synthetic_job(options.workload), ThreadPool(options.threads)
+    job, pool = load_synthetic_job(options), ThreadPool(options.threads)
     source = open_source(job, None)
     model = LocalTrainer(job, source, pool)
-    for _ in range(options.training_steps):
-        model.run_step()
+    losses = [model.run_step().loss for _ in range(options.training_steps)]
+    health = (
+        min(measure_active_shares(job, model.weights, source)),
+        average_final_losses(job, losses),
+    )
     layout, weights = model.layout, model.weights
     trainer = SliceTrainer(job, layout, weights, pool, options.micro_batch_size)
     chunks, size = np.arange(layout.dense_chunk_count), options.chunks_per_call
@@ -111,13 +120,17 @@ def run_process(options, barrier, results):
         pool.run_tasks(compute_gradients, options.threads)
         times.append(time.perf_counter())
         if step:  # the first step allocates
-            roofline_s = 6 * layout.dense_parameter_count * options.samples / peak_rate
-            results.put((step, peak_rate / options.threads, roofline_s, *np.diff(times)))
+            backward_count = options.samples
+            if job.optimizer.backward_sampling:
+                backward_count, _ = summarize_backward_samples(trainer.get_statistics())
+            operation_count = 2 * options.samples + 4 * backward_count
+            roofline_s = operation_count * layout.dense_parameter_count / peak_rate
+            results.put((step, peak_rate / options.threads, roofline_s, *health, *np.diff(times)))
 
 
 def print_summary(options, measurements):
     by_step = np.array(sorted(measurements)).reshape(options.repeats, options.processes, -1)
-    _, peak_rates, rooflines, differences, *phases = by_step.T
+    _, peak_rates, rooflines, active_shares, losses, differences, *phases = by_step.T
     # A step takes as long as its slowest process, and its roofline uses the sum of all rates.
     totals = np.sum(phases, axis=0).max(axis=0)
     shares = 100 / np.mean(1 / rooflines, axis=0) / totals
@@ -128,7 +141,8 @@ def print_summary(options, measurements):
         f"differences {1000 * np.median(differences):.2f} ms on one thread; "
         f"tile peak {np.median(peak_rates) / 1e9:.0f} GOP/s a thread; "
         f"{statistics.median(shares):.1f}% of the roofline ({min(shares):.0f}-{max(shares):.0f}); "
-        f"{options.processes * options.samples / np.median(totals):.0f} samples/s"
+        f"{options.processes * options.samples / np.median(totals):.0f} samples/s; "
+        f"{active_shares.min():.1%} active units, loss {losses.mean():.4f}"
     )
 
 
@@ -142,6 +156,7 @@ def main():
     parser.add_argument("--training-steps", type=int, default=3, help="steps before the timing")
     parser.add_argument("--chunks-per-call", type=int, default=1)
     parser.add_argument("--micro-batch-size", type=int)
+    workloads.add_job_options(parser)
     options = parser.parse_args()
 
     context = multiprocessing.get_context("fork")
