@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from exactring.job.spec import Exclusion
 from exactring.ledger.comparison import describe_mismatch
-from exactring.ledger.entry import decode_entries, encode_entries, find_broken_link
+from exactring.ledger.entry import decode_entries, encode_entries, find_broken_link, link_entry
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 
@@ -23,6 +23,15 @@ def test_chain_follows_the_documented_rule():
 def test_entries_survive_encoding():
     entries = build_ledger(build_job())
     assert decode_entries(encode_entries(entries)) == entries
+
+
+def test_backward_fields_are_encoded_and_chained_only_when_set():
+    job, (first, plain, *_) = build_job(), build_ledger(build_job())
+    sampled = link_entry(job, first, replace(plain, backward_count=9, backward_digest="0f" * 8))
+    assert b"backward" not in encode_entries([plain])
+    assert decode_entries(encode_entries([sampled])) == [sampled]
+    assert find_broken_link(first, [replace(sampled, backward_digest="00" * 8)]) == 1
+    assert describe_mismatch(sampled, plain, []).endswith("the samples that ran backward differ")
 
 
 def test_added_exclusion_changes_no_earlier_entry():
