@@ -79,6 +79,7 @@ def test_every_ring_shape_equals_one_process(machines, options):
         (["c"] * 13, 0, {"replica_count": 3}),
         (["c"] * 13, 4, {"replica_count": 3}),
         (["c"] * 26 + ["cc"], 25, {"replica_count": 3}),
+        (["cc"] * 5 + ["ccc", "c", "hcc"], 8, {}),
         (["c"] * 7, 7, {"collective": "direct"}),
         (["c"] * 5, 2, {"thread_count": 3}),
         (["cccc", "h"], 1, {}),

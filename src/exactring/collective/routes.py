@@ -147,7 +147,7 @@ def _describe_group_tier(
     plan: RingPlan, topology: Topology, rank: int, tiling: Tiling, roots: Int64Array
 ) -> _Tier:
     group_count, positions = tiling.group_count, tiling.positions.clip(0)
-    group = int(topology.find_groups(group_count, topology.machines[[rank]])[0])
+    group = topology.find_group(group_count, rank)
 
     def find_workers(position: int) -> Int64Array:
         return topology.find_tile_workers(group_count, positions, position)

@@ -20,7 +20,8 @@ class Tiling(NamedTuple):
 
     group_count: int
     positions: Int64Array  # per chunk; NO_TILE if every worker computes its own sums
-    subgroup_size: int = 1  # machines that get one frame of factors from a source, and share it
+    subgroup_size: int = 1  # in machines; factor_routes.py explains these two
+    collects_factors: bool = False
 
 
 class Topology:
@@ -64,6 +65,9 @@ class Topology:
     def find_groups(self, group_count: int, machines: Int64Array) -> Int64Array:
         """Return each machine's group. Groups are consecutive, and differ in size by at most 1."""
         return ((machines + 1) * group_count - 1) // self.machine_count
+
+    def find_group(self, group_count: int, rank: int) -> int:
+        return int(self.find_groups(group_count, self.machines[[rank]])[0])
 
     def list_group_machines(self, group_count: int, group: int) -> range:
         return range(*(self.machine_count * index // group_count for index in (group, group + 1)))

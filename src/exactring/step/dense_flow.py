@@ -16,9 +16,9 @@ from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
 from exactring.step.context import PEERS_READY, RingContext, get_layer_event
 from exactring.step.dense_pipeline import Action, ChunkBatch, Total, process_chunks
-from exactring.step.factor_flow import FACTORS_READY, FactorFlow
+from exactring.step.factor_flow import FACTORS_READY, FactorFlow, create_group_flow
 from exactring.step.frame_coalescer import FrameCoalescer
-from exactring.step.replica_factors import ReplicaFactorFlow
+from exactring.step.replica_factors import create_replica_flow
 from exactring.step.tiling import choose_mirrored_chunks, describe_cluster
 from exactring.transport.frames import FrameKey, Kind
 
@@ -100,11 +100,11 @@ class DenseFlow:
         context, routes = self._context, self._context.routes
         self._coalescer = coalescer = FrameCoalescer(context, graph)
         if context.computes and any(self._is_tile):
-            self._factors = FactorFlow(context, coalescer, self._tiling)
+            self._factors = create_group_flow(context, coalescer, self._tiling)
             self._factors.add_tasks()
         elif self._is_mirrored.any():
             context.trainer.keeps_factors = True
-            self._factors = ReplicaFactorFlow(context, coalescer, self._is_mirrored)
+            self._factors = create_replica_flow(context, coalescer, self._is_mirrored)
             self._factors.add_tasks()
         phases = (
             routes.reduce,

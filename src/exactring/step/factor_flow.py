@@ -1,10 +1,4 @@
-"""The tasks that bring a group's factors to the workers that compute its tiles.
-
-A group consists of *subgroups*: machines, or runs of machines that have one worker each. A worker
-sends each other subgroup one frame, with the strips that this subgroup's tiles need. There its
-*relay*, the worker with the same index, passes them to the workers that need them. So a strip
-crosses the network once for each machine, and a worker among 36 sends 10 frames instead of 35.
-"""
+"""The tasks that bring a group's factors to the workers that compute its tiles."""
 
 import functools
 from collections.abc import Hashable
@@ -14,6 +8,7 @@ import numpy as np
 
 from exactring import failpoints
 from exactring.codec.packing import MalformedFrame, compute_packed_limit
+from exactring.collective.factor_routes import FactorFrame, list_factor_frames, list_subgroups
 from exactring.collective.topology import NO_TILE, Tiling, Topology
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import TILE_SIZE, Layout
@@ -41,31 +36,19 @@ class _Strip(NamedTuple):
 
 
 class FactorFlow:
-    """One computing worker's part. A strip of one worker is the part (its rank, the strip)."""
+    """One worker's part. A strip of one worker is the part (its rank, the strip)."""
 
-    def __init__(self, context: RingContext, coalescer: FrameCoalescer, tiling: Tiling) -> None:
-        topology = Topology(context.plan.members)
-        group = int(topology.find_groups(tiling.group_count, topology.machines[[context.rank]])[0])
-        machines = topology.list_group_machines(tiling.group_count, group)
-        subgroup_count = max(1, (len(machines) + tiling.subgroup_size // 2) // tiling.subgroup_size)
-        self._subgroups: list[list[int]] = [
-            [rank for machine in run for rank in topology.get_machine_ranks(machine).tolist()]
-            for run in np.array_split(machines, subgroup_count)
-        ]
-        sources = [rank for ranks in self._subgroups for rank in ranks]
-        tiles = np.flatnonzero(tiling.positions != NO_TILE)
-        workers = topology.find_tile_workers(tiling.group_count, tiling.positions[tiles], group)
-        self._assign_tiles(context, coalescer, sources, {r: tiles[workers == r] for r in sources})
-
-    def _assign_tiles(
+    def __init__(
         self,
         context: RingContext,
         coalescer: FrameCoalescer,
         sources: list[int],
         tiles: dict[int, Int64Array],
+        frames: list[FactorFrame],
     ) -> None:
         """tiles has, by rank, the chunks to compute from the factors of the ranks in sources."""
-        self._context, self._coalescer, self._sources = context, coalescer, sources
+        self._context, self._coalescer = context, coalescer
+        self._sources, self._frames = sources, frames
         self._own_tiles = tiles.get(context.rank, np.empty(0, np.int64))
         self._needed_strips = {
             rank: {s for chunk in chunks.tolist() for s in _list_strips(context.layout, chunk)}
@@ -77,47 +60,29 @@ class FactorFlow:
 
     def add_tasks(self) -> None:
         rank, coalescer = self._context.rank, self._coalescer
-        self._add_packing_tasks()
-        [own_index] = [index for index, ranks in enumerate(self._subgroups) if rank in ranks]
-        local_ranks = self._subgroups[own_index]
-        relayed_sources: dict[int, list[int]] = {relay: [] for relay in local_ranks}
-        for ranks in self._subgroups:
-            for index, source in enumerate(ranks):
-                relayed_sources[local_ranks[index % len(local_ranks)]].append(source)
-        # Each subgroup starts with its successor, so that none gets all first frames at once.
-        for ranks in self._subgroups[own_index + 1 :] + self._subgroups[:own_index]:
-            if names := self._list_parts([rank], ranks):
-                relay = ranks[local_ranks.index(rank) % len(ranks)]
-                coalescer.add_sender([FrameKey(Kind.FACTORS, 0, relay)], names)
-        for source in relayed_sources[rank]:
-            if source != rank:
-                self._add_receiver(source, self._list_parts([source], local_ranks))
-        for peer in local_ranks:
-            if peer == rank:
-                continue
-            self._add_receiver(peer, self._list_parts(relayed_sources[peer], [rank]))
-            if names := self._list_parts(relayed_sources[rank], [peer]):
-                coalescer.add_sender([FrameKey(Kind.FACTORS, 0, peer)], names)
+        if rank in self._sources:
+            for layer_index in sorted({strip.layer_index for strip in self._strips}):
+                self._add_packing_task(layer_index)
+        # At worst, one source has all samples, and each sample a quad of its own.
+        quad_count = self._context.trainer.job.global_batch_size
+        part_limit = compute_packed_limit(4 * quad_count * TILE_SIZE, 1)
+        frames = [(frame, names) for frame in self._frames if (names := self._list_parts(frame))]
+        for frame, names in frames:
+            if frame.receiver == rank:
+                key = FrameKey(Kind.FACTORS, frame.item, frame.sender)
+                coalescer.add_receiver(key, names, len(names) * part_limit)
+        for frame, names in frames:
+            if frame.sender == rank:
+                coalescer.add_sender([FrameKey(Kind.FACTORS, frame.item, frame.receiver)], names)
         if len(self._own_tiles):
             self._add_unpacking_task()
 
-    def _list_parts(self, sources: list[int], consumers: list[int]) -> list[tuple[int, _Strip]]:
-        strips = sorted(set().union(*(self._needed_strips[rank] for rank in consumers)))
-        return [(source, strip) for source in sources for strip in strips]
-
-    def _add_receiver(self, peer: int, names: list[tuple[int, _Strip]]) -> None:
-        if names:
-            # At worst, one source has all samples, and each sample a quad of its own.
-            quad_count = self._context.trainer.job.global_batch_size
-            limit = len(names) * compute_packed_limit(4 * quad_count * TILE_SIZE, 1)
-            self._coalescer.add_receiver(FrameKey(Kind.FACTORS, 0, peer), names, limit)
+    def _list_parts(self, frame: FactorFrame) -> list[tuple[int, _Strip]]:
+        strips = sorted(set().union(*(self._needed_strips[rank] for rank in frame.consumers)))
+        return [(source, strip) for source in frame.sources for strip in strips]
 
     def _get_checksum_key(self, source: int, strip: _Strip) -> int:
         return source * len(self._strips) + self._strip_indices[strip]
-
-    def _add_packing_tasks(self) -> None:
-        for layer_index in sorted({strip.layer_index for strip in self._strips}):
-            self._add_packing_task(layer_index)
 
     def _add_packing_task(self, layer_index: int) -> None:
         context, event = self._context, ("factors packed", layer_index)
@@ -196,6 +161,21 @@ class FactorFlow:
         self.gradients: GradientInputs = describe_tiles(
             context.layout, self._operands, first_panels
         )
+
+
+def create_group_flow(
+    context: RingContext, coalescer: FrameCoalescer, tiling: Tiling
+) -> FactorFlow:
+    """Return the flow of a computing worker inside its group."""
+    topology = Topology(context.plan.members)
+    group = topology.find_group(tiling.group_count, context.rank)
+    subgroups = list_subgroups(topology, tiling, group)
+    sources = [rank for ranks in subgroups for rank in ranks]
+    chunks = np.flatnonzero(tiling.positions != NO_TILE)
+    workers = topology.find_tile_workers(tiling.group_count, tiling.positions[chunks], group)
+    tiles = {rank: chunks[workers == rank] for rank in sources}
+    frames = list_factor_frames(subgroups, tiling.collects_factors, context.rank)
+    return FactorFlow(context, coalescer, sources, tiles, frames)
 
 
 def _list_strips(layout: Layout, chunk_index: int) -> list[_Strip]:

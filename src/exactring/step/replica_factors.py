@@ -7,30 +7,22 @@ checksum of the replicas' totals then compares two computations (journal/one-hos
 
 import numpy as np
 
+from exactring.collective.factor_routes import FactorFrame
 from exactring.collective.routes import Mask
 from exactring.step.context import RingContext
 from exactring.step.factor_flow import FactorFlow
 from exactring.step.frame_coalescer import FrameCoalescer
-from exactring.transport.frames import FrameKey, Kind
 
 
-class ReplicaFactorFlow(FactorFlow):
-    def __init__(self, context: RingContext, coalescer: FrameCoalescer, is_mirrored: Mask) -> None:
-        members, holders = context.plan.members, context.plan.holders
-        [self._source] = [rank for rank, member in enumerate(members) if member.computes]
-        tiles = {
-            rank: np.flatnonzero(is_mirrored & (holders == rank).any(axis=1))
-            for rank in range(len(members))
-            if rank != self._source
-        }
-        self._assign_tiles(context, coalescer, [self._source], tiles)
-
-    def add_tasks(self) -> None:
-        if self._context.rank == self._source:
-            self._add_packing_tasks()
-            for rank in self._needed_strips:
-                if names := self._list_parts(self._sources, [rank]):
-                    self._coalescer.add_sender([FrameKey(Kind.FACTORS, 0, rank)], names)
-        elif len(self._own_tiles):
-            self._add_receiver(self._source, self._list_parts(self._sources, [self._context.rank]))
-            self._add_unpacking_task()
+def create_replica_flow(
+    context: RingContext, coalescer: FrameCoalescer, is_mirrored: Mask
+) -> FactorFlow:
+    members, holders = context.plan.members, context.plan.holders
+    [source] = [rank for rank, member in enumerate(members) if member.computes]
+    tiles = {
+        rank: np.flatnonzero(is_mirrored & (holders == rank).any(axis=1))
+        for rank in range(len(members))
+        if rank != source
+    }
+    frames = [FactorFrame(source, rank, 0, [source], [rank]) for rank in tiles]
+    return FactorFlow(context, coalescer, [source], tiles, frames)

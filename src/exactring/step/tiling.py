@@ -22,6 +22,7 @@ from exactring.numerics.model.keep_probability import estimate_backward_share
 # Sizes are far apart, so that the choice rarely changes with the membership.
 GROUP_SIZES = (1, 2, 4, 8, 16, 36, 64)
 _MIN_RELAYED_GROUP_SIZE = 25  # of machines with one worker; a relay is one more hop
+_MIN_COLLECTING_GROUP_SIZE = 8  # collecting is one more hop too
 PACKED_SUM_BYTES = 2.1
 PACKED_FACTOR_BYTES = 0.65  # about half of the values are zero, and cost one bit of a mask
 
@@ -154,9 +155,9 @@ def _cut_tiles(
     if not layers:
         return Tiling(1, positions)
     layer_chunks = [_list_layer_chunks(layout, layer_index) for layer_index in reversed(layers)]
-    part_count = cluster.machine_count // group_count
-    if part_count == 1:
-        part_count = cluster.worker_count // cluster.machine_count
+    group_size = cluster.machine_count // group_count
+    machine_size = cluster.worker_count // cluster.machine_count
+    part_count = group_size if group_size > 1 else machine_size
     height = max(1, (math.isqrt(4 * sum(map(len, layer_chunks)) // part_count) + 1) // 2)
     for index, chunks in enumerate(layer_chunks):
         rows, columns = layout.chunk_table[chunks][:, [1, 3]].T // TILE_SIZE
@@ -167,11 +168,13 @@ def _cut_tiles(
     order = np.concatenate(layer_chunks)
     sizes = layout.chunk_value_counts[order]
     positions[order] = (sizes.cumsum() - (sizes + 1) // 2) * TILE_POSITION_COUNT // sizes.sum()
-    group_size = cluster.machine_count // group_count
-    has_relays = (
-        group_size >= _MIN_RELAYED_GROUP_SIZE and cluster.worker_count < 2 * cluster.machine_count
+    if machine_size == 1 and group_size >= _MIN_RELAYED_GROUP_SIZE:
+        return Tiling(group_count, positions, subgroup_size=math.isqrt(group_size))
+    # Each worker should be the sender for about one machine or more, or few would do all the TLS.
+    collects_factors = machine_size > 1 and group_size + 1 >= max(
+        machine_size, _MIN_COLLECTING_GROUP_SIZE
     )
-    return Tiling(group_count, positions, math.isqrt(group_size) if has_relays else 1)
+    return Tiling(group_count, positions, collects_factors=collects_factors)
 
 
 def _count_factor_columns(layout: Layout, chunks: Int64Array, parts: Int64Array) -> int:
@@ -230,8 +233,8 @@ def _estimate_costs(
         product_count -= int(sizes.sum()) * row_count / cluster.worker_count
         time_ns += product_count * _PRODUCT_NS / cluster.thread_count + _EXCHANGE_NS
         # The workers of a machine send their frames in parallel, but share its network stack.
-        frame_ns = _REMOTE_FRAME_NS * (machine_size + 1) / 2
+        frame_ns = _REMOTE_FRAME_NS * (1 if tiling.collects_factors else (machine_size + 1) / 2)
         frame_ns = 2 * _LOCAL_FRAME_NS if cluster.is_one_host else frame_ns
         time_ns += (subgroup_count + tiling.subgroup_size - 2) * frame_ns
-        time_ns += (machine_size - 1) * _LOCAL_FRAME_NS
+        time_ns += (machine_size - 1) * _LOCAL_FRAME_NS * (1 + tiling.collects_factors)
     return TilingCost(tiling, time_ns, *totals.tolist()), layer_times
