@@ -5,6 +5,7 @@ combinations of failures lose a chunk (journal/sharded-state.md).
 """
 
 import heapq
+import itertools
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 
@@ -212,29 +213,36 @@ def _split_by_kind(layout: Layout, chunks: Collection[int]) -> tuple[list[int], 
 def _balance_chunks(sizes: list[int], scores: Scores, bins: Sequence[int]) -> dict[int, int]:
     """Give each chunk its best-scoring bin that is below the mean load, else the emptiest bin.
 
-    A bin's load exceeds the mean by less than one chunk. Small chunks go first, so that the last
-    chunk of a bin is its largest, and a placement that this function made stays as it is.
+    A bin's load exceeds the mean by less than one chunk. Chunks go in order of descending size,
+    so the small ones fill the gaps, and a placement that this function made stays as it is.
     """
     capacity = sum(sizes[chunk] for chunk in scores) / len(bins)
     loads = dict.fromkeys(bins, 0)
     placed: dict[int, int] = {}
-    unplaced = sorted(scores, key=sizes.__getitem__)
-    for score in sorted({value for item in scores.values() for value in item.values()})[::-1]:
-        for chunk in unplaced:
-            options = [
-                item
-                for item, value in scores[chunk].items()
-                if value == score and loads[item] < capacity
-            ]
-            if options:
-                placed[chunk] = min(options, key=loads.__getitem__)
-                loads[placed[chunk]] += sizes[chunk]
-        unplaced = [chunk for chunk in unplaced if chunk not in placed]
     # With fewer chunks than bins, ties go to evenly spaced bins, whose groups overlap the least.
     spaced = {index * len(bins) // len(scores) for index in range(len(scores))}
-    heap = sorted((loads[item], index not in spaced, index) for index, item in enumerate(bins))
-    for chunk in sorted(unplaced, key=lambda chunk: -sizes[chunk]):
-        load, is_between, index = heap[0]
-        placed[chunk] = bins[index]
-        heapq.heapreplace(heap, (load + sizes[chunk], is_between, index))
+    heap = sorted((0, index not in spaced, index) for index in range(len(bins)))
+
+    def find_emptiest_bin() -> int:
+        while (load := loads[bins[heap[0][2]]]) != heap[0][0]:  # loads only grow
+            heapq.heapreplace(heap, (load, *heap[0][1:]))
+        return bins[heap[0][2]]
+
+    by_size = sorted(scores, key=sizes.__getitem__, reverse=True)
+    for size, group in itertools.groupby(by_size, key=sizes.__getitem__):
+        chunks = list(group)
+        for score in sorted({value for c in chunks for value in scores[c].values()}, reverse=True):
+            for chunk in chunks:
+                options = [
+                    item
+                    for item, value in scores[chunk].items()
+                    if value == score and loads[item] < capacity
+                ]
+                if options:
+                    placed[chunk] = min(options, key=loads.__getitem__)
+                    loads[placed[chunk]] += size
+            chunks = [chunk for chunk in chunks if chunk not in placed]
+        for chunk in chunks:
+            placed[chunk] = find_emptiest_bin()
+            loads[placed[chunk]] += size
     return placed
