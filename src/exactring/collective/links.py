@@ -124,7 +124,7 @@ class Links:
         while self._incoming:
             incoming = self._incoming.pop()
             if may_keep and not incoming.is_broken:
-                self._endpoint.keep_incoming_link(incoming.connection, incoming.discard_frames)
+                self._endpoint.idle_incoming.add_link(incoming.connection, incoming.discard_frames)
             else:
                 incoming.connection.close()
         for link_id in self._outgoing.keys() - self._released_ids:

@@ -20,11 +20,13 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from exactring.transport.connection import Connection
+from exactring.transport.idle_links import IdleLinks
 from exactring.transport.sockets import check_peer_user, choose_address_family, create_listener
 
 _MAGIC = b"EXRING\x00\x02"  # ends with the format version
 _HELLO = struct.Struct("<8sB8sQI")  # magic, purpose, run digest, generation, link id
 _REQUEST, _REMOTE_LINK, _LOCAL_LINK, _REOPENED_LINK = range(4)
+_HELLO_FRAME_BYTES = 8 + _HELLO.size  # with its length
 _KEEP_TLS, _DROP_TLS = b"\x00", b"\x01"
 _HANDSHAKE_TIMEOUT_S = 30.0
 _IDLE_LINK_TIMEOUT_S = 120.0
@@ -132,7 +134,7 @@ class Endpoint:
         self._is_closed = False
         self._handshakes: dict[Connection, None] = {}  # oldest first
         self._requests: set[Connection] = set()
-        self._idle_incoming: set[Connection] = set()
+        self.idle_incoming = IdleLinks(_HELLO_FRAME_BYTES, _IDLE_LINK_TIMEOUT_S, self._reopen_link)
         self._idle_outgoing: dict[tuple[str, int], list[Connection]] = {}  # by peer address
         self._unclaimed_links: dict[GenerationKey, dict[int, Connection]] = {}
         self._link_handlers: dict[GenerationKey, Callable[[int, Connection], None]] = {}
@@ -172,28 +174,17 @@ class Endpoint:
             for connection in connections:
                 connection.close()
 
-    def keep_incoming_link(self, connection: Connection, drain: Callable[[], None]) -> None:
-        """Wait in the background for the dialer to reopen the link.
-
-        drain reads up to and including the goodbye frame, or raises OSError or ValueError.
-        """
-        with self._lock:
-            self._idle_incoming.add(connection)
-        arguments = connection, drain
-        threading.Thread(
-            target=self._serve_idle_link, args=arguments, name="idle-link", daemon=True
-        ).start()
-
     def close(self) -> None:
         with self._lock:
             self._is_closed = True
-            connections = [*self._handshakes, *self._requests, *self._idle_incoming]
+            connections = [*self._handshakes, *self._requests]
             while self._unclaimed_links:
                 connections += self._unclaimed_links.popitem()[1].values()
         with contextlib.suppress(OSError):
             self._listener.shutdown(socket.SHUT_RDWR)
         self._thread.join()
         self._listener.close()
+        self.idle_incoming.close()
         self.close_outgoing_links()
         for connection in connections:
             connection.close()
@@ -238,26 +229,17 @@ class Endpoint:
             connection.start_tls(self.tls.server, None)
         else:
             check_peer_user(connection.socket)
-        return self._answer_hello(connection, (_REQUEST, _REMOTE_LINK, _LOCAL_LINK))
+        hello = bytes(connection.receive_frame(_HELLO.size))
+        return self._answer_hello(connection, hello, (_REQUEST, _REMOTE_LINK, _LOCAL_LINK))
 
-    def _serve_idle_link(self, connection: Connection, drain: Callable[[], None]) -> None:
-        try:
-            connection.socket.settimeout(_IDLE_LINK_TIMEOUT_S)
-            drain()
-            _, key, link_id = self._answer_hello(connection, (_REOPENED_LINK,))
-        except (OSError, ValueError, struct.error) as error:
-            _logger.debug("an idle link ended: %s", error)
-            connection.close()
-            return
-        finally:
-            with self._lock:
-                self._idle_incoming.discard(connection)
+    def _reopen_link(self, connection: Connection, frame: bytes) -> None:
+        connection.socket.settimeout(_HANDSHAKE_TIMEOUT_S)
+        _, key, link_id = self._answer_hello(connection, frame[-_HELLO.size :], (_REOPENED_LINK,))
         self._deliver_link(key, link_id, connection)
 
     def _answer_hello(
-        self, connection: Connection, purposes: tuple[int, ...]
+        self, connection: Connection, hello: bytes, purposes: tuple[int, ...]
     ) -> tuple[int, GenerationKey, int]:
-        hello = connection.receive_frame(_HELLO.size)
         magic, purpose, run_digest, generation, link_id = _HELLO.unpack(hello)
         if magic != _MAGIC or purpose not in purposes:
             raise ValueError(f"magic {magic!r} is unknown, or purpose {purpose} not in {purposes}")

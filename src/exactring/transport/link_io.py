@@ -68,11 +68,10 @@ class IncomingLink:
         self._has_goodbye = self._is_discarding = False
         self.is_broken = False  # the position of the next frame is unknown
 
-    def discard_frames(self) -> None:
-        """Read from the now blocking socket up to the goodbye, and deliver nothing."""
+    def discard_frames(self) -> bool:
+        """Read as read_frames does, but deliver nothing. Return whether the goodbye has arrived."""
         self._is_discarding = True
-        while not self._has_goodbye:
-            self.read_frames()
+        return self._has_goodbye or not self.read_frames()
 
     def read_frames(self) -> bool:
         """Read the rest of a frame, or what has arrived. Return false after the peer's goodbye."""
