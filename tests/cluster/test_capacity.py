@@ -2,9 +2,16 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace as replace_fields
 
-from exactring.cluster.capacity import Hardware, count_touched_embeddings, estimate_capacity
+from exactring.cluster.capacity import (
+    Hardware,
+    count_touched_embeddings,
+    estimate_capacity,
+    find_cheapest_hardware,
+)
 from exactring.data.source import open_source
+from exactring.errors import InputError
 from exactring.job.layout import Layout
 from tests.support.jobs import build_job
 
@@ -63,3 +70,17 @@ def test_touched_rows_match_the_synthetic_source(sample_count):
     row_count, value_count = count_touched_embeddings(job, sample_count)
     assert row_count == pytest.approx(expected_count, 0.1)
     assert value_count == pytest.approx(16 * row_count)
+
+
+def test_the_cheapest_layout_meets_its_deadline_and_a_later_one_costs_less():
+    job = replace_fields(DENSE_JOB, steps=10_000)
+    network = replace(HARDWARE, bandwidth_bytes_per_s=250e6, latency_s=1e-3)
+    costs = []
+    for deadline_hours in (1.5, 4, 100):
+        hardware = find_cheapest_hardware(job, Layout(job), network, deadline_hours)
+        capacity = estimate_capacity(job, Layout(job), hardware)
+        assert capacity.predicted_job_hours <= deadline_hours
+        costs.append(capacity.predicted_core_hours)
+    assert costs[0] > costs[1] > costs[2]
+    with pytest.raises(InputError, match=r"deadline = 0\.01 hours; the fastest takes"):
+        find_cheapest_hardware(job, Layout(job), network, 0.01)

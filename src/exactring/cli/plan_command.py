@@ -37,11 +37,24 @@ def run_plan(
         float | None,
         Option("--gigaops", help="Int8 GOP/s of one core; by default 560, for AVX-512 VNNI."),
     ] = None,
+    deadline_hours: Annotated[
+        float | None,
+        Option(
+            "--deadline",
+            metavar="HOURS",
+            help="Choose --workers, --threads and --machines: the fewest core-hours within it.",
+        ),
+    ] = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Validate a job, and estimate its memory, disk, traffic and step time."""
     from exactring.audit.run_settings import load_job_or_bundle
-    from exactring.cluster.capacity import DEFAULT_GIGAOPS_PER_CORE, Hardware, estimate_capacity
+    from exactring.cluster.capacity import (
+        DEFAULT_GIGAOPS_PER_CORE,
+        Hardware,
+        estimate_capacity,
+        find_cheapest_hardware,
+    )
     from exactring.job.layout import Layout
     from exactring.job.spec import hash_job
     from exactring.numerics.model.bounds import prove_bounds
@@ -59,6 +72,8 @@ def run_plan(
         latency_s=latency_ms / 1e3,
         gigaops_per_core=DEFAULT_GIGAOPS_PER_CORE if gigaops_per_core is None else gigaops_per_core,
     )
+    if deadline_hours is not None:
+        hardware = find_cheapest_hardware(job, layout, hardware, deadline_hours)
     tightest_accumulator = min(headroom_bits, key=headroom_bits.__getitem__)
     result = {
         "job_hash": hash_job(job),
@@ -68,7 +83,8 @@ def run_plan(
         "chunk_count": layout.chunk_count,
         "overflow_headroom_bits": headroom_bits[tightest_accumulator],
         "tightest_accumulator": tightest_accumulator,
-        "worker_count": worker_count,
+        "worker_count": hardware.worker_count,
+        "thread_count": hardware.thread_count,
         "machine_count": hardware.machine_count,
         **msgspec.structs.asdict(estimate_capacity(job, layout, hardware)),
     }
