@@ -39,8 +39,19 @@ def trigger_failpoint(scenario, name, action="kill"):
     ids=["flat", "nested", "ring", "direct"],
 )
 def test_worker_is_killed_at_each_hop(create_train_run, options, failpoint):
+    kill_at_each_hop(create_train_run(), options, failpoint)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("failpoint", ["ring.factors", "ring.reduce"])
+def test_worker_is_killed_at_each_hop_of_a_factor_exchange(create_train_run, failpoint):
+    """With so few samples for such wide layers, the workers exchange factors."""
+    run = create_train_run(Workload(hidden_sizes=(1030, 770)))
+    kill_at_each_hop(run, ("--machines", 2), failpoint)
+
+
+def kill_at_each_hop(run, options, failpoint):
     """A worker meets each segment at another hop, so its n-th hit in a step selects the hop."""
-    run = create_train_run()
     run.start(4, *options)
     # Which workers of a machine hold replicas is up to the placement.
     name = f"{failpoint}@{'machine-1' if failpoint == 'ring.replicate' else VICTIM}"

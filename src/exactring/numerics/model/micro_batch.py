@@ -19,6 +19,7 @@ from exactring.numerics.model.level_tables import SUM_COUNT_PER_COLUMN
 from exactring.numerics.model.network import Network, find_block_starts
 from exactring.numerics.model.row_blocks import LayerRun, Workspaces, run_blocks
 from exactring.numerics.model.statistics import get_statistic_count
+from exactring.numerics.model.tile_operands import allocate_operands
 
 _NO_ACTIVATIONS = np.empty((0, 0, 0), np.uint8)
 _NO_TARGETS = np.empty(0, np.uint8), np.empty(0, np.int32)  # labels and sample weights
@@ -139,21 +140,8 @@ class MicroBatch:
             )
 
     def _allocate_operands(self, quad_count: int) -> None:
-        layer_count = len(self._network.layers)
-        quad_count += quad_count and 1 - quad_count % 2  # odd, so the panels use all cache sets
-        self.operands = weight_gradients.PackedOperands._make(
-            allocate_arrays(
-                [
-                    ((self._unit_count // PANEL_WIDTH, quad_count, PANEL_WIDTH), np.int32),
-                    ((self._input_count // PANEL_WIDTH, quad_count, PANEL_WIDTH), np.int32),
-                    ((layer_count, quad_count), np.int8),
-                    ((layer_count,), np.int64),
-                    ((layer_count, quad_count, weight_gradients.SEGMENT_FIELD_COUNT), np.int64),
-                    ((layer_count, quad_count, weight_gradients.PASS_FIELD_COUNT), np.int64),
-                    ((layer_count,), np.int64),
-                ]
-            )
-        )
+        counts = self._unit_count, self._input_count, quad_count
+        self.operands = allocate_operands(self._layout, *counts)
         self._chunks = weight_gradients.describe_chunks(self._layout, self._network, self.operands)
 
     def _allocate_workspaces(self, count: int, row_count: int) -> None:

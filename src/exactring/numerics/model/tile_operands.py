@@ -1,4 +1,4 @@
-"""Operands of the gradient GEMM that were assembled from several workers' samples."""
+"""The buffers of the gradient GEMM's operands, for one worker's samples or for a group's."""
 
 from collections.abc import Mapping, Sequence
 
