@@ -1,6 +1,7 @@
 """What a dataset discloses, and what it notices about its own rows and later ones."""
 
 import hashlib
+import json
 import random
 
 import pyarrow as pa
@@ -9,6 +10,7 @@ import pytest
 from exactring import api
 from exactring.errors import InputError
 from exactring.ingest.key_hashes import hash_keys
+from exactring.ingest.options import ColumnFilter
 from exactring.ingest.tables.text import build_text_array
 from tests.support.commands import run_command
 from tests.support.tables import build_loan_columns, format_csv
@@ -60,6 +62,44 @@ def test_label_that_prepare_never_saw_is_refused(preparer):
     assert preparer.encode_inputs(path, allow_unknown=["default"]).labels.tolist() == [0, 0]
     with pytest.raises(InputError, match="never saw"):
         preparer.prepare_inputs(path, preprocessing=source)
+
+
+@pytest.mark.parametrize("format_version", [1, 2])
+def test_key_is_found_at_another_scale_or_time_unit(preparer, format_version):
+    text = "tier,hour,default\n" + "2.50,09:30:00.000,0\n3.00,10:00:00.500,1\n" * 2
+    preparer.prepare_text(text, categorical=["tier"], format_version=format_version)
+    rows = pa.table({"tier": [2.5, 3, 4.5, None], "hour": ["09:30:00", "10:00:00.5", "x", None]})
+    assert preparer.encode_inputs(rows, False).categories.tolist() == [
+        [2, 2],
+        [3, 3],
+        [1, 1],
+        [0, 0],
+    ]
+
+
+def test_lineage_has_the_files_and_options_but_no_excluded_value(preparer):
+    path = preparer.write_file(format_csv(TRAINING))
+    filters = [ColumnFilter(column="city", values=["New York"])]
+    result = preparer.prepare_inputs(
+        [path, pa.table(HOLDOUT)], ignore=["rate"], excluded_filters=filters
+    )
+    lineage = json.loads(text := (preparer.output / "lineage.json").read_text())
+    content = path.read_bytes()
+    assert lineage["sources"] == [
+        {
+            "name": str(path),
+            "byte_count": len(content),
+            "sha256": hashlib.sha256(content).hexdigest(),
+        },
+        {"name": "table 2", "row_count": 200},
+    ]
+    assert (lineage["dataset_hash"], lineage["options"]["ignore"]) == (
+        result.dataset_hash,
+        ["rate"],
+    )
+    assert "New York" not in text
+    preparer.prepare_inputs(path, format_version=1)
+    assert [item.name for item in preparer.output.glob("*.json")] == ["manifest.json"]
 
 
 def test_key_hashes_equal_the_specification():

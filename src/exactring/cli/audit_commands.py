@@ -78,7 +78,7 @@ def run_replay(
     run_directory: options.RunDirectoryOption,
     dataset: options.DatasetOption = None,
     worker_count: options.WorkersOption = 1,
-    thread_count: options.ThreadsOption = 1,
+    thread_count: options.HostThreadsOption = None,
     from_step: Annotated[
         int, Option("--from-step", min=0, help="Start from this checkpoint of the bundle.")
     ] = 0,

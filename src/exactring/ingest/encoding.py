@@ -6,10 +6,13 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from exactring.data.batches import allocate_batch
 from exactring.data.manifest import (
+    OTHER_CATEGORY,
     RESERVED_CATEGORY_COUNT,
     CategoricalColumn,
     ColumnKind,
@@ -27,14 +30,14 @@ from exactring.ingest.fitting.vocabulary import Vocabularies
 from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.options import Dialect
 from exactring.ingest.parallel import OrderedPool
-from exactring.ingest.tables.chunk import Chunk
+from exactring.ingest.tables.chunk import Chunk, Column
 from exactring.ingest.tables.dates import STRPTIME_EARLIEST_YEAR
 from exactring.ingest.tables.lines import split_lines
 from exactring.ingest.tables.reader import TableReader
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Inputs, Warn, list_sources
 from exactring.ingest.tables.targets import parse_labels, parse_weights
-from exactring.ingest.tables.text import build_text_array
+from exactring.ingest.tables.text import DEFAULT_MISSING_VALUES, build_text_array, parse_texts
 from exactring.ingest.unknown_values import UnknownValues
 from exactring.job.arrays import Batch
 
@@ -45,7 +48,7 @@ class Encoder:
     """Applies preprocessing. Thread-safe.
 
     vocabularies has the keys of each categorical column, or their hashes if are_hashed is true.
-    unknown_values, if given, counts all encoded rows.
+    unknown_values, given for rows that are not those of the vocabularies, counts them.
     """
 
     def __init__(
@@ -59,6 +62,9 @@ class Encoder:
         self._vocabularies, self._unknown_values = Vocabularies(vocabularies), unknown_values
         names = [column.name for column in preprocessing.categorical_columns]
         self._hashed_names = build_text_array(names) if are_hashed else None
+        self._aliases = (
+            None if are_hashed or unknown_values is None else _build_aliases(vocabularies)
+        )
 
     def encode_features(self, features: Features) -> Batch:
         """Return the records of features, with label 0 and weight 1."""
@@ -70,9 +76,31 @@ class Encoder:
             names = self._hashed_names.take(features.key_columns)
             features = features._replace(keys=hash_keys(names, features.keys))
         self._vocabularies.write_categories(features, batch.categories)
+        if self._aliases is not None:
+            aliased = np.empty_like(batch.categories)
+            self._aliases.write_categories(
+                features._replace(keys=_canonicalize_keys(features.keys)), aliased
+            )
+            np.copyto(batch.categories, aliased, where=batch.categories == OTHER_CATEGORY)
         if self._unknown_values is not None:
             self._unknown_values.add_rows(features.values, batch.categories)
         return batch
+
+
+def _build_aliases(vocabularies: Sequence[pa.Array]) -> Vocabularies | None:
+    """Format 1 keeps a key's scale and time unit. With these, a new row's 2.5 finds its 2.50."""
+    aliases = [
+        _canonicalize_keys(keys)
+        if pc.match_substring_regex(keys, r"^-?\d.*[.:]").true_count
+        else keys[:0]
+        for keys in vocabularies
+    ]
+    return Vocabularies(aliases) if any(map(len, aliases)) else None
+
+
+def _canonicalize_keys(keys: pa.Array) -> pa.Array:
+    rules = ValueRules(literal_values=DEFAULT_MISSING_VALUES, canonical_form=2)
+    return parse_texts(Column("", "", keys, rules)).fill_null("")
 
 
 def load_encoder(

@@ -31,6 +31,7 @@ from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.reuse import StoredFeatures
 from exactring.ingest.fitting.schema import Schema
 from exactring.ingest.fitting.writer import DatasetWriter
+from exactring.ingest.lineage import LINEAGE_NAME, LineageRecorder
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import CellError
@@ -75,6 +76,7 @@ def prepare_dataset(
         stage_dataset(parse_path(output_directory)) as directory,
         tempfile.TemporaryDirectory(dir=directory) as spill_directory,
         OrderedPool(worker_count) as pool,
+        LineageRecorder(sources if format_version > 1 else ()) as recorder,
     ):
         names = None if stored is None else stored.preprocessing.list_feature_names()
         notation = None if stored is None else stored.notation
@@ -83,6 +85,11 @@ def prepare_dataset(
         )
         schema = Schema(data, None if stored is None else get_feature_kinds(stored.preprocessing))
         manifest = _write_dataset(data, schema, stored, directory, Path(spill_directory))
+        if format_version > 1:
+            lineage = recorder.encode_lineage(
+                hash_manifest(manifest), options, dialect or Dialect()
+            )
+            write_durably(directory / LINEAGE_NAME, lineage)
     return PrepareResult(
         hash_manifest(manifest), manifest, tuple(sorted(warnings)), schema.spellings
     )

@@ -109,21 +109,15 @@ class PrepareInput:
 
 def _remove_outer_partitions(sources: Sequence[Source], required: Sequence[str]) -> list[Source]:
     """Format 1 has no column for a directory like month=2024-03 that contains the whole input."""
-    first = sources[0].partition_values if sources else {}
-    constant_names = {
-        name
-        for name, value in first.items()
-        if normalize_name(name) not in map(normalize_name, required)
-        and all(
-            name in s.outer_partition_names and s.partition_values[name] == value for s in sources
-        )
-    }
-    return [
-        replace(
-            s,
-            partition_values={
-                n: v for n, v in s.partition_values.items() if n not in constant_names
-            },
-        )
-        for s in sources
-    ]
+    names = set(sources[0].outer_partition_names) if sources else set()
+    names -= {name for name in names if normalize_name(name) in map(normalize_name, required)}
+    for source in sources:
+        values, first = source.partition_values, sources[0].partition_values
+        names = {
+            name for name in names & source.outer_partition_names if values[name] == first[name]
+        }
+    kept_values = (
+        {name: text for name, text in item.partition_values.items() if name not in names}
+        for item in sources
+    )
+    return [replace(item, partition_values=next(kept_values)) for item in sources]
