@@ -42,9 +42,12 @@ def test_harmless_quote_is_read(preparer, cell):
     assert preparer.prepare_text(build_employer_text({7: cell}, ",")).manifest.record_count == 40
 
 
-@pytest.mark.parametrize("footer", ["Total,590500,", "Grand Total,590500,\n,,", '"Summe:",5,'])
+@pytest.mark.parametrize(
+    "footer",
+    ["Total,590500,", "Grand Total,590500,\n,,", '"Summe:",5,', ",210,", "Source: core banking,,"],
+)
 def test_footer_is_refused_unless_it_is_excluded(preparer, footer):
-    body = "status,x,grade\n" + "Bad,1,A\nGood,2,B\n" * 10
+    body = "status,x,grade\n" + "".join(f"{['Bad', 'Good'][n % 2]},{n},A\n" for n in range(1, 21))
     options = {"label": "status", "positive_labels": ["Bad"]}
     with pytest.raises(InputError, match=r"line 22 .* footer"):
         preparer.prepare_text(body + footer, **options)

@@ -171,7 +171,7 @@ def encode_inputs(
     )
 
     def encode_chunk(chunk: Chunk) -> Batch:
-        chunk.refuse_total()
+        chunk.refuse_footer()
         batch = encoder.encode_features(parser.parse_chunk(chunk))
         for name in label:
             column = chunk.get_column(name, rules)

@@ -49,6 +49,7 @@ class UnknownValues:
         ranges = [_get_known_range(column) for column in preprocessing.numeric_columns]
         self._ranges = np.array(ranges, np.float32).reshape(-1, 2)
         self._counts = np.zeros((2, len(self._columns)), np.int64)  # unknown, and not missing
+        self._row_count = 0
         self._lock = threading.Lock()
 
     def add_rows(self, values: Float32Array, categories: Int32Array) -> None:
@@ -63,11 +64,14 @@ class UnknownValues:
         counts = [np.count_nonzero(row) for mask in masks for row in mask]
         with self._lock:
             self._counts += np.reshape(counts, (2, -1))
+            self._row_count += len(categories)
 
     def check_counts(self, warn: Warn) -> None:
         """Report each column's count, and raise InputError for those far above training's."""
         problems = []
         for column, (count, total) in zip(self._columns, self._counts.T.tolist(), strict=True):
+            if total == 0 and self._row_count >= _MIN_REFUSED_COUNT:
+                warn(f"column {column.name!r}: all {self._row_count} values are missing")
             if count == 0:
                 continue
             state = (

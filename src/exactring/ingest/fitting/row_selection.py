@@ -37,7 +37,7 @@ class RowSelector:
                 is_match = matcher.match_rows(chunk.get_column(name, self._rules).take_rows(rows))
                 is_included[rows[is_match]] = False
             chunk = chunk.take_rows(np.flatnonzero(is_included))
-        chunk.refuse_total()
+        chunk.refuse_footer()
         return IncludedRows(chunk, is_included)
 
     def describe_misses(self) -> list[str]:

@@ -69,7 +69,7 @@ class Chunk:
     table: pa.Table  # the requested columns, under their normalized names
     describe_row: Callable[[int], str]  # locates a row of table
     separator: str | None = None  # of a CSV file
-    total_word: str | None = None  # shows that the last row of table is a total, not a record
+    footer_evidence: str | None = None  # why the last row of table is not a record
     notation: Notation = field(default_factory=Notation)
     first_index: int = 0  # the global index of the first row of table
     rows: Int64Array | None = None  # the rows of table that belong to the chunk, or None for all
@@ -93,12 +93,12 @@ class Chunk:
             return column
         return column.take_rows((np.arange(len(names))[:, None] * row_count + self.rows).ravel())
 
-    def refuse_total(self) -> None:
-        """Raise InputError if the chunk includes a row of totals."""
+    def refuse_footer(self) -> None:
+        """Raise InputError if the chunk includes a footer, such as a row of totals."""
         row = self.table.num_rows - 1
-        if self.total_word is not None and (self.rows is None or row in self.rows[-1:]):
+        if self.footer_evidence is not None and (self.rows is None or row in self.rows[-1:]):
             raise InputError(
-                f"{self.describe_row(row)} starts with {self.total_word!r}, so it is a footer and "
+                f"{self.describe_row(row)} {self.footer_evidence}, so it is a footer and "
                 "not a record; remove the line"
             )
 

@@ -24,7 +24,7 @@ from exactring.ingest.tables.csv_header import (
     find_header,
     iterate_records,
 )
-from exactring.ingest.tables.csv_rows import check_quotes, find_total
+from exactring.ingest.tables.csv_rows import check_quotes, find_footer
 from exactring.ingest.tables.lines import is_utf8
 from exactring.ingest.tables.request import ReadRequest, Selection
 from exactring.ingest.tables.sources import Source
@@ -84,7 +84,7 @@ class _BlockParser:
             table,
             lambda row: self._describe_row(block, int(kept_rows[row])),
             separator,
-            find_total(block, separator) if block.is_last else None,
+            find_footer(block, separator, table) if block.is_last else None,
         )
 
     def _read_table(self, block: Block) -> pa.Table:

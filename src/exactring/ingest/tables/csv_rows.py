@@ -1,8 +1,10 @@
-"""Refusing CSV text that parses, but not into the rows of the table: bad quotes and totals."""
+"""Refusing CSV text that parses, but not into the rows of the table: bad quotes and footers."""
 
+import math
 import re
 
 import numpy as np
+import pyarrow as pa
 
 from exactring.errors import InputError
 from exactring.ingest.tables.csv_blocks import Block
@@ -10,10 +12,12 @@ from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel
 
 _TOTAL_PATTERN = re.compile(
-    r"(.{1,40} )?(sub-?|grand ?)?totals?( \w+)?:?|(sum|summe|gesamt\w*|totaal|totale|average"
-    r"|count|trailer|end of \w+|合计|合計|総計|итого):?",
+    r"(.{1,40} )?(sub-?|grand ?)?totals?( \w+)?:?"
+    r"|(sum|summe|gesamt\w*|totaal|totale|trailer|end of \w+|合计|合計|総計|итого):?",
     re.IGNORECASE,
 )
+_NOTE_PATTERN = re.compile(r"\S+( \S+){3,}|.*\d (rows|records)\b.*|\w[\w ]*: .+")
+_MIN_SUMMED_COUNT = 5
 _QUOTE, _BACKSLASH, _LINE_FEED, _CARRIAGE_RETURN, _SPACE = b'"\\\n\r '
 _ESCAPED, _UNCLOSED, _MULTI_LINE = range(3)
 _FOOTER_BYTES = 1 << 16
@@ -104,17 +108,39 @@ def _spans_records(content: Bytes, span: Int64Array, separator: str, field_count
     )
 
 
-def find_total(block: Block, separator: str) -> str | None:
-    """Return the word that marks the last record of a file as a total, if there is one.
+def find_footer(block: Block, separator: str, table: pa.Table) -> str | None:
+    """Return why the last row of a file is not a record, or None. table has the rows of block.
 
-    A category is not a total: the word must be the first value of a record that has no other
-    text, and must not begin another line.
+    A category is not a footer: its text must be the row's only one, and be in no earlier line.
     """
     tail = block.content[-_FOOTER_BYTES:].tobytes().decode(errors="replace")
     *others, last = tail.rstrip(f'\r\n\t "{separator}').splitlines() or [""]
     cells = [cell for text in last.split(separator) if (cell := text.strip('" \t'))]
-    if not cells or not _TOTAL_PATTERN.fullmatch(cells[0]):
+    if not cells or table.num_rows < 2 or any(map(_has_word, cells[1:])):
         return None
-    has_other_text = any(re.search(r"[^\W\d_]{2}|^[^\W\d_]$", cell) for cell in cells[1:])
-    is_repeated = any(cells[0] in line.replace('"', "").split(separator) for line in others)
-    return None if has_other_text or is_repeated else cells[0]
+    is_note = len(cells) == 1 and table.num_columns > 1 and _NOTE_PATTERN.fullmatch(cells[0])
+    if is_note or _TOTAL_PATTERN.fullmatch(cells[0]):
+        is_repeated = any(cells[0] in line.replace('"', "").split(separator) for line in others)
+        return None if is_repeated else f"starts with {cells[0][:80]!r}"
+    is_sparse = 3 * len(cells) <= 2 * (others[-1].count(separator) + 1 if others else 0)
+    if is_sparse and not _has_word(cells[0]):
+        for name, texts in zip(table.column_names, table.columns, strict=True):
+            if _ends_with_sum(texts):
+                return f"has the sum of column {name!r}"
+    return None
+
+
+def _has_word(text: str) -> bool:
+    return bool(re.search(r"[^\W\d_]{2}|^[^\W\d_]$", text))
+
+
+def _ends_with_sum(texts: pa.ChunkedArray) -> bool:
+    if not texts[-1].is_valid:
+        return False
+    try:
+        values = texts.drop_null().cast(pa.float64()).to_numpy()
+    except pa.ArrowInvalid:
+        return False
+    # Few distinct values, such as counts, could add up to the last one by chance.
+    is_sum = math.isclose(values[-1], sum(values[:-1].tolist()), rel_tol=1e-9)
+    return is_sum and 0 < values[-1] < math.inf and len(np.unique(values)) > _MIN_SUMMED_COUNT

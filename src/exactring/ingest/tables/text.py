@@ -172,8 +172,11 @@ def convert_typed_dates(cells: pa.Array) -> NDArray[np.float64]:
 
 
 def _format_dates(values: pa.Array, rules: ValueRules) -> pa.Array:
-    if rules.canonical_form and pa.types.is_timestamp(values.type):
-        values = values.cast(pa.timestamp(values.type.unit))  # UTC needs no time zone database
+    if pa.types.is_timestamp(values.type) and values.type.tz is not None:
+        # The text is in UTC, whatever zone the writer displayed. Format 1 keeps the suffix Z.
+        values = values.cast(
+            pa.timestamp(values.type.unit, None if rules.canonical_form else "UTC")
+        )
     seconds = convert_typed_dates(values)
     is_infinite = np.isinf(seconds)
     texts = pc.if_else(is_infinite, None, values).cast(pa.large_string())
