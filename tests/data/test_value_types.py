@@ -160,6 +160,9 @@ def prepare_column(preparer, cells, separator=",", other=None, **options):
         (["pending"] * 2000, ["1", "2", "3"], "'pending', which is not a number"),
         (["open"] * 2000, ["2024-01-01", "2024-01-02"], "'open', which is not a date"),
         ([f"{n}xx" for n in range(100, 900)], ["100xx"], "text"),
+        ([f"THB {n:,}" for n in range(1000, 1020)], ["THB -5.00"], "which is not a number"),
+        ([f"{n}.25x" for n in range(20)], ["1.50x"], "which is not a number"),
+        ([f"Branch {n}" for n in range(20)], ["Branch 0"], "text"),
         ([f"{n}k" for n in range(20)], ["1.5M", "7"], "which is not a number"),
     ],
 )
@@ -241,6 +244,8 @@ def test_month_and_quarter_are_dates(preparer, text):
             "2018-W05",
             "2018年1月1日",
             "04.2018",
+            "04/18",
+            "2018_04",
         ),
         *("Mon, 01 Jan 2018 09:30:00 GMT", "Mon Jan 01 00:00:00 UTC 2018", "2018-01-01-09.30.00"),
     ],

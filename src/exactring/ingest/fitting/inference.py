@@ -34,7 +34,12 @@ _PLAIN_PATTERNS = {
     "fraction": r"-?\d*[.,]\d+",
 }
 _PLAIN_NUMBER = r"-?\d+(?:\.\d{1,3})?|-?(?:\d|\d{3,})\.\d+"  # 10.2020 may be a month
-_QUANTITY = rf"{_NUMBER}(?P<unit>[^\d]{{1,12}})"
+_QUANTITIES = (
+    rf"{_NUMBER}(?P<unit>[^\d]{{1,12}})",
+    # Before a plain integer, a word makes a code, like "Branch 12".
+    r'(?P<unit>[^\d]{1,8})\d+(?:(?:[.,]\d{3})+(?:[.,]\d\d)?|[.,]\d\d)"?',
+)
+_MASKED_CODE = r"\d+[xX*#]+"  # like the postal code 100xx
 _MAGNITUDES = {"k", "m", "mm", "mn", "mio", "b", "bn", "cr", "dr"}
 _MAX_LENGTH = 64
 _MIN_QUANTITY_COUNT = 16  # fewer distinct quantities, like "36 months", work well as categories
@@ -73,13 +78,11 @@ class KindProfiles:
                 is_amount = is_match & _match_texts(texts, rf".*(?:{CURRENCY}).*")
                 self._add_counts("fraction", columns[is_amount])
             texts, columns = texts.filter(~is_match), columns[~is_match]
-        is_quantity = _match_texts(texts, _QUANTITY)
-        if is_quantity.any():
-            units = pc.extract_regex(texts.filter(is_quantity), f"^{_QUANTITY}$").field(0)
-            with self._lock:
-                for column, unit in zip(columns[is_quantity], units.to_pylist(), strict=True):
-                    if len(self._units[column]) <= len(_MAGNITUDES):  # more are no units at all
-                        self._units[column][unit.strip().lower()] += 1
+        is_unmasked = ~_match_texts(texts, _MASKED_CODE)
+        for pattern in _QUANTITIES:
+            if (is_quantity := is_unmasked & _match_texts(texts, pattern)).any():
+                units = pc.extract_regex(texts.filter(is_quantity), f"^{pattern}$").field(0)
+                self._add_units(units.to_pylist(), columns[is_quantity])
 
     def get_counts(self, name: str) -> Counter[str]:
         """Return the counts of all, date, number, and the names of _PLAIN_PATTERNS."""
@@ -100,11 +103,16 @@ class KindProfiles:
         if counts["code"] > 0 and counts["fraction"] == 0:
             return "text"
         number_count = counts["number"]
-        is_mask = any(not unit.strip("x*#") for unit in units)  # like the postal code 100xx
-        has_unit = (len(units) == 1 and not is_mask) or units.keys() <= _MAGNITUDES
+        has_unit = len(units) == 1 or units.keys() <= _MAGNITUDES
         if has_unit and counts["all"] >= _MIN_QUANTITY_COUNT:
             number_count += units.total()
         return "number" if 2 * number_count > counts["all"] else "text"
+
+    def _add_units(self, units: list[str], columns: Int32Array) -> None:
+        with self._lock:
+            for column, unit in zip(columns, units, strict=True):
+                if len(self._units[column]) <= len(_MAGNITUDES):  # more are no units at all
+                    self._units[column][unit.strip(" -").lower()] += 1
 
     def _add_counts(self, count_name: str, columns: Int32Array) -> None:
         with self._lock:
