@@ -11,6 +11,8 @@ from numpy.typing import NDArray
 
 FOLD_COUNT = 4
 MAX_CROSS_VALIDATED_ROW_COUNT = 10_000  # larger tables are tuned on one fold
+MAX_TUNING_ROW_COUNT = 1_000_000  # larger tables are tuned on their first rows
+STOPPING_ROW_COUNT = 400_000  # and their final fit holds these out, to choose its rounds again
 MAX_ROUND_COUNT = 3000
 EARLY_STOPPING_ROUND_COUNT = 40
 
@@ -58,6 +60,7 @@ def tune_parameters(
     features: pd.DataFrame, labels: NDArray, trial_count: int, thread_count: int
 ) -> Tuning:
     """Return the best of trial_count trials by validation AUC, with its early-stopped rounds."""
+    features, labels = features[:MAX_TUNING_ROW_COUNT], labels[:MAX_TUNING_ROW_COUNT]
     fixed = build_fixed_parameters(thread_count)
     dataset = lightgbm.Dataset(features, labels, params=fixed, free_raw_data=False)
     row_folds = np.arange(len(labels)) % FOLD_COUNT
@@ -93,9 +96,18 @@ def fit_and_score(
 ) -> Fit:
     """Fit all rows. The duration leaves out binning, as that of `train` leaves out `prepare`."""
     parameters = build_fixed_parameters(thread_count) | tuning.parameters
-    dataset = lightgbm.Dataset(features, labels, params=parameters).construct()
+    is_large = len(labels) > 2 * MAX_TUNING_ROW_COUNT
+    count = len(labels) - STOPPING_ROW_COUNT * is_large
+    dataset = lightgbm.Dataset(features[:count], labels[:count], params=parameters).construct()
+    rounds: dict[str, Any] = {"num_boost_round": tuning.round_count}
+    if is_large:
+        rounds = {
+            "num_boost_round": MAX_ROUND_COUNT,
+            "valid_sets": [dataset.create_valid(features[count:], labels[count:]).construct()],
+            "callbacks": [lightgbm.early_stopping(EARLY_STOPPING_ROUND_COUNT, verbose=False)],
+        }
     start_s = time.perf_counter()
-    booster = lightgbm.train(parameters, dataset, tuning.round_count)
+    booster = lightgbm.train(parameters, dataset, **rounds)
     duration_s = time.perf_counter() - start_s
     logits = booster.predict(test_features, raw_score=True, num_threads=thread_count)
     return Fit(np.asarray(logits), duration_s)
