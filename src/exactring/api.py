@@ -27,9 +27,11 @@ from exactring.ingest.tables.sources import Inputs
 from exactring.object_store import parse_path
 from exactring.scoring.metrics import Metrics
 from exactring.scoring.prediction import evaluate_run, predict_probabilities
+from exactring.tuning.job_writer import InitResult, write_job_file
 
 __all__ = [
     "Dialect",
+    "InitResult",
     "Metrics",
     "PrepareOptions",
     "PrepareResult",
@@ -39,6 +41,7 @@ __all__ = [
     "Verification",
     "evaluate",
     "export",
+    "init",
     "predict",
     "prepare",
     "replay",
@@ -62,6 +65,14 @@ def prepare(
     """
     options = PrepareOptions(label=label) if isinstance(label, str) else label
     return prepare_dataset(inputs, output_directory, options, dialect, workers)
+
+
+def init(dataset: PathName, output_path: PathName, *, trials: int | None = None) -> InitResult:
+    """Create the job file output_path, with every setting chosen for dataset.
+
+    trials is the most settings to cross-validate; None means 20, or 0 from 500,000 records on.
+    """
+    return write_job_file(parse_path(dataset), parse_path(output_path), trials)
 
 
 def train(

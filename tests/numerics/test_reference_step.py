@@ -48,6 +48,10 @@ CASES |= {
         {"numerics_version": 2, "level_table_width": 3, "column_dropout": Decimal("0.3")},
         999,
     ),
+    "input_epsilon": (
+        {"numerics_version": 2, "optimizer": OptimizerSpec(input_epsilon=Decimal("0.3"))},
+        None,
+    ),
     "many_columns_unsampled": (
         {
             "numerics_version": 2,

@@ -45,7 +45,14 @@ def build_initial_masters(job, tensor_index, tensor):
         return [clamp((positive - negative) * 726817, -limit, limit)]
     if tensor.kind in ("bias", "increments", "offsets"):
         return [0] * value_count
-    bound = math.isqrt((3 << 56) // tensor.column_count) if tensor.kind == "weight" else 1 << 24
+    variance_bits = 56
+    if job.numerics_version == 2 and tensor.name == "output.weight":
+        variance_bits = 52
+    elif job.numerics_version == 2 and tensor_index > 0 and not job.model.residual:
+        variance_bits = 57
+    bound = math.isqrt((3 << variance_bits) // tensor.column_count)
+    if tensor.kind == "embedding":
+        bound = 1 << 24 if job.numerics_version == 1 else 1 << 25
     key = derive_key(job.seed, 1, tensor_index)
     return [((draw_bits(key, i) >> 32) * 2 * bound >> 32) - bound for i in range(value_count)]
 
@@ -61,18 +68,24 @@ def choose_scales(job, tensor):
     learning_rate, weight_decay = Fraction(options.learning_rate), Fraction(options.weight_decay)
     if tensor.kind == "bias":
         return 1, 0, None
-    if job.numerics_version == 1 or tensor.kind == "increments":
+    if job.numerics_version == 1:
         return 1, weight_decay, None
-    if tensor.kind == "weight":
-        scale = min(1, Fraction(256, tensor.column_count))
-        return scale, scale * weight_decay, None
+    if tensor.kind == "increments":
+        return min(2, 1 / learning_rate), weight_decay, None
     count = data.record_count - sum(stop - start for start, stop in data.excluded_ranges)
     weight_bits = (sum(data.weight_sums) // count).bit_length() - 9 if data.weight_sums else 0
+    if tensor.kind == "weight":
+        scale, epsilon_bits = min(1, Fraction(256, tensor.column_count)), None
+        if tensor.name == "hidden.0.weight" and options.input_epsilon:
+            epsilon_bits = weight_bits + max(
+                b for b in range(-64, 11) if 2**b <= options.input_epsilon
+            )
+        return scale, scale * weight_decay, epsilon_bits
     if tensor.kind == "embedding":
-        return min(4, 1 / learning_rate), weight_decay, weight_bits - 2
+        return Fraction(options.embedding_learning_rate) / learning_rate, weight_decay, weight_bits
     variance = clamp(Fraction(job.global_batch_size, data.record_count), learning_rate / 2, 1)
     deviation = math.isqrt(math.floor(variance * 2**32))
-    return Fraction(2**16, 10 * deviation), 1, weight_bits + deviation.bit_length() - 17
+    return Fraction(2**16, 8 * deviation), 1, weight_bits + deviation.bit_length() - 17
 
 
 class ReferenceUpdate:

@@ -173,6 +173,8 @@ class ReferenceStep:
         numeric_count = (self.job.model.level_table_width or 2) * len(levels)
         if self.level_weights:
             deltas = [rescale(total, extra_bits - 2) for total in totals[:numeric_count]]
+            pairs = zip(deltas, inputs[0], strict=False)
+            deltas = [0 if x == (127 if delta < 0 else -127) else delta for delta, x in pairs]
             self._add_level_gradients(levels, deltas)
         totals[:numeric_count] = [0] * numeric_count
         mantissas, exponent = self._round_deltas(0, position, totals, extra_bits)

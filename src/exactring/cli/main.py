@@ -17,6 +17,7 @@ from exactring.cli import (
     audit_commands,
     cluster_commands,
     data_commands,
+    init_command,
     operator_commands,
     plan_command,
 )
@@ -71,7 +72,14 @@ def _accept_object_paths(run_command: Callable[..., None]) -> Callable[..., None
     return run_with_paths
 
 
-for _module in (data_commands, plan_command, cluster_commands, operator_commands, audit_commands):
+for _module in (
+    data_commands,
+    init_command,
+    plan_command,
+    cluster_commands,
+    operator_commands,
+    audit_commands,
+):
     for _name, _run_command in _module.COMMANDS.items():
         app.command(_name)(_accept_object_paths(_run_command))
 

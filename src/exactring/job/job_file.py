@@ -1,5 +1,6 @@
 """Reading and validating the job file."""
 
+import math
 import tomllib
 from collections.abc import Iterable
 from decimal import Decimal
@@ -8,7 +9,7 @@ from pathlib import Path
 from typing import Annotated, Any, Literal, cast
 
 import msgspec
-from msgspec import UNSET, Meta
+from msgspec import Meta
 
 from exactring.errors import InputError
 from exactring.job.spec import (
@@ -32,9 +33,12 @@ MAX_STEPS = 1_000_000  # the coordinator holds the ledger in memory
 MAX_DECIMAL_PLACES = 18
 READS_PER_STEP = 4096
 DEFAULT_LEVEL_TABLE_WIDTH = 2
+MIN_LEARNING_RATE = "0.0000001"
+_EMBEDDING_RATE_FACTOR = 16
+_EMBEDDING_RATE_SUM = Fraction(1, 2)
+_FULL_RATE_UNIT_COUNT = 1024
 # By numerics version.
-DEFAULT_LEARNING_RATES = {1: Decimal("0.001"), 2: Decimal("0.001")}
-DEFAULT_WEIGHT_DECAYS = {1: Decimal("0.0625"), 2: Decimal("0.0625")}
+DEFAULT_WEIGHT_DECAYS = {1: Decimal("0.0625"), 2: Decimal("0.125")}
 MAX_WEIGHT_DECAYS = {1: "1", 2: "16"}
 
 EmbeddingSize = Annotated[int, Meta(ge=1, le=1024)]
@@ -84,6 +88,8 @@ class OptimizerSection(Spec, frozen=True, kw_only=True):
     warmup_steps: Index = 20
     decay: Literal["linear", "constant"] = "linear"
     backward_sampling: bool | None = None
+    embedding_learning_rate: Decimal | None = None
+    input_epsilon: Decimal | None = None
 
 
 class JobFile(Spec, frozen=True, kw_only=True):
@@ -145,6 +151,7 @@ def resolve_job(
     if synthetic is not None:
         synthetic = msgspec.structs.replace(synthetic, default_rate=_check_default_rate(synthetic))
     default_block_size = max(1, job_file.global_batch_size // READS_PER_STEP)
+    epoch_count = Fraction(job_file.steps * job_file.global_batch_size, max(1, data.record_count))
     return Job(
         numerics_version=cast(Literal[1, 2], version),
         seed=job_file.seed,
@@ -154,7 +161,7 @@ def resolve_job(
         data=data,
         synthetic=synthetic,
         model=_resolve_model(job_file.model, version, data, warm_start_hash),
-        optimizer=_resolve_optimizer(job_file.optimizer, version),
+        optimizer=_resolve_optimizer(job_file, version, epoch_count),
         exclusions=_resolve_exclusions(exclusions, data.record_count),
     )
 
@@ -190,9 +197,7 @@ def _resolve_model(
         warm_start_hash=warm_hash,
     )
     if version == 1:
-        for name in ("level_table_width", "column_dropout"):
-            if (value := getattr(model, name)) is not None:
-                raise InputError(f"model.{name} = {value} needs numerics_version = 2, not 1")
+        _refuse_version_2_keys("model", model, ("level_table_width", "column_dropout"))
         return spec
     column_dropout = model.column_dropout or Decimal(0)
     return msgspec.structs.replace(
@@ -202,26 +207,73 @@ def _resolve_model(
     )
 
 
-def _resolve_optimizer(section: OptimizerSection, version: int) -> OptimizerSpec:
-    if version == 1 and section.backward_sampling:
-        raise InputError("optimizer.backward_sampling = true needs numerics_version = 2, not 1")
+def _resolve_optimizer(job_file: JobFile, version: int, epoch_count: Fraction) -> OptimizerSpec:
+    section = job_file.optimizer
     rate, decay = section.learning_rate, section.weight_decay
-    rate = DEFAULT_LEARNING_RATES[version] if rate is None else rate
+    rate = _choose_learning_rate(job_file.model, version) if rate is None else rate
     decay = DEFAULT_WEIGHT_DECAYS[version] if decay is None else decay
-    rate = _check_decimal("optimizer.learning_rate", rate, "0.0000001", "1")
+    rate = _check_decimal("optimizer.learning_rate", rate, MIN_LEARNING_RATE, "1")
     decay = _check_decimal("optimizer.weight_decay", decay, "0", MAX_WEIGHT_DECAYS[version])
     if Fraction(rate) * Fraction(decay) > 1:
         raise InputError(
             f"optimizer.learning_rate = {rate:f} times optimizer.weight_decay = {decay:f} must be "
             "at most 1"
         )
-    return OptimizerSpec(
+    spec = OptimizerSpec(
         learning_rate=rate,
         weight_decay=decay,
         warmup_steps=section.warmup_steps,
         decay=section.decay,
-        backward_sampling=UNSET if version == 1 else section.backward_sampling is not False,
     )
+    if version == 1:
+        names = "backward_sampling", "embedding_learning_rate", "input_epsilon"
+        _refuse_version_2_keys("optimizer", section, names)
+        return spec
+    embedding_rate = section.embedding_learning_rate
+    if embedding_rate is None:
+        embedding_rate = choose_embedding_rate(rate, epoch_count)
+    epsilon = section.input_epsilon or Decimal(0)
+    return msgspec.structs.replace(
+        spec,
+        backward_sampling=section.backward_sampling is not False,
+        embedding_learning_rate=_check_decimal(
+            "optimizer.embedding_learning_rate", embedding_rate, MIN_LEARNING_RATE, "1"
+        ),
+        input_epsilon=_check_decimal("optimizer.input_epsilon", epsilon, "0", "1024"),
+    )
+
+
+def _choose_learning_rate(model: ModelSection, version: int) -> Decimal:
+    """Return the default rate. At the rate that suits a small model, a large one loses units."""
+    if version == 1:
+        return Decimal("0.001")
+    share = min(Fraction(1), Fraction(_FULL_RATE_UNIT_COUNT, sum(model.hidden_sizes)))
+    return _round_rate(Fraction("0.006") * share)
+
+
+def _round_rate(rate: Fraction) -> Decimal:
+    return max(1, math.floor(rate / Fraction(MIN_LEARNING_RATE))) * Decimal(MIN_LEARNING_RATE)
+
+
+def choose_embedding_rate(learning_rate: Decimal, epoch_count: Fraction) -> Decimal:
+    """Return the default of optimizer.embedding_learning_rate.
+
+    A rare key moves by this rate times its errors in every epoch. A bound on the rate times
+    epoch_count keeps a long job from memorizing the labels of such keys.
+    """
+    rate = min(
+        _EMBEDDING_RATE_FACTOR * Fraction(learning_rate),
+        _EMBEDDING_RATE_SUM / max(epoch_count, Fraction(1)),
+    )
+    return _round_rate(rate)
+
+
+def _refuse_version_2_keys(table_name: str, section: Spec, names: Iterable[str]) -> None:
+    for name in names:
+        if value := getattr(section, name):
+            raise InputError(
+                f"{table_name}.{name} = {str(value).lower()} needs numerics_version = 2, not 1"
+            )
 
 
 def _resolve_exclusions(exclusions: Iterable[Exclusion], count: int) -> tuple[Exclusion, ...]:

@@ -46,6 +46,10 @@ class DataSummary(Spec, frozen=True, kw_only=True):
     # Of the included (negative, positive) records, in a format 2 dataset with a weight column.
     weight_sums: tuple[int, int] | UnsetType = UNSET
 
+    @property
+    def included_count(self) -> int:
+        return self.record_count - sum(stop - start for start, stop in self.excluded_ranges)
+
 
 class Exclusion(Spec, frozen=True, kw_only=True):
     """Global indices start (inclusive) to stop (exclusive) are skipped from from_step on."""
@@ -72,7 +76,9 @@ class OptimizerSpec(Spec, frozen=True, kw_only=True):
     weight_decay: Decimal = Decimal("0.0625")
     warmup_steps: Index = 20
     decay: Literal["linear", "constant"] = "linear"
-    backward_sampling: bool | UnsetType = UNSET  # version 2
+    backward_sampling: bool | UnsetType = UNSET  # this and the following keys: version 2
+    embedding_learning_rate: Decimal | UnsetType = UNSET
+    input_epsilon: Decimal | UnsetType = UNSET
 
 
 class Job(Spec, frozen=True, kw_only=True):

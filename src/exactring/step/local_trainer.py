@@ -13,10 +13,13 @@ from exactring.job.spec import Job
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.model.weight_gradients import store_all_gradients
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.numerics.step_summary import StepSummary, summarize_step
 from exactring.numerics.weights_hash import WeightsDigest, combine_digests
+
+_SMALL_PARAMETER_COUNT = 1 << 18  # up to here, Python calls for each chunk cost more than kernels
 
 
 class LocalTrainer:
@@ -39,6 +42,7 @@ class LocalTrainer:
         self._source, self._pool, self._schedule = source, pool, Schedule(job)
         self._trainer = SliceTrainer(job, self.layout, self.weights, pool)
         self._chunk_indices = np.arange(self.layout.chunk_count)
+        self._dense_indices = self._chunk_indices[: self.layout.dense_chunk_count]
         self._thread_buffers = threading.local()
         byte_counts = self.layout.chunk_compute_byte_counts[: self.layout.dense_chunk_count]
         self._difference_starts = np.cumsum([0, *byte_counts])
@@ -65,8 +69,7 @@ class LocalTrainer:
         )
         self._trainer.run_layers(0)
         try:
-            dense_count = self.layout.dense_chunk_count
-            self._pool.run_tasks(lambda index: self._update_dense_chunk(step, index), dense_count)
+            self._update_dense_chunks(step)
             row_totals = self._trainer.get_embedding_gradients()
             row_differences = self.held_state.apply_sparse(step, row_totals, True)
             update_counts = self.held_state.get_pending_counts(self._chunk_indices)
@@ -79,7 +82,7 @@ class LocalTrainer:
             raise
         assert row_differences is not None
         self.held_state.commit()
-        self.weights.add_dense_differences(self._chunk_indices[:dense_count], self._differences)
+        self.weights.add_dense_differences(self._dense_indices, self._differences)
         self.weights.add_embedding_differences(row_differences)
         self.step, self.cursor = step, samples.next_cursor
         return summary
@@ -87,6 +90,16 @@ class LocalTrainer:
     def compute_weights_digest(self) -> WeightsDigest:
         """Return the weights hash after self.step."""
         return combine_digests(self.layout, self.held_state.hash_chunks(self._chunk_indices))
+
+    def _update_dense_chunks(self, step: int) -> None:
+        value_count = self.layout.dense_parameter_count
+        if value_count > _SMALL_PARAMETER_COUNT:
+            chunk_count = len(self._dense_indices)
+            self._pool.run_tasks(lambda index: self._update_dense_chunk(step, index), chunk_count)
+            return
+        totals = np.empty(value_count, np.int64)
+        store_all_gradients(self._pool.get_context(), self._trainer.describe_gradients(0), totals)
+        self.held_state.apply_dense(step, self._dense_indices, totals, self._differences)
 
     def _update_dense_chunk(self, step: int, chunk_index: int) -> None:
         if not hasattr(self._thread_buffers, "totals"):

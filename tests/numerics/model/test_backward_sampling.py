@@ -132,5 +132,6 @@ def test_threshold_equals_the_reference_and_is_at_most_the_largest_error(batch_s
 def test_estimated_share_is_near_the_kept_share(batch_size):
     job = build_job(numerics_version=2, global_batch_size=batch_size, record_count=10**6)
     trainer, _ = build_trainer(job)
-    kept_share = np.mean([trainer.run_step().backward_count for _ in range(5)]) / batch_size
+    counts = [trainer.run_step().backward_count for _ in range(job.steps)]
+    kept_share = np.mean(counts[-5:]) / batch_size  # the first predictions all have one error
     assert kept_share == pytest.approx(estimate_backward_share(job), rel=0.35)

@@ -146,7 +146,7 @@ def _run_input_columns(
             fill_dropped_columns(network, key, position, totals[row], zero_total)
     if width:
         scales = deltas.exponents, deltas.mantissa_sums, layer.weight_fraction
-        add_level_deltas(width, levels, totals, *scales, workspace.level_sums)
+        add_level_deltas(network.level_tables, levels, totals, *scales, workspace.level_sums)
     distance = embeddings.first_column - first_column
     if has_embeddings and distance:
         for row in range(len(levels)):

@@ -25,6 +25,7 @@ from exactring.job.spec import MAX_LEVEL_TABLE_WIDTH
 from exactring.kernels.buffers import allocate_arrays
 from exactring.kernels.gemm import UNSIGNED_OFFSET
 from exactring.kernels.intrinsics import (
+    INT8,
     INT32,
     INT64,
     CallSite,
@@ -145,6 +146,7 @@ def _add_segment_sums(
     sums: Value,
     index: Value,
     totals_address: Value,
+    entry: Value,
     offset: Value,
     exponent: Value,
     shift: Value,
@@ -152,7 +154,8 @@ def _add_segment_sums(
 ) -> Value:
     """Add four deltas, and then the deltas times ramp, to sums; return that of _OFFSET_CHANNEL.
 
-    A delta is ((total - offset) << exponent) >> shift, rounded half up, of an int32 total.
+    A delta is ((total - offset) << exponent) >> shift, rounded half up, of an int32 total. It is 0
+    if it would push its byte of entry past the limit, where two levels could not move apart again.
     """
     builder = site.builder
     narrow, wide = (ir.VectorType(t, MAX_LEVEL_TABLE_WIDTH) for t in (INT32, INT64))
@@ -162,6 +165,10 @@ def _add_segment_sums(
     deltas = builder.shl(deltas, emit_broadcast(builder, exponent, wide))
     deltas = builder.add(deltas, emit_broadcast(builder, half, wide))
     deltas = builder.ashr(deltas, emit_broadcast(builder, shift, wide))
+    inputs = builder.sext(builder.bitcast(entry, ir.VectorType(INT8, MAX_LEVEL_TABLE_WIDTH)), wide)
+    limit, zero = emit_broadcast(builder, INT64(INT8_LIMIT), wide), wide(None)
+    blocked = builder.select(builder.icmp_signed("<", deltas, zero), limit, builder.neg(limit))
+    deltas = builder.select(builder.icmp_signed("==", inputs, blocked), zero, deltas)
     products = builder.mul(deltas, emit_broadcast(builder, ramp, wide))
     addends = emit_shuffle(builder, deltas, products, range(_SEGMENT_SUM_COUNT))
     pointer = builder.bitcast(site.get_pointer(sums, index), addends.type.as_pointer())
@@ -171,7 +178,7 @@ def _add_segment_sums(
 
 @helper_kernel
 def add_level_deltas(
-    width: int,
+    tables: LevelTables,
     levels: Int8Array,
     totals: Int32Array,
     exponents: Int32Array,
@@ -182,7 +189,7 @@ def add_level_deltas(
     """Add the deltas of the numeric inputs to sums, which has a row for each column.
 
     totals are the products of layer 0's mantissas with its unsigned weights; exponents and
-    mantissa_sums belong to those mantissas. The sums of channels from width on are never read.
+    mantissa_sums belong to those mantissas. The sums of unused channels are never read.
     """
     shift = weight_fraction + DELTA_FRACTION - LEVEL_DELTA_FRACTION
     for row in range(len(levels)):
@@ -193,7 +200,8 @@ def add_level_deltas(
             sums[column, np.uint64(_FIRST_LEVEL_SUM + index)] += _add_segment_sums(
                 sums,
                 (column, segment * _SEGMENT_SUM_COUNT),
-                get_address(totals, (row, column * width)),
+                get_address(totals, (row, column * tables.width)),
+                tables.entries[column, np.uint64(index)],
                 offset,
                 exponent,
                 shift,

@@ -11,7 +11,7 @@ from exactring.kernels.jit import compile_kernel
 from exactring.kernels.random import Stream, derive_key, draw_bits
 from exactring.numerics.optimizer.quantization import get_master_limit
 
-_EMBEDDING_BOUND = 1 << (MASTER_FRACTION - 4)
+_EMBEDDING_BOUNDS = {1: 1 << (MASTER_FRACTION - 4), 2: 1 << (MASTER_FRACTION - 3)}  # by version
 _LOG_FRACTION = 8
 _LN_2 = 726_817  # with MASTER_FRACTION - _LOG_FRACTION fraction bits
 
@@ -24,17 +24,23 @@ def initialize_master(job: Job, layout: Layout, chunk_index: int) -> Int32Array:
     if tensor.kind in ("weight", "embedding"):
         key = derive_key(job.seed, Stream.INITIAL_WEIGHTS, chunk.tensor_index)
         first_index = chunk.row_start * tensor.column_count + chunk.column_start
-        _draw_uniform(master, key, first_index, tensor.column_count, _get_uniform_bound(tensor))
+        bound = _get_uniform_bound(job, tensor)
+        _draw_uniform(master, key, first_index, tensor.column_count, bound)
     elif tensor.layer_index == layout.layer_count - 1:
         limit = get_master_limit(tensor)
         master[:] = max(-limit, min(_compute_prior_logit(job.data), limit))
     return master.reshape(-1)
 
 
-def _get_uniform_bound(tensor: Tensor) -> int:
+def _get_uniform_bound(job: Job, tensor: Tensor) -> int:
     if tensor.kind == "embedding":
-        return _EMBEDDING_BOUND
-    return math.isqrt((3 << 2 * MASTER_FRACTION) // tensor.column_count)  # variance 1 / fan-in
+        return _EMBEDDING_BOUNDS[job.numerics_version]
+    variance = 1 << 2 * MASTER_FRACTION  # times the fan-in
+    if job.numerics_version > 1 and tensor.layer_index == len(job.model.hidden_sizes):
+        variance //= 16  # the first predictions are near the base rate
+    elif job.numerics_version > 1 and tensor.layer_index and not job.model.residual:
+        variance *= 2  # a ReLU halves it, and small activations in upper layers turn off
+    return math.isqrt(3 * variance // tensor.column_count)
 
 
 def _compute_prior_logit(data: DataSummary) -> int:

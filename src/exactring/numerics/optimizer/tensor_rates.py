@@ -12,9 +12,8 @@ from exactring.job.layout import Tensor
 from exactring.job.spec import DataSummary, Job
 
 _FULL_RATE_FAN_IN = 256
-_EMBEDDING_STEP_SCALE = 4
-_EMBEDDING_EPSILON_BITS = -2
-_DEVIATIONS_PER_UNIT_OFFSET = 10  # so the offsets' threshold of 1/4 is 2.5 standard deviations
+_INCREMENT_STEP_SCALE = 2
+_DEVIATIONS_PER_UNIT_OFFSET = 8  # so the offsets' threshold of 1/4 is two standard deviations
 _DEVIATION_FRACTION = 16
 
 
@@ -29,20 +28,28 @@ def choose_tensor_rates(job: Job, tensor: Tensor) -> TensorRates:
     one, weight_decay = Fraction(1), Fraction(job.optimizer.weight_decay)
     if tensor.kind == "bias":
         return TensorRates(one, Fraction(0), None)
-    if job.numerics_version == 1 or tensor.kind == "increments":
+    if job.numerics_version == 1:
         return TensorRates(one, weight_decay, None)
+    if tensor.kind == "increments":
+        scale = min(Fraction(_INCREMENT_STEP_SCALE), 1 / Fraction(job.optimizer.learning_rate))
+        return TensorRates(scale, weight_decay, None)
     if tensor.kind == "weight":
         # Adam moves all weights of a unit by about the rate, and in one direction if the inputs
         # are non-negative. So the unit's sum moves with the fan-in, and wide layers would turn off.
         scale = min(one, Fraction(_FULL_RATE_FAN_IN, tensor.column_count))
-        return TensorRates(scale, scale * weight_decay, None)
+        epsilon = 0 if tensor.layer_index else Fraction(job.optimizer.input_epsilon or 0)
+        epsilon_bits = (
+            math.floor(epsilon * (1 << 64)).bit_length() - 65 + _get_weight_bits(job.data)
+        )
+        return TensorRates(scale, scale * weight_decay, epsilon_bits if epsilon else None)
     if tensor.kind == "embedding":
         # Adam alone moves a key with one sample as fast as a key with a thousand. Below epsilon,
         # a step is proportional to the key's total, so a rare key stays near its column's mean.
-        scale = min(Fraction(_EMBEDDING_STEP_SCALE), 1 / Fraction(job.optimizer.learning_rate))
-        return TensorRates(
-            scale, weight_decay, _EMBEDDING_EPSILON_BITS + _get_weight_bits(job.data)
+        assert job.optimizer.embedding_learning_rate
+        scale = Fraction(job.optimizer.embedding_learning_rate) / Fraction(
+            job.optimizer.learning_rate
         )
+        return TensorRates(scale, weight_decay, _get_weight_bits(job.data))
     return _choose_offset_rates(job)
 
 
@@ -65,5 +72,5 @@ def _get_weight_bits(data: DataSummary) -> int:
     """Return log2 of the mean sample weight, rounded down; 0 if it is not known."""
     if not data.weight_sums:
         return 0
-    count = data.record_count - sum(stop - start for start, stop in data.excluded_ranges)
-    return (sum(data.weight_sums) // count).bit_length() - UNIT_SAMPLE_WEIGHT.bit_length()
+    mean_weight = sum(data.weight_sums) // data.included_count
+    return mean_weight.bit_length() - UNIT_SAMPLE_WEIGHT.bit_length()

@@ -1,0 +1,38 @@
+"""The command that writes a job file for a dataset."""
+
+import sys
+from pathlib import Path
+from typing import Annotated
+
+from typer import Argument, Option
+
+from exactring.cli import options
+from exactring.cli.output import print_result
+
+
+def run_init(
+    dataset: Annotated[Path, Argument(metavar="DATASET", help="The output of `prepare`.")],
+    output_path: Annotated[Path, Option("--output", help="The job file to create.")],
+    trial_count: Annotated[
+        int | None,
+        Option(
+            "--trials",
+            min=0,
+            help="The most settings to cross-validate; by default 20, and 0 from 500,000 records.",
+        ),
+    ] = None,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Write a job file with every setting, chosen for the dataset."""
+    from exactring.tuning.job_writer import write_job_file
+    from exactring.tuning.trials import Score
+
+    def report_trial(number: int, score: Score) -> None:
+        print(
+            f"trial {number}: log loss {score.log_loss:.5f}, AUC {score.auc:.4f}", file=sys.stderr
+        )
+
+    print_result(write_job_file(dataset, output_path, trial_count, report_trial), as_json)
+
+
+COMMANDS = {"init": run_init}

@@ -1,0 +1,1 @@
+"""Choosing a job's settings for a dataset, as `exactring init` does."""

@@ -1,0 +1,144 @@
+"""Writing the job file of `exactring init`."""
+
+import json
+import os
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from exactring.data.manifest import read_data_summary
+from exactring.data.source import open_source
+from exactring.errors import InputError
+from exactring.job.arrays import Batch
+from exactring.job.layout import Layout
+from exactring.job.spec import Job, hash_job
+from exactring.object_store import S3Path
+from exactring.saved_state.outputs import write_output_file
+from exactring.tuning.search import LocalSearch
+from exactring.tuning.settings import LARGE_RECORD_COUNT, Settings, build_job, choose_settings
+from exactring.tuning.trials import FOLD_COUNT, CrossValidation, Score
+
+DEFAULT_TRIAL_COUNT = 20
+
+_MAX_TRIAL_BYTES = 1 << 30  # of records; each running fold holds a copy
+_MIN_CLASS_COUNT = 2 * FOLD_COUNT  # with fewer records of a class, trials would compare noise
+
+
+class InitResult(msgspec.Struct, frozen=True, kw_only=True):
+    job_hash: str
+    steps: int
+    global_batch_size: int
+    parameter_count: int
+    trial_count: int
+    validation_log_loss: float | None  # these two are of the chosen trial; None without trials
+    validation_auc: float | None
+
+
+def write_job_file(
+    dataset: Path,
+    output_path: Path,
+    trial_count: int | None = None,
+    report_trial: Callable[[int, Score], None] | None = None,
+) -> InitResult:
+    """Create the job file output_path for dataset. Equal datasets give equal settings.
+
+    trial_count bounds the settings that are cross-validated; None chooses it by the dataset's size.
+    report_trial receives each trial's number and score.
+    """
+    if output_path.exists():
+        raise InputError(f"--output {output_path} exists; remove it or choose another name")
+    if output_path.resolve().is_relative_to(dataset.resolve()):
+        raise InputError(f"--output {output_path} is inside the dataset {dataset}")
+    data = read_data_summary(dataset)
+    settings = choose_settings(data)
+    job, scores = build_job(settings, data), dict[Settings, Score]()
+
+    def record_trial(tried: Settings, score: Score) -> None:
+        scores[tried] = score
+        if report_trial is not None:
+            report_trial(len(scores), score)
+
+    if trial_count := _choose_trial_count(job, trial_count):
+        validation = CrossValidation(data, _read_included_records(job, dataset))
+        search = LocalSearch(validation, trial_count, record_trial)
+        settings = search.find_settings(settings, bool(data.categorical_names))
+        job = build_job(settings, data)
+    with write_output_file(output_path) as file:
+        file.write(_format_job(job, settings, _format_path(dataset, output_path)).encode())
+    return InitResult(
+        job_hash=hash_job(job),
+        steps=job.steps,
+        global_batch_size=job.global_batch_size,
+        parameter_count=Layout(job).parameter_count,
+        trial_count=len(scores),
+        validation_log_loss=scores[settings].log_loss if scores else None,
+        validation_auc=scores[settings].auc if scores else None,
+    )
+
+
+def _choose_trial_count(job: Job, requested_count: int | None) -> int:
+    data = job.data
+    count = data.included_count
+    byte_count = count * (data.numeric_column_count + 4 * len(data.categorical_names) + 5)
+    if requested_count is not None and requested_count < 0:
+        raise InputError(f"--trials {requested_count} must be at least 0")
+    if requested_count and byte_count > _MAX_TRIAL_BYTES:
+        raise InputError(
+            f"--trials {requested_count} needs the dataset in memory, but its {byte_count} bytes "
+            f"exceed the limit {_MAX_TRIAL_BYTES}; use --trials 0"
+        )
+    if requested_count is not None:
+        return requested_count
+    has_both_classes = min(data.positive_count, count - data.positive_count) >= _MIN_CLASS_COUNT
+    is_small = count < LARGE_RECORD_COUNT and byte_count <= _MAX_TRIAL_BYTES
+    return DEFAULT_TRIAL_COUNT if is_small and has_both_classes else 0
+
+
+def _read_included_records(job: Job, dataset: Path) -> Batch:
+    bounds = [0, *(bound for item in job.data.excluded_ranges for bound in item)]
+    ranges = zip(bounds[::2], [*bounds[1::2], job.data.record_count], strict=True)
+    indices = np.concatenate([np.arange(start, stop) for start, stop in ranges])
+    return open_source(job, dataset).read_batch(indices)
+
+
+def _format_path(dataset: Path, output_path: Path) -> str:
+    """Return dataset as a TOML string, relative to the job file if both are local."""
+    name = str(dataset.resolve())
+    if not isinstance(dataset, S3Path) and not isinstance(output_path, S3Path):
+        name = os.path.relpath(name, output_path.resolve().parent)
+    return json.dumps(name, ensure_ascii=False)
+
+
+def _format_job(job: Job, settings: Settings, dataset: str) -> str:
+    model, optimizer = job.model, job.optimizer
+    epoch_count = job.steps * job.global_batch_size / job.data.included_count
+    return f"""\
+# Written by `exactring init` for {job.data.included_count:,} records: {epoch_count:.1f} epochs.
+numerics_version = {job.numerics_version}
+seed = {job.seed}
+steps = {job.steps}
+global_batch_size = {job.global_batch_size}
+
+[data]
+path = {dataset}
+block_size = {job.block_size}
+
+[model]
+hidden_sizes = {list(model.hidden_sizes)}
+embedding_size = {settings.embedding_size}
+level_table_width = {model.level_table_width}
+residual = {json.dumps(model.residual)}
+dropout = {model.dropout:f}
+column_dropout = {model.column_dropout:f}
+
+[optimizer]
+learning_rate = {optimizer.learning_rate:f}
+embedding_learning_rate = {optimizer.embedding_learning_rate:f}
+weight_decay = {optimizer.weight_decay:f}
+input_epsilon = {optimizer.input_epsilon:f}
+warmup_steps = {optimizer.warmup_steps}
+decay = "{optimizer.decay}"
+backward_sampling = {json.dumps(optimizer.backward_sampling)}
+"""

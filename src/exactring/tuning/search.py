@@ -1,0 +1,108 @@
+"""A local search over settings: change one at a time, and keep what lowers the validation error."""
+
+from collections.abc import Callable
+from decimal import Decimal
+
+from exactring.tuning.settings import Settings
+from exactring.tuning.trials import CrossValidation, Score
+
+Move = Callable[[Settings], Settings]
+ReportTrial = Callable[[Settings, Score], None]
+
+_COST_PER_TRIAL = 200 * 10**9  # the mean that trials may cost; about 3 s of one core
+_MAX_WEIGHT_DECAY = Decimal(16)
+_MIN_STEPS = 60
+_MIN_GAIN = 0.002  # of the error; smaller gains are mostly noise, and often cost steps
+
+
+def _scale_weight_decay(factor: str) -> Move:
+    return lambda s: s._replace(
+        weight_decay=min(s.weight_decay * Decimal(factor), _MAX_WEIGHT_DECAY)
+    )
+
+
+def _scale_learning_rate(factor: str) -> Move:
+    return lambda s: s._replace(
+        learning_rate=min(s.learning_rate * Decimal(factor), Decimal("0.04"))
+    )
+
+
+def _scale_steps(factor: str) -> Move:
+    return lambda s: s._replace(steps=max(int(s.steps * Decimal(factor)), _MIN_STEPS))
+
+
+def _scale_embedding_rate(factor: str) -> Move:
+    return lambda s: s._replace(embedding_rate_factor=s.embedding_rate_factor * Decimal(factor))
+
+
+def _add_column_dropout(amount: str) -> Move:
+    return lambda s: s._replace(
+        column_dropout=min(max(s.column_dropout + Decimal(amount), Decimal(0)), Decimal("0.5"))
+    )
+
+
+def _add_layer(s: Settings) -> Settings:
+    return s._replace(hidden_sizes=(*s.hidden_sizes[:2], 128))
+
+
+def _damp_rare_inputs(s: Settings) -> Settings:
+    """Few units, with input weights that follow their gradients' sizes, suit many weak columns."""
+    return s._replace(
+        hidden_sizes=(64,),
+        input_epsilon=Decimal(1),
+        learning_rate=Decimal("0.04"),
+        weight_decay=Decimal(2),
+    )
+
+
+def _list_axes(has_embeddings: bool) -> list[list[Move]]:
+    """Return the moves by their usual gain. Those of one axis undo each other."""
+    embedding_axis = [_scale_embedding_rate("0.25"), _scale_embedding_rate("4")]
+    return [
+        [_scale_weight_decay("0.4"), _scale_weight_decay("2.5")],
+        [_damp_rare_inputs],
+        [_add_layer],
+        [_scale_steps("2.5"), _scale_steps("0.4")],
+        embedding_axis if has_embeddings else [],
+        [_scale_learning_rate("2"), _scale_learning_rate("0.5")],
+        [lambda s: s._replace(dropout=Decimal(0))],
+        [_add_column_dropout("0.1"), _add_column_dropout("-0.1")],
+    ]
+
+
+class LocalSearch:
+    def __init__(self, validation: CrossValidation, trial_count: int, report: ReportTrial) -> None:
+        """Run at most trial_count trials, and fewer if they are large. report sees each one."""
+        self._validation, self._trial_count, self._report = validation, trial_count, report
+        self._remaining_cost = trial_count * _COST_PER_TRIAL
+        self.scores: dict[Settings, Score] = {}
+
+    def find_settings(self, start: Settings, has_embeddings: bool) -> Settings:
+        """Follow each move as long as it pays, until no move does or the trials are used up."""
+        best, previous = start, None
+        self._run_trial(start)
+        while self.scores and best != previous:
+            previous = best
+            for axis in _list_axes(has_embeddings):
+                axis_start = best
+                for move in axis:
+                    while self._is_better(move(best), best):
+                        best = move(best)
+                    if best != axis_start:
+                        break
+        return best
+
+    def _is_better(self, candidate: Settings, best: Settings) -> bool:
+        limit = self.scores[best].error * (1 - _MIN_GAIN)
+        return self._run_trial(candidate) and self.scores[candidate].error < limit
+
+    def _run_trial(self, settings: Settings) -> bool:
+        """Measure the score of settings, unless it is known. Return false if that is too costly."""
+        if settings not in self.scores:
+            cost = self._validation.estimate_cost(settings)
+            if len(self.scores) == self._trial_count or cost > self._remaining_cost:
+                return False
+            self._remaining_cost -= cost
+            self.scores[settings] = self._validation.measure_score(settings)
+            self._report(settings, self.scores[settings])
+        return True

@@ -1,0 +1,99 @@
+"""The settings that `init` varies, their values by the dataset's size, and their job."""
+
+import math
+from decimal import Decimal
+from fractions import Fraction
+from typing import NamedTuple
+
+from exactring.job.job_file import (
+    MAX_STEPS,
+    DataSection,
+    JobFile,
+    ModelSection,
+    OptimizerSection,
+    choose_embedding_rate,
+    resolve_job,
+)
+from exactring.job.spec import DataSummary, Job
+
+LARGE_RECORD_COUNT = 500_000
+
+_MAX_BATCH_SIZE = 65_536
+_MAX_WIDE_TABLE_COLUMN_COUNT = 64  # more numeric columns get two inputs each instead of four
+
+
+class Settings(NamedTuple):
+    steps: int
+    batch_size: int
+    hidden_sizes: tuple[int, ...]
+    embedding_size: int
+    level_table_width: int
+    learning_rate: Decimal
+    weight_decay: Decimal
+    dropout: Decimal
+    column_dropout: Decimal
+    embedding_rate_factor: Decimal = Decimal(1)  # times the default rate
+    input_epsilon: Decimal = Decimal(0)
+    backward_sampling: bool = False
+
+
+def choose_settings(data: DataSummary) -> Settings:
+    """Return settings from the size of the data alone. journal/init.md has the experiments."""
+    count = data.included_count
+    batch_size = min(16 * math.ceil(math.isqrt(count) / 8), _MAX_BATCH_SIZE)
+    is_narrow = data.numeric_column_count <= _MAX_WIDE_TABLE_COLUMN_COUNT
+    if count < LARGE_RECORD_COUNT:
+        return Settings(
+            steps=max(600, 5 * count // batch_size),
+            batch_size=batch_size,
+            hidden_sizes=(256,),
+            embedding_size=4,
+            level_table_width=4 if is_narrow else 2,
+            learning_rate=Decimal("0.008"),
+            weight_decay=Decimal(2 if count < 10_000 else 1),
+            dropout=Decimal("0.2"),
+            column_dropout=Decimal("0.1" if count < 10_000 else "0"),
+        )
+    # More records need fewer epochs: 4 for a million, and one from 256 million on.
+    sample_count = max(count, 128 * math.isqrt(count) * math.isqrt(math.isqrt(count)))
+    width = 256 if count < 50_000_000 else 512
+    return Settings(
+        steps=min(math.ceil(sample_count / batch_size), MAX_STEPS),
+        batch_size=batch_size,
+        hidden_sizes=(width, width // 2),
+        embedding_size=8,
+        level_table_width=2,
+        learning_rate=Decimal("0.008"),
+        weight_decay=Decimal("0.25"),
+        dropout=Decimal(0),
+        column_dropout=Decimal(0),
+        backward_sampling=True,
+    )
+
+
+def build_job(settings: Settings, data: DataSummary) -> Job:
+    epoch_count = Fraction(settings.steps * settings.batch_size, data.included_count)
+    embedding_rate = choose_embedding_rate(settings.learning_rate, epoch_count)
+    job_file = JobFile(
+        numerics_version=2,
+        steps=settings.steps,
+        global_batch_size=settings.batch_size,
+        data=DataSection(),
+        model=ModelSection(
+            hidden_sizes=settings.hidden_sizes,
+            embedding_size=settings.embedding_size,
+            level_table_width=settings.level_table_width,
+            dropout=settings.dropout,
+            column_dropout=settings.column_dropout,
+        ),
+        optimizer=OptimizerSection(
+            learning_rate=settings.learning_rate,
+            weight_decay=settings.weight_decay,
+            backward_sampling=settings.backward_sampling,
+            embedding_learning_rate=min(
+                embedding_rate * settings.embedding_rate_factor, Decimal(1)
+            ),
+            input_epsilon=settings.input_epsilon,
+        ),
+    )
+    return resolve_job(job_file, data, ())

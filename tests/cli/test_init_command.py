@@ -1,0 +1,87 @@
+import tomllib
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from exactring import api
+from exactring.errors import InputError
+from exactring.ingest.job_loading import load_job
+from exactring.job.job_file import ModelSection, OptimizerSection
+from exactring.job.layout import Layout
+from exactring.job.spec import DataSummary, hash_job
+from exactring.numerics.model.bounds import prove_bounds
+from exactring.tuning import trials
+from exactring.tuning.settings import build_job, choose_settings
+
+
+def build_loans(row_count, seed=0):
+    random = np.random.default_rng(seed)
+    income, region = random.normal(size=row_count), random.integers(8, size=row_count)
+    logits = -2 + 3 * (abs(income) < 0.4) + 2 * (region == 3)
+    columns = {
+        "income": income,
+        "region": [f"R{index}" for index in region],
+        "exposure": random.integers(4, size=row_count),
+        "default": random.random(row_count) < 1 / (1 + np.exp(-logits)),
+    }
+    return pa.table(columns)
+
+
+def test_the_file_spells_out_every_setting_and_has_the_reported_hash(tmp_path):
+    dataset, path = tmp_path / 'a "b" \\ é', tmp_path / "jobs" / "job.toml"
+    api.prepare(build_loans(300), dataset, label="default")
+    result = api.init(dataset, path, trials=0)
+    job, paths = load_job(path)
+    assert (hash_job(job), paths.dataset, result.trial_count) == (result.job_hash, dataset, 0)
+    table = tomllib.loads(path.read_text())
+    assert set(table["optimizer"]) == set(OptimizerSection.__struct_fields__)
+    omitted_keys = set(ModelSection.__struct_fields__) - set(table["model"])
+    assert omitted_keys == {"embedding_sizes", "warm_start"}
+
+
+def test_an_existing_file_and_the_dataset_are_left_alone(tmp_path):
+    api.prepare(build_loans(300), tmp_path / "dataset", label="default")
+    (tmp_path / "job.toml").write_text("edited")
+    for path, message in (("job.toml", "exists"), ("dataset/job.toml", "inside the dataset")):
+        with pytest.raises(InputError, match=message):
+            api.init(tmp_path / "dataset", tmp_path / path)
+    assert (tmp_path / "job.toml").read_text() == "edited"
+    assert not (tmp_path / "dataset" / "job.toml").exists()
+
+
+@pytest.mark.slow
+def test_trials_depend_on_neither_the_cores_nor_excluded_rows(tmp_path, monkeypatch):
+    results = []
+    for core_count in (1, 3):
+        monkeypatch.setattr(trials, "count_available_cores", lambda count=core_count: count)
+        table = pa.concat_tables([build_loans(40, core_count), build_loans(200)])
+        options = api.PrepareOptions(label="default", weight="exposure", excluded_rows=[(0, 40)])
+        api.prepare(table, tmp_path / f"{core_count}", label=options)
+        result = api.init(tmp_path / f"{core_count}", tmp_path / f"{core_count}.toml", trials=2)
+        results.append((result.trial_count, result.validation_log_loss, result.validation_auc))
+    assert results[0] == results[1] and results[0][0] == 2
+
+
+@pytest.mark.slow
+def test_the_unedited_job_learns_a_peak_and_a_key(tmp_path):
+    api.prepare(build_loans(3000), tmp_path / "dataset", label="default")
+    api.init(tmp_path / "dataset", tmp_path / "job.toml", trials=2)
+    assert api.train(tmp_path / "job.toml", tmp_path / "run").numerics_version == 2
+    assert api.evaluate(tmp_path / "run", build_loans(5000, seed=1)).auc > 0.82
+
+
+@pytest.mark.parametrize("record_count", [2, 499_999, 500_000, 2 * 10**9, 10**12])
+@pytest.mark.parametrize(("numeric_count", "cardinalities"), [(0, (2,)), (16_384, (10**7,))])
+def test_the_settings_are_valid_for_any_size(record_count, numeric_count, cardinalities):
+    data = DataSummary(
+        dataset_hash="",
+        record_count=record_count,
+        positive_count=1,
+        numeric_column_count=numeric_count,
+        categorical_names=("key",),
+        categorical_cardinalities=cardinalities,
+    )
+    job = build_job(choose_settings(data), data)
+    assert min(prove_bounds(job, Layout(job)).values()) >= 0
+    assert job.steps * job.global_batch_size >= min(record_count, 6 * 10**10)

@@ -1,0 +1,64 @@
+import json
+
+import msgspec
+import pyarrow as pa
+import pytest
+
+from exactring import api
+from exactring.errors import InputError
+from exactring.ingest.job_loading import load_job
+from exactring.job.spec import WarmStart, decode_job
+from tests.support.jobs import build_job
+
+SYNTHETIC = "data.synthetic.record_count = 100"
+VERSION_2_KEYS = (
+    "model.level_table_width = 2",
+    "model.column_dropout = 0.1",
+    "optimizer.backward_sampling = true",
+    "optimizer.embedding_learning_rate = 0.1",
+    "optimizer.input_epsilon = 1",
+)
+
+
+def load_lines(directory, *lines, bundle_version=None):
+    required = "steps = 5", "global_batch_size = 8", "model.hidden_sizes = [4]"
+    (directory / "job.toml").write_text("\n".join([*required, *lines]))
+    return load_job(directory / "job.toml", lambda _: WarmStart("", bundle_version))[0]
+
+
+@pytest.mark.parametrize(("version", "other_version"), [(1, 2), (2, 1)])
+def test_the_default_is_that_of_the_bundle_or_the_dataset(tmp_path, version, other_version):
+    options = api.PrepareOptions(label="y", format_version=version)
+    api.prepare(pa.table({"x": [1, 2], "y": [0, 1]}), tmp_path / "dataset", label=options)
+    data = 'data.path = "dataset"'
+    jobs = (
+        load_lines(tmp_path, SYNTHETIC),
+        load_lines(tmp_path, data),
+        load_lines(tmp_path, data, f"numerics_version = {other_version}"),
+        load_lines(tmp_path, data, 'model.warm_start = "b"', bundle_version=other_version),
+    )
+    assert [job.numerics_version for job in jobs] == [1, version, other_version, other_version]
+
+
+@pytest.mark.parametrize("line", VERSION_2_KEYS)
+def test_version_1_omits_and_refuses_the_keys_of_version_2(tmp_path, line):
+    name = line.split()[0].split(".")[1].encode()
+    assert name not in msgspec.json.encode(load_lines(tmp_path, SYNTHETIC))
+    with pytest.raises(InputError, match=f"{line} needs numerics_version = 2"):
+        load_lines(tmp_path, SYNTHETIC, line)
+    job = load_lines(tmp_path, SYNTHETIC, line, "numerics_version = 2")
+    assert name in msgspec.json.encode(job) and decode_job(msgspec.json.encode(job), "") == job
+
+
+def test_an_unknown_version_is_refused_by_name_even_with_unknown_keys(tmp_path):
+    with pytest.raises(InputError, match="numerics_version 3; this release implements 1 and 2"):
+        load_lines(tmp_path, SYNTHETIC, "numerics_version = 3")
+    table = msgspec.to_builtins(build_job()) | {"a_new_key": 1, "numerics_version": 3}
+    with pytest.raises(InputError, match="run has numerics_version 3"):
+        decode_job(json.dumps(table, sort_keys=True).encode(), "run")
+
+
+def test_a_decay_that_would_reverse_the_weights_is_refused(tmp_path):
+    lines = "optimizer.learning_rate = 0.1", "optimizer.weight_decay = 10.5"
+    with pytest.raises(InputError, match="must be at most 1"):
+        load_lines(tmp_path, SYNTHETIC, "numerics_version = 2", *lines)
