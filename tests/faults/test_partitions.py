@@ -5,6 +5,7 @@ import time
 import pytest
 
 from tests.faults import faults
+from tests.faults.disks import read_event_log
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 
 pytestmark = pytest.mark.slow
@@ -53,7 +54,10 @@ def test_machine_is_partitioned_from_all_hosts(start_cluster, direction):
 def test_single_link_between_machines_is_cut(start_cluster, is_one_way):
     cluster = start_cluster(machine_count=3, workers_per_machine=2, is_isolated=True)
     faults.partition_network(cluster, ["machine-0"], ["machine-1"], is_one_way)
-    cluster.wait_for_sustained_progress(worker_count=4)
+    cluster.wait_for_sustained_progress(worker_count=6)
+    events = read_event_log(cluster.get_directory("coordinator-0"))
+    assert ["machine-0", "machine-1"] in [event.get("machines") for event in events]
+    assert "quarantined" not in [event["event"] for event in events]
     faults.heal_network(cluster)
     cluster.finish()
 

@@ -24,7 +24,10 @@ class Ring:
             return
         world.clock.call_later(HALF_STEP_S, self._advance)
         hosts = {worker.host for worker in members}
-        is_cut = any(hosts.issuperset(link) for link in world.cut_links)
+        is_cut = any(
+            hosts.issuperset(link) and world.is_route_cut(*link, self._plan)
+            for link in world.cut_links
+        )
         is_connected = not (is_cut or any(worker.is_paused for worker in members))
         if len(members) == len(self._workers) and is_connected:
             self._progress_at_s = world.clock.now_s
@@ -42,7 +45,7 @@ class Ring:
             first_rank = worker.start.rank // MAX_PEER_COUNT * MAX_PEER_COUNT
             peers = enumerate(self._workers[first_rank : first_rank + MAX_PEER_COUNT], first_rank)
             ranks = [rank for rank, peer in peers if not self._world.can_talk(worker, peer)]
-            worker.report_failure(*(("silent_link", ranks[0]) if ranks else ("link",)))
+            worker.report_failure("silent_link" if ranks else "link", *ranks)
 
     def _run_half_step(self):
         workers, plan = self._workers, self._plan

@@ -268,9 +268,9 @@ class Worker(Process):
             self.disk.add_chunks(step, self._list_available(fetch, step))
         connection.send(protocol.ChunksCopied())
 
-    def report_failure(self, cause, peer_rank=None):
+    def report_failure(self, cause, peer_rank=None, *silent_ranks):
         failure = protocol.GenerationFailed(
-            self.start.generation, cause, Failure(1, cause), peer_rank
+            self.start.generation, cause, Failure(1, cause), peer_rank, silent_ranks[:16]
         )
         self.reporter.send(failure)
         self.start = None

@@ -132,9 +132,16 @@ class World:
             Ring(self, worker.start.generation, worker.plan)
 
     def can_talk(self, left, right):
-        links = {(left.host, right.host), (right.host, left.host)}
         is_running = all(worker.is_alive and not worker.is_paused for worker in (left, right))
-        return is_running and not links & self.cut_links
+        return is_running and not self.is_route_cut(left.host, right.host, left.plan)
+
+    def is_route_cut(self, left, right, plan):
+        """Return whether the link between two hosts is cut, or a hop of its detour in plan."""
+        route = [left, right]
+        for detour in plan.detours if plan else ():
+            if {left, right} == set(detour.machines):
+                route.insert(1, plan.members[detour.relay_rank].machine)
+        return any({hop, hop[::-1]} & self.cut_links for hop in itertools.pairwise(route))
 
     def measure_stall_s(self, name):
         start_s, stop_s = self.stalls.get(name, (0, 0))

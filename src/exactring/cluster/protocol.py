@@ -140,6 +140,13 @@ class Fetch(Struct, frozen=True):
     state_hashes: bytes = b""  # from the manifest, for "disk" and "origin"
 
 
+class Detour(Struct, frozen=True, array_like=True):
+    """The link between two machines is broken, so their connections pass through a third."""
+
+    machines: tuple[str, str]
+    relay_rank: Natural
+
+
 class Plan(Struct, frozen=True, kw_only=True):
     """What all workers of a generation share."""
 
@@ -160,6 +167,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     archive_interval: int
     save_interval_s: float | None
     failure_timeout_s: float
+    detours: tuple[Detour, ...] = ()
 
 
 class Start(Message, frozen=True):
@@ -192,12 +200,20 @@ class Adopt(Message, frozen=True):
     published_step: Natural
 
 
+class SpeedRequirement(Struct, frozen=True):
+    """What a machine that was evicted for being slow must reach before it is admitted again."""
+
+    resource: Literal["processor", "link", "disk"]
+    minimum: float  # the share of the time for which a busy thread runs, or bytes per second
+
+
 class Probation(Struct, frozen=True):
     """What a joiner needs to check that it can take part in the next generation."""
 
     plan: Plan  # of the running generation, without members and holders
     chunk_indices: list[Natural]  # all that the joiner will hold
     member_count: Positive
+    requirement: SpeedRequirement | None = None
 
 
 class Prepare(Message, frozen=True, kw_only=True):
@@ -275,8 +291,44 @@ class Hello(Message, frozen=True, kw_only=True):
     running: RunningGeneration | None = None
 
 
-class Heartbeat(Message, frozen=True):
+# What the training thread does. "peers", "publication" and "pages" are what it waits for.
+Activity = Literal["idle", "working", "peers", "publication", "pages"]
+Duration = Annotated[float, Meta(ge=0, le=1e9)]  # in seconds
+
+
+class TimeUsage(Struct, frozen=True, array_like=True, kw_only=True):
+    """Where a worker's time has gone since its previous heartbeat."""
+
+    duration_s: Duration
+    suspended_s: Duration = 0.0  # in which the process did not run at all
+    working_s: Duration = 0.0  # in which the training thread waited for nobody
+    processor_s: Duration = 0.0  # of all threads
+    waiting_s: Duration = 0.0  # for frames
+    transit_s: Duration = 0.0  # the part of waiting_s for frames that were already sent
+    slowest_rank: Natural = 0  # the sender with the largest part of transit_s
+    slowest_transit_s: Duration = 0.0
+    received_byte_count: Natural = 0  # from other hosts
+
+
+class ChunkWrite(Struct, frozen=True, array_like=True):
+    """A worker's current or last write of a save."""
+
+    byte_count: Natural  # until it is finished, with those that were on the disk already
+    duration_s: Duration  # so far
+    is_finished: bool
+
+
+class Heartbeat(Message, frozen=True, omit_defaults=True):
     stalled_s: float  # how long a disk operation has been without progress
+    activity: Activity = "idle"
+    no_progress_s: Duration = 0.0  # since a task, a chunk or a read was last finished
+    blocked_s: Duration = 0.0  # of "working" without progress and without processor time
+    step_s: Duration = 0.0  # the longest of the generation's recent steps
+    # (collective, phase, sender's rank) of the earliest frames that it lacks, if it is stalled.
+    missing_frames: tuple[tuple[Natural, Natural, Natural], ...] = ()
+    lacks_descriptors: bool = False
+    usage: TimeUsage | None = None
+    write: ChunkWrite | None = None
 
 
 class EpochConfirmation(Message, frozen=True):
@@ -351,11 +403,16 @@ class Saved(Message, frozen=True, kw_only=True):
         return self.step, self.is_last
 
 
+# "error" is a verdict on the job, its data or a step. "machine" is an unexpected exception.
+FailureCause = Literal["link", "silent_link", "fetch", "state", "error", "machine"]
+
+
 class GenerationFailed(Message, frozen=True):
     generation: Natural
-    cause: Literal["link", "silent_link", "fetch", "state", "error"]
+    cause: FailureCause
     failure: Failure
     peer_rank: Natural | None = None
+    silent_ranks: tuple[Natural, ...] = ()  # some of the peers whose links were silent then
 
 
 class DiskFailed(Message, frozen=True):

@@ -25,6 +25,7 @@ class Status(Struct, frozen=True, kw_only=True):
     samples_per_second: float = 0.0
     missing_machines: tuple[str, ...] = ()
     slow_machines: tuple[str, ...] = ()
+    quarantined_machines: tuple[str, ...] = ()
 
 
 class ChunkHolder(Struct, frozen=True):

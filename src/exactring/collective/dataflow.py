@@ -2,7 +2,6 @@
 
 import heapq
 import threading
-import time
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import Any, NamedTuple
 
@@ -11,6 +10,7 @@ from exactring.kernels.threads import ThreadPool
 from exactring.transport.errors import LinkError
 from exactring.transport.frames import Frame, FrameKey, Header
 from exactring.transport.link_io import IoThread
+from exactring.transport.wait_timer import WaitTimer
 
 # Large tasks spread over the pool inside their kernels, so more threads only queue for the GIL.
 MAX_THREAD_COUNT = 3
@@ -72,6 +72,8 @@ class Dataflow:
         self.payload_limits: dict[tuple[int, int], int] = {}
         self.collective = self.finished_collective = self.step = 0
         self.idle_seconds = 0.0  # for which the caller has had no task in this collective
+        self.waits = WaitTimer()
+        self.finished_task_count = 0  # of all collectives
         self._pool, self._on_failure = pool, on_failure
         self._thread_count = min(thread_count, MAX_THREAD_COUNT)
         self._max_helper_count = self._thread_count - 1
@@ -161,6 +163,16 @@ class Dataflow:
     @property
     def has_failed(self) -> bool:
         return self._error is not None
+
+    @property
+    def is_waiting_for_frames(self) -> bool:
+        return self.waits.is_waiting and not self._helper_count
+
+    def list_missing_frames(self) -> list[FrameKey]:
+        """Return the frames of the current collective that have not arrived."""
+        with self._changed:
+            keys = self._graph.consumers.keys() - self._received
+        return [key for key in keys if isinstance(key, FrameKey)]
 
     def raise_error(self) -> None:
         if self._error is not None:
@@ -267,9 +279,10 @@ class Dataflow:
                     return self._pop_task()
                 if until_barrier and self._has_passed_barrier:
                     break
-                self._is_caller_waiting, start_s = True, time.perf_counter()
+                self._is_caller_waiting = True
+                self.waits.start_wait()
                 self._changed.wait()
-                self.idle_seconds += time.perf_counter() - start_s
+                self.idle_seconds += self.waits.stop_wait()
                 self._is_caller_waiting = False
             return None
 
@@ -283,6 +296,7 @@ class Dataflow:
             raise LinkError(peers[0], f"{error} (from one of ranks {peers})") from error
         with self._changed:
             self._unfinished_count -= 1
+            self.finished_task_count += 1
             if index in self._graph.next_barriers:
                 self._count_input(self._graph.next_barriers[index])
             self._has_passed_barrier |= index == barrier_index

@@ -4,6 +4,7 @@ Their connections go back to the endpoint, so that the next generation dials onl
 """
 
 import itertools
+import math
 import socket
 import threading
 import time
@@ -14,7 +15,7 @@ from exactring.collective.plan import RingMember, RingPlan
 from exactring.job.arrays import Bytes
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import Endpoint, make_generation_key, open_link, reopen_link
-from exactring.transport.errors import LinkError
+from exactring.transport.errors import LinkError, is_resource_error
 from exactring.transport.frames import (
     FrameKey,
     Header,
@@ -31,6 +32,8 @@ _MAX_LINKS_PER_PEER = 2  # more readers only contend for the GIL (journal/ring-s
 _MIN_DIAL_THREAD_COUNT, _MAX_DIAL_THREAD_COUNT = 3, 128
 _MIN_GOODBYE_WAIT_S = 0.05  # for the rest of a frame; a link that needs longer is not kept
 _REOPEN_TIMEOUT = 0.2  # link timeouts, after which a kept connection is replaced
+# In link timeouts. Links that fail together were last heard at most 0.375 apart.
+_SILENCE_THRESHOLD = 0.6
 _MAX_UNSENT_SOCKET_BYTES = 256 << 10
 _TCP_NOTSENT_LOWAT = 25  # from linux/tcp.h; some builds of Python lack the constant
 
@@ -51,6 +54,10 @@ class Links:
         self._released_ids: set[int] = set()  # of outgoing links, since close may be repeated
         self._turns = itertools.count()
         self._io_threads: list[IoThread] = []
+        self._dial_starts_s: dict[
+            int, float
+        ] = {}  # by link id, until it is open; -inf if it failed
+        self.silent_peers: set[int] = set()  # as of the first interrupt
 
     def count_sent_bytes(self, is_remote_only: bool) -> int:
         links = list(self._outgoing.items())
@@ -94,6 +101,8 @@ class Links:
     def interrupt(self) -> None:
         """Unblock connect, send and IoThread.serve_sockets, from any thread."""
         with self._lock:
+            if not self._is_interrupted:
+                self.silent_peers = self._find_silent_peers()
             self._is_interrupted = True
             dialing, links = list(self._dialing), list(self._outgoing.values())
             for thread in self._io_threads:
@@ -119,6 +128,14 @@ class Links:
             thread.stop()
         # Before the first collective ends, a peer may not have claimed its links.
         self._release_connections(may_keep=finished_collective > 0)
+
+    def _find_silent_peers(self) -> set[int]:
+        """Return the peers whose links have failed, or are about to time out."""
+        oldest_s = time.monotonic() - _SILENCE_THRESHOLD * self._plan.link_timeout_s
+        dials = self._dial_starts_s.copy().items()
+        return {link.peer for link in self._incoming if link.last_activity_s < oldest_s} | {
+            self._get_peer(link_id) for link_id, start_s in dials if start_s < oldest_s
+        }
 
     def _release_connections(self, may_keep: bool) -> None:
         while self._incoming:
@@ -191,6 +208,7 @@ class Links:
     def _dial_link(self, link_id: int) -> None:
         target = self._get_peer(link_id)
         member, own_link_id = self._plan.members[target], link_id - target + self._rank
+        self._dial_starts_s[link_id] = time.monotonic()
         try:
             connection = self._reopen_link(member, own_link_id) or open_link(
                 member.host,
@@ -203,8 +221,13 @@ class Links:
                 register=self._register_dial,
             )
         except OSError as error:
-            self._sink.fail(LinkError(target, f"cannot connect: {error}", is_silent=True))
+            if is_resource_error(error):
+                self._sink.fail(error)
+            else:
+                self._dial_starts_s[link_id] = -math.inf
+                self._sink.fail(LinkError(target, f"cannot connect: {error}", is_silent=True))
             return
+        del self._dial_starts_s[link_id]
         with self._lock:
             if self._is_interrupted:
                 connection.close()

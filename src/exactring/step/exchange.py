@@ -47,6 +47,15 @@ from exactring.transport.errors import ChecksumError, RingAborted
 from exactring.transport.frames import FrameKey, Header, Kind
 
 _BULK_KINDS = {Kind.DENSE_PARTIAL, Kind.DENSE_TOTAL, Kind.DENSE_DIFFERENCES, Kind.REPAIR}
+# A frame depends only on frames of its own phase or of an earlier one. Other kinds have phase 0.
+_PHASES: dict[int, int] = {
+    **dict.fromkeys([Kind.DENSE_PARTIAL, Kind.SPARSE_PARTIAL], 1),
+    **dict.fromkeys([Kind.DENSE_TOTAL, Kind.SPARSE_TOTAL], 2),
+    **dict.fromkeys([Kind.DENSE_DIFFERENCES, Kind.SPARSE_RETURN, Kind.REPAIR], 3),
+    Kind.WEIGHTS_BARRIER: 4,
+    Kind.SUMMARY: 5,
+    Kind.RESULT: 6,
+}
 _CHECKSUM_COUNT = 7
 _GOODBYE_TIMEOUT_S = 1.0
 
@@ -80,6 +89,7 @@ class Ring:
         thread_count = 1 if plan.has_many_links else pool.thread_count
         self._dataflow = dataflow = Dataflow(pool, thread_count, lambda: self._links.interrupt())
         self._links = Links(endpoint, plan, rank, dataflow)
+        self.waits = dataflow.waits
         row_count = int(trainer.job.global_batch_size * estimate_backward_share(trainer.job))
         self._tiling = tiling = choose_plan_tiling(plan, layout, row_count)
         trainer.keeps_factors = bool((tiling.positions != NO_TILE).any())
@@ -125,6 +135,25 @@ class Ring:
     def idle_seconds(self) -> float:
         """The time that the current or last collective has waited for other workers."""
         return self._dataflow.idle_seconds
+
+    @property
+    def finished_task_count(self) -> int:
+        return self._dataflow.finished_task_count
+
+    @property
+    def is_waiting_for_peers(self) -> bool:
+        return self._dataflow.is_waiting_for_frames
+
+    @property
+    def silent_peers(self) -> set[int]:
+        """The ranks whose links were silent when the generation ended."""
+        return self._links.silent_peers
+
+    def list_missing_frames(self) -> list[tuple[int, int, int]]:
+        """Return (collective, phase, sender's rank) of the missing frames of the earliest phase."""
+        keys, collective = self._dataflow.list_missing_frames(), self._dataflow.collective
+        frames = sorted({(collective, _PHASES.get(key.kind, 0), key.peer) for key in keys})
+        return [frame for frame in frames if frame[1] == frames[0][1]]
 
     def list_peers(self) -> tuple[set[int], set[int]]:
         """Return the ranks that send to this worker, and those to which it sends."""

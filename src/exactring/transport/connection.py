@@ -84,5 +84,8 @@ class Connection:
             self.socket.settimeout(timeout_s)
 
     def is_within_host(self) -> bool:
-        local_host, peer_host = self.socket.getsockname()[0], self.socket.getpeername()[0]
+        try:
+            local_host, peer_host = self.socket.getsockname()[0], self.socket.getpeername()[0]
+        except OSError:  # the connection was reset, which its next transfer reports
+            return False
         return bool(local_host == peer_host) or ipaddress.ip_address(peer_host).is_loopback

@@ -21,14 +21,16 @@ from typing import NamedTuple
 
 from exactring.transport.connection import Connection
 from exactring.transport.idle_links import IdleLinks
+from exactring.transport.relays import RELAY_TABLE, encode_address, forward_bytes
 from exactring.transport.sockets import check_peer_user, choose_address_family, create_listener
 
 _MAGIC = b"EXRING\x00\x02"  # ends with the format version
 _HELLO = struct.Struct("<8sB8sQI")  # magic, purpose, run digest, generation, link id
-_REQUEST, _REMOTE_LINK, _LOCAL_LINK, _REOPENED_LINK = range(4)
+_REQUEST, _REMOTE_LINK, _LOCAL_LINK, _REOPENED_LINK, _RELAY = range(5)
 _HELLO_FRAME_BYTES = 8 + _HELLO.size  # with its length
 _KEEP_TLS, _DROP_TLS = b"\x00", b"\x01"
 _HANDSHAKE_TIMEOUT_S = 30.0
+_MAX_ADDRESS_BYTES = 512
 _IDLE_LINK_TIMEOUT_S = 120.0
 _ACCEPT_RETRY_INTERVAL_S = 0.05
 _MAX_HANDSHAKE_COUNT = 256
@@ -94,20 +96,50 @@ def _dial(
     hello: bytes,
     register: Callable[[Connection], None],
 ) -> Connection:
-    connection = Connection(socket.socket(choose_address_family(host)))
+    relay = RELAY_TABLE.get_relay((host, port))
+    first_hop = relay or (host, port)
+    connection = Connection(socket.socket(choose_address_family(first_hop[0])))
     try:
         register(connection)
         _configure_socket(connection.socket, timeout_s)
-        connection.connect((host, port))
-        if tls is not None:
-            connection.start_tls(tls.client, host)
-        connection.send_frame(hello)
-        if connection.receive_frame(len(_DROP_TLS)) == _DROP_TLS:
-            connection.drop_tls()
+        connection.connect(first_hop)
+        if relay:
+            relay_hello = _HELLO.pack(_MAGIC, _RELAY, b"", 0, 0)
+            _send_hello(connection, tls, relay[0], relay_hello)
+            _send_hello(connection, None, relay[0], encode_address((host, port)))
+        _send_hello(connection, tls, host, hello)
     except BaseException:
         connection.close()
         raise
     return connection
+
+
+def _send_hello(connection: Connection, tls: TlsContexts | None, host: str, hello: bytes) -> None:
+    if tls is not None:
+        connection.start_tls(tls.client, host)
+    connection.send_frame(hello)
+    if connection.receive_frame(len(_DROP_TLS)) == _DROP_TLS:
+        connection.drop_tls()
+
+
+def _relay_connection(connection: Connection) -> None:
+    """Connect the dialer to the target that it names, and copy their bytes until one closes."""
+    try:
+        connection.socket.settimeout(_HANDSHAKE_TIMEOUT_S)
+        name = bytes(connection.receive_frame(_MAX_ADDRESS_BYTES))
+        target = RELAY_TABLE.find_allowed_target(name, _HANDSHAKE_TIMEOUT_S)
+        if target is None:
+            raise ConnectionRefusedError(f"{name!r} is not a relay target of this generation")
+        with socket.create_connection(target, _HANDSHAKE_TIMEOUT_S) as stream:
+            connection.send_frame(_DROP_TLS)
+            connection.drop_tls()
+            for end in (stream, connection.socket):
+                _configure_socket(end, _IDLE_LINK_TIMEOUT_S)
+            forward_bytes(connection.socket, stream)
+    except OSError as error:
+        _logger.debug("a relayed connection ended: %s", error)
+    finally:
+        connection.close()
 
 
 def _configure_socket(stream: socket.socket, timeout_s: float) -> None:
@@ -204,9 +236,13 @@ class Endpoint:
                     oldest = next(iter(self._handshakes))
                     del self._handshakes[oldest]
                     oldest.close()
-            threading.Thread(
-                target=self._serve_connection, args=(connection,), name="serve", daemon=True
-            ).start()
+            try:
+                threading.Thread(
+                    target=self._serve_connection, args=(connection,), name="serve", daemon=True
+                ).start()
+            except RuntimeError as error:  # no thread can start for now, and this one must go on
+                _logger.warning("cannot serve a connection: %s", error)
+                connection.close()
 
     def _serve_connection(self, connection: Connection) -> None:
         try:
@@ -220,6 +256,8 @@ class Endpoint:
                 self._handshakes.pop(connection, None)
         if purpose == _REQUEST:
             self._serve_requests(connection)
+        elif purpose == _RELAY:
+            _relay_connection(connection)
         else:
             self._deliver_link(key, link_id, connection)
 
@@ -230,7 +268,7 @@ class Endpoint:
         else:
             check_peer_user(connection.socket)
         hello = bytes(connection.receive_frame(_HELLO.size))
-        return self._answer_hello(connection, hello, (_REQUEST, _REMOTE_LINK, _LOCAL_LINK))
+        return self._answer_hello(connection, hello, (_REQUEST, _REMOTE_LINK, _LOCAL_LINK, _RELAY))
 
     def _reopen_link(self, connection: Connection, frame: bytes) -> None:
         connection.socket.settimeout(_HANDSHAKE_TIMEOUT_S)

@@ -1,5 +1,12 @@
 """The ways in which a collective ends without a result."""
 
+import errno
+
+
+def is_resource_error(error: OSError) -> bool:
+    """Return whether this machine lacks descriptors or memory, which is not a peer's fault."""
+    return error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS)
+
 
 class RingError(Exception):
     """The generation is over, and the step in flight must be discarded."""

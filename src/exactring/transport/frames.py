@@ -1,6 +1,7 @@
 """The frames of a ring link; docs/ring.md has the format."""
 
 import struct
+import time
 import zlib
 from enum import IntEnum
 from typing import NamedTuple
@@ -9,8 +10,8 @@ from exactring.codec.packing import MalformedFrame
 from exactring.job.arrays import Bytes
 from exactring.transport.endpoint import GenerationKey
 
-# run digest, generation, step, collective number, kind, item, payload bytes
-_FIELDS = struct.Struct("<8sQQQBQQ")
+# run digest, generation, step, collective number, kind, item, payload bytes, send time
+_FIELDS = struct.Struct("<8sQQQBQQQ")
 # With a CRC-32, because a link waits forever for a frame whose length or name is damaged.
 HEADER = struct.Struct(f"<{_FIELDS.size}sI")
 
@@ -45,6 +46,7 @@ class Header(NamedTuple):
     collective: int  # counts the collectives of a generation from 1
     key: FrameKey
     payload_bytes: int
+    sent_at_ns: int = 0  # on the sender's monotonic clock; encode_header sets it
 
 
 class Frame(NamedTuple):
@@ -53,8 +55,10 @@ class Frame(NamedTuple):
 
 
 def encode_header(generation_key: GenerationKey, header: Header) -> bytes:
-    step, collective, (kind, item, _), payload_bytes = header
-    fields = _FIELDS.pack(*generation_key, step, collective, kind, item, payload_bytes)
+    step, collective, (kind, item, _), payload_bytes, _ = header
+    fields = _FIELDS.pack(
+        *generation_key, step, collective, kind, item, payload_bytes, time.monotonic_ns()
+    )
     return HEADER.pack(fields, zlib.crc32(fields))
 
 
@@ -62,7 +66,9 @@ def decode_header(generation_key: GenerationKey, peer: int, buffer: memoryview) 
     fields, crc = HEADER.unpack(buffer)
     if zlib.crc32(fields) != crc:
         raise MalformedFrame("a header does not match its CRC-32")
-    run_digest, generation, step, collective, kind, item, payload_bytes = _FIELDS.unpack(fields)
+    run_digest, generation, step, collective, kind, item, payload_bytes, sent_at_ns = (
+        _FIELDS.unpack(fields)
+    )
     if (run_digest, generation) != generation_key:
         raise MalformedFrame(f"the frame is of generation {generation} or of another run")
-    return Header(step, collective, FrameKey(kind, item, peer), payload_bytes)
+    return Header(step, collective, FrameKey(kind, item, peer), payload_bytes, sent_at_ns)

@@ -29,6 +29,7 @@ from exactring.transport.frames import (
     Header,
     Kind,
 )
+from exactring.transport.wait_timer import PeerClock, WaitTimer
 
 _PINGS_PER_TIMEOUT = 4
 _MAX_BACKLOG_BYTES = 64 << 20
@@ -40,6 +41,8 @@ NO_PAYLOAD = np.empty(0, np.uint8)
 
 class FrameSink(Protocol):
     """The receiver of frames and failures. I/O threads call it, so it must not block."""
+
+    waits: WaitTimer
 
     def check_header(self, header: Header) -> None:
         """Raise MalformedFrame unless the payload may be allocated and read."""
@@ -66,6 +69,9 @@ class IncomingLink:
         self._unfilled = self._header_buffer
         self._frame: Frame | None = None
         self._has_goodbye = self._is_discarding = False
+        # Within one host, a delay is the scheduler's and not a link's.
+        self._peer_clock = None if connection.is_within_host() else PeerClock()
+        self._due_at_s = 0.0  # of the frame that is being read
         self.is_broken = False  # the position of the next frame is unknown
 
     def discard_frames(self) -> bool:
@@ -77,6 +83,8 @@ class IncomingLink:
         """Read the rest of a frame, or what has arrived. Return false after the peer's goodbye."""
         self.last_activity_s = time.monotonic()
         stream = self.connection.socket
+        if self._frame is not None and self._peer_clock:
+            self._sink.waits.record_transit(self.peer, self._due_at_s, self.last_activity_s)
         while True:
             while self._unfilled:
                 try:
@@ -101,6 +109,13 @@ class IncomingLink:
             self._sink.check_header(header)
             self._frame = Frame(header, np.empty(header.payload_bytes, np.uint8))
             self._unfilled = self._frame.payload.data
+            if self._peer_clock:
+                now_s, waits = time.monotonic(), self._sink.waits
+                self._due_at_s = self._peer_clock.estimate_due_time_s(
+                    header.sent_at_ns / 1e9, now_s
+                )
+                waits.record_transit(self.peer, self._due_at_s, now_s)
+                waits.received_byte_count += HEADER.size + header.payload_bytes
             return True
         if header.payload_bytes:
             raise MalformedFrame(f"a frame of kind {header.key.kind} has a payload")
@@ -118,6 +133,7 @@ class OutgoingLink:
     def __init__(self, connection: Connection, io_thread: "IoThread") -> None:
         self.connection = connection
         self.sent_byte_count = 0
+        self.sent_at_s = 0.0  # of the last frame that was queued
         self._io_thread = io_thread
         self._changed = threading.Condition(threading.Lock())
         self._urgent: deque[list[memoryview]] = deque()
@@ -140,7 +156,7 @@ class OutgoingLink:
                 self._changed.wait()
             if self._is_broken or self._has_last_frame or (self._is_discarding and not is_urgent):
                 return
-            self._has_last_frame = is_last
+            self._has_last_frame, self.sent_at_s = is_last, time.monotonic()
             (self._urgent if is_urgent else self._bulk).append(buffers)
             self._backlog_bytes += len(header) + len(payload)
             self.sent_byte_count += len(header) + len(payload)
@@ -248,9 +264,10 @@ class IoThread:
         """
         if self._is_serving.is_set():
             self._is_serving.clear()
-        start_s = time.perf_counter()
+        if should_wait:
+            self._sink.waits.start_wait()
         events = self._poller.poll(None if should_wait else 0)
-        wait_s = time.perf_counter() - start_s
+        wait_s = self._sink.waits.stop_wait() if should_wait else 0.0
         self._serve_events(events)
         return wait_s
 
@@ -318,7 +335,8 @@ class IoThread:
         del self._incoming[descriptor]
 
     def _check_links(self, now_s: float) -> None:
-        for outgoing in list(self._outgoing):
+        recent_s = now_s - self._timeout_s / _PINGS_PER_TIMEOUT / 2
+        for outgoing in [link for link in self._outgoing if link.sent_at_s < recent_s]:
             outgoing.send(self._ping, NO_PAYLOAD, is_urgent=True)
         for link in list(self._incoming.values()):
             if now_s - link.last_activity_s > self._timeout_s:

@@ -22,6 +22,10 @@ class Admission:
         # loop delays nobody else, they are prepared only when there is no other work.
         self._unstable_machines: set[str] = set()
 
+    @property
+    def is_preparing(self) -> bool:
+        return self._running is not None or self._passed is not None
+
     def receive_report(self, worker: Worker, report: protocol.Prepared) -> None:
         if self._running:
             self._running.receive_report(worker, report)
@@ -44,7 +48,9 @@ class Admission:
                 self._finish_preparation(self._running)
         elif may_start and (joiners or generation.has_deferred_moves):
             joiners = stable if stable or generation.has_deferred_moves else joiners
-            self._running = Preparation(self._context, generation, joiners, next(self._numbers))
+            self._running = Preparation(
+                self._context, self._roster, generation, joiners, next(self._numbers)
+            )
             self._context.log("preparation_started", joiner_count=len(joiners))
         return self._passed is not None
 
@@ -79,8 +85,9 @@ class Admission:
         for joiner in preparation.joiners:
             if problem := preparation.find_probation_problem(joiner):
                 failed.add(joiner)
-                machine = self._roster.get_machine(joiner)
-                self._roster.quarantine(machine, f"it failed its probation: {problem}")
+                machine_id, reason = joiner.hello.machine, f"it failed its probation: {problem}"
+                is_only_slow = self._roster.find_requirement(machine_id) is not None
+                self._roster.quarantine_by_id(machine_id, reason, is_optional=is_only_slow)
         self._unstable_machines -= {joiner.hello.machine.name for joiner in preparation.joiners}
         self._remove_joiners(preparation, failed)
         if self._running:

@@ -1,18 +1,19 @@
-"""What follows from the failures that workers report: quarantine, a retry, or the job's end."""
+"""What follows from the errors that workers report: quarantine, a retry, or the job's end."""
 
-import heapq
+from collections import defaultdict
 
 from exactring.cluster.control.context import Context
-from exactring.cluster.control.roster import Machine, Roster, Worker
+from exactring.cluster.control.roster import Machine, Roster, Worker, count_computing_workers
 from exactring.cluster.record import Failure
 from exactring.errors import InputError
 
 MAX_ERRORS_WITHOUT_PROGRESS = 8
+MAX_LOSSES_WITHOUT_PROGRESS = 3  # of one machine's workers, before it counts as a crash loop
 
 
 def find_shortage(context: Context, machines: list[Machine]) -> str | None:
     """Return why machines are too few to train, or None if they suffice."""
-    computing_count = sum(map(_count_computing_workers, machines))
+    computing_count = sum(map(count_computing_workers, machines))
     min_workers = context.run.options.min_workers
     if computing_count < min_workers:
         return f"{computing_count} workers are available, fewer than min_workers = {min_workers}"
@@ -24,20 +25,25 @@ def find_shortage(context: Context, machines: list[Machine]) -> str | None:
 class FailurePolicy:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
-        self._silent_links: list[tuple[Worker, Worker]] = []
         self._input_error_machines: set[str] = set()
-        self._failed_generations: set[int] = set()  # all workers may report the same error
         self._saved_step = 0
+        # These three count since the saved step last advanced.
+        self._failed_generations: set[int] = set()  # all workers may report the same error
+        self._failed_machines: set[str] = set()
+        self._loss_generations: defaultdict[str, set[int]] = defaultdict(set)  # by machine
 
     def record_saved_step(self, step: int) -> None:
         if step > self._saved_step:
             self._saved_step, self._failed_generations = step, set()
-
-    def record_silent_link(self, worker: Worker, peer: Worker) -> None:
-        self._silent_links.append((worker, peer))
+            self._failed_machines.clear()
+            self._loss_generations.clear()
 
     def record_error(self, worker: Worker, failure: Failure, generation: int) -> None:
-        """Bad data on one machine costs that machine; on two, it is the data that is bad."""
+        """Retry after an error that no machine is known to have caused.
+
+        An input error quarantines the reporting machine, whose copy of the data may be damaged.
+        If a second machine reports one too, the data itself is bad, and the job fails.
+        """
         machine = self._roster.get_machine(worker)
         self._failed_generations.add(generation)
         is_fatal = len(self._failed_generations) >= MAX_ERRORS_WITHOUT_PROGRESS
@@ -49,51 +55,22 @@ class FailurePolicy:
         if is_fatal:
             self._context.fail(failure.exit_code, failure.message)
 
-    def avoid_silent_links(self) -> bool:
-        """Quarantine one end of each broken link; return whether any machine was quarantined.
+    def record_machine_error(self, worker: Worker, failure: Failure, generation: int) -> None:
+        """Quarantine the machine. The job fails only if most machines keep having errors."""
+        roster, machine = self._roster, self._roster.get_machine(worker)
+        self._failed_machines.add(machine.id.name)
+        is_common = 2 * len(self._failed_machines) > len(roster.machines)
+        # No other machine can join a local cluster, so a pause would never end.
+        is_needed = bool(self._context.run.expected_machines) and not roster.can_spare(machine)
+        if is_common or is_needed:
+            self.record_error(worker, failure, generation)
+        else:
+            roster.quarantine(machine, f"it failed with {failure.message}")
 
-        Call it when every worker has answered the survey or timed out: a link to a lost worker
-        was not broken.
-        """
-        roster, peers = self._roster, self._take_broken_links()
-        if not peers:
-            return False
-        machine_count = len(roster.list_usable())
-        worker_count = sum(map(_count_computing_workers, roster.list_usable()))
-        min_workers, has_quarantined = self._context.run.options.min_workers, False
-        # The machine with the most broken links goes first. An entry whose count is out of date
-        # is queued again.
-        queue = [(-len(others), len(m.workers), m.id) for m, others in peers.items()]
-        heapq.heapify(queue)
-        while queue and machine_count > 2:
-            negated_count, _, machine_id = heapq.heappop(queue)
-            machine = roster.machines[machine_id.name]
-            others, lost_count = peers[machine], _count_computing_workers(machine)
-            if not others or worker_count - lost_count < min_workers:
-                continue
-            if len(others) != -negated_count:
-                heapq.heappush(queue, (-len(others), len(machine.workers), machine.id))
-                continue
-            names = ", ".join(sorted(other.id.name for other in others))
-            roster.quarantine(machine, f"its link to {names} is broken")
-            for other in others:
-                peers[other].remove(machine)
-            machine_count, worker_count = machine_count - 1, worker_count - lost_count
-            has_quarantined = True
-        return has_quarantined
-
-    def _take_broken_links(self) -> dict[Machine, set[Machine]]:
-        """Return, for each usable machine, the usable ones to which its link was silent."""
-        roster, links, self._silent_links = self._roster, self._silent_links, []
-        peers: dict[Machine, set[Machine]] = {}
-        for link in links:
-            if all(map(roster.is_connected, link)):
-                left, right = map(roster.get_machine, link)
-                if left is not right and roster.is_usable(left) and roster.is_usable(right):
-                    peers.setdefault(left, set()).add(right)
-                    peers.setdefault(right, set()).add(left)
-        return peers
-
-
-def _count_computing_workers(machine: Machine) -> int:
-    return sum(worker.hello.computes for worker in machine.workers.values())
+    def record_loss(self, worker: Worker, generation: int) -> None:
+        """A machine whose workers die at each start would keep every generation from training."""
+        generations = self._loss_generations[worker.hello.machine.name]
+        generations.add(generation)
+        if len(generations) >= MAX_LOSSES_WITHOUT_PROGRESS:
+            reason = f"it was lost at the start of {len(generations)} generations"
+            self._roster.quarantine_by_id(worker.hello.machine, reason, is_optional=True)

@@ -48,6 +48,7 @@ class Generation:
         self.started_at_s = context.now_s
         self.job: Job = publisher.latest.job if publisher.latest else context.run.job
         self.members = describe_members(workers)
+        self.detours: tuple[protocol.Detour, ...] = ()  # set before start, or by adopt
         self.plan: protocol.Plan | None = None  # set by start or adopt
         self.has_deferred_moves = False  # the holders are not yet those of a balanced placement
         self.is_training = False
@@ -106,6 +107,7 @@ class Generation:
             holders = holders.reshape(self._context.layout.chunk_count, replica_count)
         except (msgspec.DecodeError, ValueError):
             return False
+        self.detours = plan.detours
         expected = self._build_plan(
             plan.step, last_step, plan.first_save, holders, plan.slice_sizes
         )
@@ -200,6 +202,7 @@ class Generation:
             archive_interval=get_archive_interval(self._context, self.job),
             save_interval_s=run.options.save_interval_s,
             failure_timeout_s=compute_link_timeout_s(self._context, self.members),
+            detours=self.detours,
         )
 
     def _broadcast(self, message: protocol.CoordinatorMessage) -> None:

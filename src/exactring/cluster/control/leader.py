@@ -70,7 +70,7 @@ class Leader:
 
     def get_status(self, is_confirmed: bool) -> Status:
         if is_confirmed not in self._statuses:
-            rate = self._rate.samples_per_second
+            rate = self._rate.compute_rate(self._context.now_s)
             self._statuses[is_confirmed] = reporting.build_status(self._state, is_confirmed, rate)
         return self._statuses[is_confirmed]
 
@@ -106,6 +106,8 @@ class Leader:
             case events.Received(connection_id):
                 context.actions.append(events.Close(connection_id))
             case events.Disconnected(connection_id) if connection_id in roster.workers:
+                if state.recovery:
+                    state.recovery.record_disconnection(roster.workers[connection_id])
                 roster.remove(roster.workers[connection_id])
                 roster.changed_at_s = context.now_s
             case events.Tick():
@@ -128,8 +130,8 @@ class Leader:
         worker.heard_at_s = self._context.now_s
         machine = self._roster.get_machine(worker)
         match message:
-            case protocol.Heartbeat(stalled_s):
-                worker.stalled_s = stalled_s
+            case protocol.Heartbeat():
+                worker.record_heartbeat(message)
             case protocol.LedgerPage(entries) if len(worker.pages) <= self._context.run.job.steps:
                 worker.pages += entries
             case protocol.MachineState() if machine.pending_request_worker is worker:

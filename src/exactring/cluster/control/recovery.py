@@ -4,9 +4,11 @@ import dataclasses
 
 from exactring.cluster import protocol
 from exactring.cluster.control.admission import Admission
+from exactring.cluster.control.broken_links import BrokenLinks
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.failure_policy import FailurePolicy, find_shortage
 from exactring.cluster.control.generation import Generation, describe_members
+from exactring.cluster.control.health_monitor import STOP_TIMEOUT, HealthMonitor
 from exactring.cluster.control.known_ledger import KnownLedger
 from exactring.cluster.control.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.publisher import Publisher
@@ -28,6 +30,9 @@ class Recovery:
     def __init__(self, context: Context, roster: Roster, publisher: Publisher) -> None:
         self._context, self._roster, self._publisher = context, roster, publisher
         self._failure_policy = FailurePolicy(context, roster)
+        self._broken_links = BrokenLinks(context, roster)
+        self.health = HealthMonitor(context, roster)
+        self._stop_requested_at_s: float | None = None
         self._ledger = KnownLedger(context, publisher.latest)
         job_hash = hash_job(publisher.latest.job if publisher.latest else context.run.job)
         self._survey = Survey(context, roster, self._ledger, job_hash)
@@ -65,6 +70,7 @@ class Recovery:
                 self._discard_memory(worker, failure, generation)
 
     def advance_recovery(self) -> None:
+        self._check_health()
         usable = self._roster.list_usable()
         workers = [
             machine.workers[index] for machine in usable for index in sorted(machine.workers)
@@ -77,6 +83,12 @@ class Recovery:
             self.send_surveys()
             if not (self._survey.is_loading_entries or self._timers.is_backing_off):
                 self._start_generation(usable, workers)
+
+    def record_disconnection(self, worker: Worker) -> None:
+        """The connection of worker has closed. Its peers may have ended the generation already."""
+        generation = self.generation or self._previous
+        if generation and worker in generation.ranks and not generation.is_training:
+            self._failure_policy.record_loss(worker, generation.number)
 
     def send_surveys(self) -> None:
         """Take every worker that follows this leader out of whatever generation it is in."""
@@ -108,6 +120,25 @@ class Recovery:
         self._roster.largest_ring_size = len(generation.workers)
         self._are_listings_outdated = True
 
+    def _check_health(self) -> None:
+        context, health = self._context, self.health
+        if self.is_complete:
+            return
+        if health.check_workers(self.generation, self._admission.is_preparing):
+            self.end_generation("all workers waited for each other")
+        if not self.is_stop_requested:
+            return
+        if self._stop_requested_at_s is None:
+            self._stop_requested_at_s = context.now_s
+        idle_s = min(health.idle_s, context.now_s - self._stop_requested_at_s)
+        plan = self.generation.plan if self.generation else None
+        if health.wait_reason and plan and plan.last_step > plan.step:
+            self.end_generation(health.wait_reason)  # the next one saves, and needs no data
+        elif idle_s > STOP_TIMEOUT * context.timeout_s and self._publisher.is_idle:
+            self.end_generation("no step could be saved for the stop")
+            self.send_surveys()
+            self.is_complete = True
+
     def _adopt_generation(self, usable: list[Machine], workers: list[Worker]) -> None:
         """Let an earlier leader's generation train on, if exactly its workers are here."""
         publisher = self._publisher
@@ -120,6 +151,7 @@ class Recovery:
             generation = Generation(self._context, publisher, self._ledger, running.number, workers)
             if generation.adopt(publisher.published.record.step, self._get_last_step()):
                 self.generation, self._number, self.has_started = generation, running.number, True
+                self._broken_links.adopt_detours(generation.detours)
                 self._context.log("generation_adopted")
 
     def _receive_progress(
@@ -139,10 +171,13 @@ class Recovery:
         generation = self.generation or self._previous
         if generation is None or generation.number != message.generation:
             return
-        peer_rank = message.peer_rank
-        if message.cause == "silent_link":
-            if peer_rank is not None and peer_rank < len(generation.workers):
-                self._failure_policy.record_silent_link(worker, generation.workers[peer_rank])
+        failed_rank = message.peer_rank if message.cause == "silent_link" else None
+        for rank in {failed_rank, *message.silent_ranks}:
+            if rank is not None and rank < len(generation.workers):
+                peer = generation.workers[rank]
+                self._broken_links.record_silence(worker, peer, has_failed=rank == failed_rank)
+        if message.cause == "machine":
+            self._failure_policy.record_machine_error(worker, message.failure, message.generation)
         elif message.cause == "error":
             self._failure_policy.record_error(worker, message.failure, message.generation)
         elif message.cause == "state" and not (generation.uses_memory or generation.is_training):
@@ -166,7 +201,10 @@ class Recovery:
         if generation.is_complete:
             self.is_complete = True
         elif lost := next((w for w in generation.workers if w not in eligible), None):
-            self.end_generation(f"{_describe_worker(lost)} was lost")
+            is_lost = not self._roster.is_connected(lost)
+            self.end_generation(
+                f"{_describe_worker(lost)} was {'lost' if is_lost else 'quarantined'}"
+            )
         elif self.is_stop_requested:
             generation.halt()
         else:
@@ -201,11 +239,12 @@ class Recovery:
             return
         self.pause_reason = find_shortage(self._context, usable)
         if self.pause_reason:
+            self._roster.lift_optional_quarantines()
             self._timers.reset_missing_chunk_timeout()
             # With enough workers, a generation completes the job: it verifies every copy.
             is_stopped = self.is_stop_requested and self._publisher.is_idle
             self.is_complete = is_stopped or self._has_reached_last_step(usable)
-        elif survey.has_answers(workers) and not self._failure_policy.avoid_silent_links():
+        elif survey.has_answers(workers) and not self._broken_links.resolve_reports():
             last_step = self._get_last_step()
             memories = [survey.get_usable_memory(worker, last_step) for worker in workers]
             point = self._choose_point(usable, memories)
@@ -222,7 +261,7 @@ class Recovery:
         proven = self._list_proven_workers(workers)
         if not proven or find_shortage(self._context, _restrict_machines(usable, set(proven))):
             return False
-        if not survey.has_answers(proven) or self._failure_policy.avoid_silent_links():
+        if not survey.has_answers(proven) or self._broken_links.resolve_reports():
             return True
         last_step = self._get_last_step()
         memories = [survey.get_usable_memory(worker, last_step) for worker in proven]
@@ -314,6 +353,8 @@ class Recovery:
         if not point.count_memory_copies(self._context.layout.chunk_count):
             prepared_chunks = {}  # a prefetched chunk needs a holder for its last changes
         first_save = self._choose_first_save(generation, point, last_step, bool(prepared_chunks))
+        generation.detours = self._broken_links.plan_detours(generation.members)
+        self._roster.clear_requirements(workers)
         generation.start(point, last_step, first_save, prepared_chunks)
         self.generation, self.has_started = generation, True
         self._survey.trusts_memory = True

@@ -1,6 +1,7 @@
 """What a leader tells readers: the run's state with its reason, the status, and chunk holders."""
 
 from collections import deque
+from itertools import pairwise
 
 from exactring.cluster.control.discovery import describe_missing_quorum
 from exactring.cluster.control.roster import Roster
@@ -8,6 +9,8 @@ from exactring.cluster.control.term_state import TermState
 from exactring.cluster.status import CheckpointHolders, ChunkHolder, State, Status
 
 RATE_SAVE_COUNT = 8
+MAX_RATE_SPAN_S = 60.0  # unless the last two saves are further apart
+OVERDUE_INTERVAL_COUNT = 2
 
 
 class SampleRate:
@@ -17,16 +20,20 @@ class SampleRate:
         self._global_batch_size = global_batch_size
         self._saves: deque[tuple[float, int]] = deque(maxlen=RATE_SAVE_COUNT)
 
-    @property
-    def samples_per_second(self) -> float:
+    def compute_rate(self, now_s: float) -> float:
+        """While the next save is overdue, the rate falls as if that save came now with no step."""
         if len(self._saves) < 2 or self._saves[-1][0] <= self._saves[0][0]:
             return 0.0
         (first_s, first_step), (last_s, last_step) = self._saves[0], self._saves[-1]
-        return (last_step - first_step) * self._global_batch_size / (last_s - first_s)
+        longest_s = max(b[0] - a[0] for a, b in pairwise(self._saves))
+        overdue_s = max(0.0, now_s - last_s - OVERDUE_INTERVAL_COUNT * longest_s)
+        return (last_step - first_step) * self._global_batch_size / (last_s - first_s + overdue_s)
 
     def record_save(self, now_s: float, step: int) -> None:
         if not self._saves or step > self._saves[-1][1]:
             self._saves.append((now_s, step))
+        while len(self._saves) > 2 and self._saves[0][0] < now_s - MAX_RATE_SPAN_S:
+            self._saves.popleft()
 
 
 def build_status(term: TermState, is_confirmed: bool, samples_per_second: float) -> Status:
@@ -38,6 +45,8 @@ def build_status(term: TermState, is_confirmed: bool, samples_per_second: float)
     generation = recovery.generation if recovery else None
     workers = generation.workers if generation else list(term.roster.workers.values())
     missing = recovery.list_absent_machines() if recovery else term.discovery.missing_machines
+    slow = recovery.health.list_slow_machines() if recovery else set()
+    is_idle = recovery is not None and recovery.health.idle_s > term.context.timeout_s
     return Status(
         state=state,
         reason=reason,
@@ -52,9 +61,12 @@ def build_status(term: TermState, is_confirmed: bool, samples_per_second: float)
         loss=entry.loss if entry and entry.step else None,
         worker_count=sum(worker.hello.computes for worker in workers),
         machine_count=len({worker.hello.machine for worker in workers}),
-        samples_per_second=0.0 if state == "paused" else samples_per_second,
+        samples_per_second=0.0
+        if state == "paused" or (is_idle and state == "running")
+        else samples_per_second,
         missing_machines=tuple(missing),
-        slow_machines=tuple(generation.slow_machines if generation else ()),
+        slow_machines=tuple(sorted(slow.union(generation.slow_machines if generation else ()))),
+        quarantined_machines=tuple(term.roster.list_quarantined()),
     )
 
 
@@ -89,6 +101,8 @@ def describe_state(term: TermState) -> tuple[State, str | None]:
         if term.published and term.published.record.step == term.context.run.job.steps:
             return "finished", None
         return "stopped", "a stop was requested" if term.stop else "until_step was reached"
+    if recovery.generation and recovery.health.wait_reason:
+        return "paused", recovery.health.wait_reason
     if recovery.generation and recovery.generation.is_training:
         return "running", None
     if recovery.pause_reason:

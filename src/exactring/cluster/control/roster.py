@@ -1,6 +1,7 @@
 """The connected workers and their machines: admission, heartbeats, requests and quarantine."""
 
 import math
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -8,7 +9,14 @@ from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import ChunkListing
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Close
-from exactring.cluster.protocol import Hello, MachineRequest, MachineState
+from exactring.cluster.protocol import (
+    Heartbeat,
+    Hello,
+    MachineRequest,
+    MachineState,
+    SpeedRequirement,
+    TimeUsage,
+)
 from exactring.cluster.record import MachineId
 from exactring.ledger.entry import LedgerEntry
 
@@ -17,9 +25,11 @@ HEARTBEAT_INTERVAL = 0.2
 STALL_LIMIT = 3
 FIRST_QUARANTINE = 2
 MAX_QUARANTINE = 64
+REQUIREMENT_LIFETIME = 720  # after its eviction, a machine gets one try without a speed check
 CONGESTION_DELAY = 0.5  # when most workers are silent for this long, the leader's link is suspect
 CONGESTED_TIMEOUT = 4
 
+MAX_KEPT_USAGE_COUNT = 8
 MIN_CONGESTED_WORKER_COUNT = 32  # fewer workers cannot overload a coordinator
 # Beyond this many machines, packets can be seconds late, so the timeouts grow with the cluster.
 LARGE_CLUSTER_MACHINE_COUNT = 256
@@ -31,12 +41,20 @@ class Worker:
     hello: Hello
     heard_at_s: float
     listing: ChunkListing  # that of its machine
-    stalled_s: float = 0.0
+    heartbeat: Heartbeat = field(default=Heartbeat(0.0))  # the last one
+    time_usages: deque[TimeUsage] = field(
+        default_factory=lambda: deque(maxlen=MAX_KEPT_USAGE_COUNT)
+    )
     pages: list[LedgerEntry] = field(default_factory=list)
 
     @property
     def address(self) -> tuple[str, int]:
         return self.hello.host, self.hello.port
+
+    def record_heartbeat(self, heartbeat: Heartbeat) -> None:
+        self.heartbeat = heartbeat
+        if heartbeat.usage:
+            self.time_usages.append(heartbeat.usage)
 
     def take_pages(self) -> list[LedgerEntry]:
         entries, self.pages = self.pages, []
@@ -72,6 +90,28 @@ class Quarantine:
     reason: str
     duration_s: float
     until_s: float
+    is_optional: bool  # the machine can work, so the quarantine ends when the job needs it
+
+
+def count_computing_workers(machine: Machine) -> int:
+    return sum(worker.hello.computes for worker in machine.workers.values())
+
+
+@dataclass
+class SpareCapacity:
+    """How many of the usable machines and computing workers the job can do without."""
+
+    machine_count: int
+    worker_count: int
+
+    def take_machine(self, machine: Machine) -> bool:
+        """Subtract the usable machine and return True, unless the job needs it."""
+        worker_count = count_computing_workers(machine)
+        if self.machine_count < 1 or self.worker_count < worker_count:
+            return False
+        self.machine_count -= 1
+        self.worker_count -= worker_count
+        return True
 
 
 class Roster:
@@ -82,6 +122,7 @@ class Roster:
         self.changed_at_s = context.now_s  # of the last join or closed connection
         self.largest_ring_size = 0
         self._quarantines: dict[MachineId, Quarantine] = {}
+        self._requirements: dict[MachineId, tuple[SpeedRequirement, float]] = {}  # with its end
         self._heartbeat_at_s = self._congested_until_s = context.now_s
         self._machines_by_disk_id: dict[str, Machine] = {}
         self._usable: list[Machine] | None = None  # None if it must be computed again
@@ -180,18 +221,80 @@ class Roster:
             self._usable_until_s = min((s for s in ends_s if s > context.now_s), default=math.inf)
         return self._usable
 
+    def count_spare_capacity(self) -> SpareCapacity:
+        usable, min_workers = self.list_usable(), self._context.run.options.min_workers
+        return SpareCapacity(
+            len(usable) - 2, sum(map(count_computing_workers, usable)) - min_workers
+        )
+
+    def can_spare(self, machine: Machine) -> bool:
+        return self.count_spare_capacity().take_machine(machine)
+
     def quarantine(self, machine: Machine, reason: str) -> None:
-        """Leave machine out, for twice as long as last time unless that was long ago."""
-        if self.find_quarantine(machine):
+        self.quarantine_by_id(machine.id, reason, is_optional=False)
+
+    def quarantine_by_id(
+        self,
+        machine_id: MachineId,
+        reason: str,
+        is_optional: bool,
+        requirement: SpeedRequirement | None = None,
+    ) -> None:
+        """Leave a machine out, for twice as long as last time unless that was long ago.
+
+        is_optional is as in Quarantine. Its later probations check requirement.
+        """
+        context, last = self._context, self._quarantines.get(machine_id)
+        if last and context.now_s < last.until_s:
+            last.is_optional &= is_optional
             return
-        context, last = self._context, self._quarantines.get(machine.id)
         longest_s = MAX_QUARANTINE * context.timeout_s
         duration_s = FIRST_QUARANTINE * context.timeout_s
         if last and context.now_s < last.until_s + longest_s:
             duration_s = min(2 * last.duration_s, longest_s)
-        self._quarantines[machine.id] = Quarantine(reason, duration_s, context.now_s + duration_s)
-        machine.is_stale, self._usable = True, None
-        context.log("quarantined", machine=machine.id.name, reason=reason, duration_s=duration_s)
+        until_s = context.now_s + duration_s
+        self._quarantines[machine_id] = Quarantine(reason, duration_s, until_s, is_optional)
+        if requirement:
+            lifetime_s = REQUIREMENT_LIFETIME * context.timeout_s
+            self._requirements[machine_id] = requirement, context.now_s + lifetime_s
+        if machine := self.machines.get(machine_id.name):
+            machine.is_stale = True
+        self._usable = None
+        context.log("quarantined", machine=machine_id.name, reason=reason, duration_s=duration_s)
+
+    def prolong_quarantine(self, machine: Machine, reason: str) -> None:
+        """Quarantine machine until one failure timeout after the last such call, at least."""
+        self.quarantine(machine, reason)
+        quarantine = self._quarantines[machine.id]
+        quarantine.until_s = max(quarantine.until_s, self._context.now_s + self._context.timeout_s)
+
+    def lift_optional_quarantines(self) -> None:
+        now_s = self._context.now_s
+        for machine_id, quarantine in self._quarantines.items():
+            if quarantine.is_optional and quarantine.until_s > now_s:
+                quarantine.until_s, self._usable = now_s, None
+                self._context.log("quarantine_lifted", machine=machine_id.name)
+
+    def list_quarantined(self) -> list[str]:
+        now_s = self._context.now_s
+        return sorted(key.name for key, item in self._quarantines.items() if now_s < item.until_s)
+
+    def find_requirement(self, machine_id: MachineId) -> SpeedRequirement | None:
+        requirement, until_s = self._requirements.get(machine_id, (None, 0.0))
+        return requirement if self._context.now_s < until_s else None
+
+    def clear_requirements(self, workers: list[Worker]) -> None:
+        """The machines of workers are members again."""
+        for worker in workers if self._requirements else ():
+            self._requirements.pop(worker.hello.machine, None)
+
+    def list_slow_machines(self) -> list[str]:
+        """Return the connected machines that were evicted as slow, and are not members again."""
+        return [
+            machine_id.name
+            for machine_id in self._requirements
+            if machine_id.name in self.machines and self.find_requirement(machine_id)
+        ]
 
     def find_quarantine(self, machine: Machine) -> str | None:
         quarantine = self._quarantines.get(machine.id) if self._quarantines else None
@@ -214,8 +317,9 @@ class Roster:
         for worker in list(self.workers.values()):
             if worker.heard_at_s < oldest_s:
                 self.disconnect(worker)
-            elif worker.stalled_s > stall_limit_s:
-                self._quarantine_stalled(self.get_machine(worker))
+            elif worker.heartbeat.stalled_s > stall_limit_s:
+                reason = "a disk operation makes no progress"
+                self.prolong_quarantine(self.get_machine(worker), reason)
 
     def _choose_heartbeat_timeout_s(self) -> float:
         """A leader cannot see a backlog in front of its sockets, except as everyone's silence."""
@@ -227,11 +331,6 @@ class Roster:
                 self._congested_until_s = now_s + timeout_s
         size_factor = math.sqrt(max(1, len(self.machines) / LARGE_CLUSTER_MACHINE_COUNT))
         return timeout_s * max(size_factor, CONGESTED_TIMEOUT * (now_s < self._congested_until_s))
-
-    def _quarantine_stalled(self, machine: Machine) -> None:
-        self.quarantine(machine, "a disk operation makes no progress")
-        quarantine = self._quarantines[machine.id]
-        quarantine.until_s = max(quarantine.until_s, self._context.now_s + self._context.timeout_s)
 
     def _find_admission_problem(self, hello: Hello) -> str | None:
         if hello.protocol_version != protocol.PROTOCOL_VERSION:

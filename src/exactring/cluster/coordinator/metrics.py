@@ -44,10 +44,12 @@ class _StatusCollector(Collector):
         states = {state: int(state == status.state) for state in get_args(State)}
         missing = dict.fromkeys(status.missing_machines, 1)
         slow = dict.fromkeys(status.slow_machines, 1)
+        quarantined = dict.fromkeys(status.quarantined_machines, 1)
         for family_type, name, description, label, values in (
             (GaugeMetricFamily, "state", "1 for the current state.", "state", states),
             (GaugeMetricFamily, "machine_missing", "1 if missing.", "machine", missing),
             (GaugeMetricFamily, "machine_slow", "1 if slow.", "machine", slow),
+            (GaugeMetricFamily, "machine_quarantined", "1 if quarantined.", "machine", quarantined),
             (CounterMetricFamily, "events", "Logged events.", "event", self._event_counts),
         ):
             family = family_type(f"exactring_{name}", description, labels=[label])

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from exactring import failpoints
 from exactring.cluster.protocol import Plan
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.page_prefetch import PagePrefetcher
@@ -39,6 +40,7 @@ def _open_records(
 ) -> RecordSource | PagePrefetcher | None:
     if not settings.computes:
         return None
+    failpoints.hit("data.open")
     dataset = settings.dataset or (parse_path(plan.dataset_path) if plan.dataset_path else None)
     if isinstance(dataset, S3Path) and plan.job.synthetic is None:
         directory = settings.data_directory / SHARD_DIRECTORY

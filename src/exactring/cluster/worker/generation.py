@@ -2,12 +2,18 @@
 
 import logging
 from collections.abc import Callable
-from typing import Literal
 
 import numpy as np
 
 from exactring import failpoints
-from exactring.cluster.protocol import GenerationFailed, Plan, RunningGeneration, Start, decode_plan
+from exactring.cluster.protocol import (
+    FailureCause,
+    GenerationFailed,
+    Plan,
+    RunningGeneration,
+    Start,
+    decode_plan,
+)
 from exactring.cluster.record import Failure
 from exactring.cluster.worker.cancellation import Cancellation, CancelledError
 from exactring.cluster.worker.engine import Engine
@@ -26,7 +32,10 @@ from exactring.job.layout import Layout
 from exactring.job.spec import hash_job
 from exactring.step.exchange import Ring
 from exactring.transport.endpoint import Endpoint
-from exactring.transport.errors import LinkError, RingAborted
+from exactring.transport.errors import LinkError, RingAborted, RingError
+from exactring.transport.relays import RELAY_TABLE
+
+_MAX_REPORTED_SILENT_RANKS = 16
 
 _logger = logging.getLogger(__name__)
 
@@ -47,6 +56,8 @@ class WorkerGeneration:
         )
         self.extra_vote = Vote(0)
         self.has_ended = False
+        self.ring: Ring | None = None  # while it exists
+        self.step_loop: StepLoop | None = None
 
     def describe(self) -> RunningGeneration | None:
         """Return what a new leader needs to take this generation over, if it can."""
@@ -78,6 +89,7 @@ class WorkerGeneration:
             self._report_failure(error)
         finally:
             self._prefetch.close()
+            self.ring = self.step_loop = None
             self.has_ended = True
 
     def _run_training(
@@ -88,13 +100,14 @@ class WorkerGeneration:
     ) -> None:
         resources, start, plan = self._resources, self._start, self.plan
         ring_plan = self._build_ring_plan()
+        self._install_detours()
         chunks = np.flatnonzero((ring_plan.holders == start.rank).any(axis=1)).tolist()
         layout, held_state = memory.begin_generation(start, plan, chunks)
         engine = get_engine(plan, layout)
         if isinstance(engine.source, PagePrefetcher):
             peers = Peers(plan.members, start.rank, resources.tls, self.cancellation)
             engine.source.begin_generation(peers)
-        ring = Ring(
+        self.ring = ring = Ring(
             endpoint,
             ring_plan,
             start.rank,
@@ -105,7 +118,7 @@ class WorkerGeneration:
             resources.pool,
         )
         self.cancellation.add_callback(ring.abort)
-        loop = StepLoop(
+        self.step_loop = loop = StepLoop(
             resources,
             start,
             plan,
@@ -120,9 +133,11 @@ class WorkerGeneration:
         )
         try:
             failpoints.hit("recovery.connect")
-            ring.connect()
+            with resources.watchdog.declare_wait("peers"):  # each dial has its own timeout
+                ring.connect()
             loader = ChunkLoader(resources, start, plan, self.cancellation)
-            loader.load_chunks(layout, held_state, memory.loaded_chunks, self._prefetch)
+            with resources.watchdog.declare_wait("peers"):  # and so has each fetch
+                loader.load_chunks(layout, held_state, memory.loaded_chunks, self._prefetch)
             loop.check_weights()
             memory.release_chunks(chunks)
             loop.run_steps()
@@ -130,6 +145,18 @@ class WorkerGeneration:
             ring.close()
             if memory.entries and ring.is_update_complete(memory.entries[-1].step + 1):
                 memory.pending_generation = self.number
+
+    def _install_detours(self) -> None:
+        members, rank = self.plan.members, self._start.rank
+        own_machine, relays, targets = members[rank].machine, {}, []
+        for detour in self.plan.detours:
+            relay = members[detour.relay_rank]
+            for member in (m for m in members if m.machine in detour.machines):
+                if detour.relay_rank == rank:
+                    targets.append((member.host, member.port))
+                elif own_machine in detour.machines and member.machine != own_machine:
+                    relays[member.host, member.port] = relay.host, relay.port
+        RELAY_TABLE.set_routes(relays, targets)
 
     def _build_ring_plan(self) -> RingPlan:
         plan = self.plan
@@ -146,7 +173,7 @@ class WorkerGeneration:
         )
 
     def _report_failure(self, error: Exception) -> None:
-        cause: Literal["link", "silent_link", "fetch", "state", "error"]
+        cause: FailureCause
         peer_rank = None
         match error:
             case LinkError():
@@ -158,13 +185,24 @@ class WorkerGeneration:
                 cause = "fetch"
             case MismatchError():
                 cause = "state"
-            case _:
+            case RingError() | ExactringError():
                 cause = "error"
+            case _:
+                cause = "machine"
         is_expected = isinstance(error, ExactringError)
-        if cause == "error" and not is_expected:
+        if cause in ("error", "machine") and not is_expected:
             _logger.exception("generation %d failed", self.number)
         else:
             _logger.debug("generation %d ended: %s", self.number, error)
         exit_code = error.exit_code if isinstance(error, ExactringError) else 1
         failure = Failure(exit_code, str(error) if is_expected else repr(error))
-        self._reporter.send(GenerationFailed(self.number, cause, failure, peer_rank))
+        silent_ranks = sorted(self.ring.silent_peers if self.ring else ())
+        self._reporter.send(
+            GenerationFailed(
+                self.number,
+                cause,
+                failure,
+                peer_rank,
+                tuple(silent_ranks[:_MAX_REPORTED_SILENT_RANKS]),
+            )
+        )

@@ -26,7 +26,7 @@ from exactring.job.layout import Layout
 from exactring.numerics.held_state import HeldState
 from exactring.object_store import parse_path
 from exactring.transport.endpoint import open_request_connection
-from exactring.transport.errors import LinkError
+from exactring.transport.errors import LinkError, is_resource_error
 
 
 class ChunksUnavailableError(Exception):
@@ -56,6 +56,7 @@ class ChunkLoader:
             for chunk, state in stream.take_chunks(self._start.generation, in_memory):
                 held_state.load_chunk(chunk, state)
                 loaded_chunks.add(chunk)
+                self._resources.watchdog.count_progress()
 
         def run_fetch(fetch: Fetch) -> None:
             if fetch.source == "memory":
@@ -70,6 +71,7 @@ class ChunkLoader:
             for chunk, state in zip(fetch.chunk_indices, self._read_states(fetch), strict=True):
                 failpoints.hit("recovery.fetch")
                 self._cancellation.raise_if_cancelled()
+                self._resources.watchdog.count_progress()
                 if state is not None:
                     held_state.load_chunk(chunk, state)
                     loaded_chunks.add(chunk)
@@ -97,6 +99,7 @@ class ChunkLoader:
                     parse_path(plan.warm_start_path), layout, chunks[position]
                 )
             held_state.initialize_chunk(chunks[position], master)
+            self._resources.watchdog.count_progress()
 
         self._resources.pool.run_tasks(initialize_chunk, len(chunks))
 
@@ -124,6 +127,8 @@ class ChunkLoader:
             self._cancellation.add_callback(connection.close)
             yield from request_chunks(connection, request)
         except OSError as error:
+            if is_resource_error(error):
+                raise
             rank = [(member.host, member.port) for member in plan.members].index(address)
             is_silent = connection is None or isinstance(error, TimeoutError)
             raise LinkError(rank, str(error), is_silent) from error

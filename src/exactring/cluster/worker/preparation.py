@@ -24,11 +24,12 @@ class WorkerPreparation:
 
     def pass_probation(self, get_engine: Callable[[Plan, Layout], Engine]) -> bool:
         """Run a joiner's checks on the training thread. Report a failure, and return False."""
-        assert self._request.probation is not None
+        probation, addresses = self._request.probation, self._request.probed_addresses
+        assert probation is not None
         if self.prefetch.cancellation.is_cancelled:
             return False
         try:
-            run_probation(self._resources, self._request.probation, self._memory, get_engine)
+            run_probation(self._resources, probation, addresses, self._memory, get_engine)
         except ProbationError as error:
             self._memory.drop_state()
             self._report_problem(str(error))

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import logging
+import os
 import signal
 import time
 
@@ -14,12 +16,13 @@ from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.allocator import configure_allocator
 from exactring.cluster.worker.connection import Receive, maintain_connection
+from exactring.cluster.worker.health import HealthMeter
 from exactring.cluster.worker.history_copy import copy_history
 from exactring.cluster.worker.loading import copy_chunks
 from exactring.cluster.worker.machine_requests import answer_request, read_promise
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.saving import Vote
-from exactring.cluster.worker.threads import SerialThread
+from exactring.cluster.worker.threads import RESTART_EXIT_CODE, SerialThread
 from exactring.cluster.worker.training_thread import TrainingThread
 from exactring.errors import InputError
 from exactring.kernels.threads import ThreadPool
@@ -27,6 +30,9 @@ from exactring.ledger.entry import LedgerEntry
 
 LEAVE_TIMEOUT = 4  # failure timeouts that a worker waits for its save after SIGTERM
 _LEAVE_POLL_INTERVAL_S = 0.02
+BLOCKED_RESTART_TIMEOUT = 60  # failure timeouts; only a new process ends a deadlock
+
+_logger = logging.getLogger(__name__)
 
 
 def run_worker(settings: WorkerSettings) -> int:
@@ -43,6 +49,7 @@ class _WorkerProcess:
         tls = load_tls_contexts(settings.credentials)
         self._resources = Resources(settings, history, tls, ThreadPool(settings.thread_count))
         self._training = TrainingThread(self._resources)
+        self._health = HealthMeter(self._resources, self._training)
         self._history_thread = SerialThread("history")
         self._promise_thread = SerialThread("promise")  # reads while the other waits for an fsync
         self._repair_thread = SerialThread("repair")
@@ -56,9 +63,8 @@ class _WorkerProcess:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self._exit_requested.set)
         connection = maintain_connection(self._resources, self._create_hello, self._open_session)
         # The caller exits the process, so the remaining tasks need no cancellation.
-        tasks = map(
-            asyncio.create_task, (connection, self._send_heartbeats(), self._wait_for_exit())
-        )
+        timers = self._send_heartbeats(), self._health.measure_suspensions()
+        tasks = map(asyncio.create_task, (connection, *timers, self._wait_for_exit()))
         done, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
         done.pop().result()
         if self._refusal is not None:
@@ -89,8 +95,14 @@ class _WorkerProcess:
                     await self._heartbeat_due.wait()
             self._heartbeat_due.clear()
             if time.monotonic() - slept_at_s > interval_s + resources.failure_timeout_s:
-                resources.watchdog.restart_timers()
-            self._send(protocol.Heartbeat(resources.watchdog.measure_stall_s()))
+                self._health.restart_timers()
+            heartbeat = self._health.create_heartbeat()
+            self._send(heartbeat)
+            if heartbeat.blocked_s > BLOCKED_RESTART_TIMEOUT * resources.failure_timeout_s:
+                _logger.error(
+                    "restarting, because training was blocked for %.0f s", heartbeat.blocked_s
+                )
+                os._exit(RESTART_EXIT_CODE)
             self._promise_thread.submit(lambda: read_promise(resources))
 
     def _create_hello(self) -> protocol.Hello:

@@ -5,6 +5,7 @@ from concurrent.futures import Future
 
 import numpy as np
 
+from exactring import failpoints
 from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.resources import Resources
 from exactring.job.arrays import Batch, Int64Array
@@ -25,7 +26,8 @@ class SlicePass:
         self._engine, self._resources, self._step = engine, resources, step
         self._positions = positions
         self.samples = engine.schedule.select_samples(step, cursor)
-        self._source = engine.open_slice(step, cursor, positions)
+        with resources.watchdog.declare_wait("pages"):
+            self._source = engine.open_slice(step, cursor, positions)
         self._indices = self.samples.get_indices(positions.start, positions.stop)
         self._prefetched: Batch | None = None
         self._read_indices = [self._indices[:0]]
@@ -74,7 +76,9 @@ class SlicePass:
         parts, size = [], _RECORDS_PER_READ_AND_THREAD * pool.thread_count
         for start in range(0, len(indices), size):
             with self._resources.watchdog.watch_operation():
+                failpoints.hit("data.read")
                 parts.append(source.read_batch(indices[start : start + size], pool.get_context()))
+            self._resources.watchdog.count_progress()
         return (
             parts[0]
             if len(parts) == 1

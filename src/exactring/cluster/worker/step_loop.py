@@ -29,6 +29,7 @@ _SAMPLE_COUNT, _INDEX_DIGEST, _COMPUTE_TIME_US, _BUSY_TIME_US, _VOTE = range(5)
 # A forward pass that runs ahead hides the summaries' round trip, but delays the commit. For long
 # passes the gain is nothing (journal/direct-exchange.md).
 _MAX_RUN_AHEAD_COMPUTE_TIME_US = 100_000
+_STEP_TIME_DECAY = 0.75
 
 
 class StepLoop:
@@ -55,6 +56,7 @@ class StepLoop:
         self._split.restore_shares(np.array(plan.slice_sizes, np.int64))
         self._step_durations_s: list[float] = []
         self._reported_byte_count = 0
+        self.recent_step_s = 0.0  # a maximum of the steps' durations that decays
         # Either all computing workers begin the next step before this one has ended, or none:
         # they must cut its batch by the same split.
         self._computes = thread_counts[start.rank] > 0
@@ -100,6 +102,9 @@ class StepLoop:
             if step == plan.step + 1 and self._start.rank == 0:
                 self._send(Ready(self._start.generation))
             previous_s, started_at_s = started_at_s, time.monotonic()
+            self.recent_step_s = max(
+                _STEP_TIME_DECAY * self.recent_step_s, started_at_s - previous_s
+            )
             self._step_durations_s += [] if overflow else [round(started_at_s - previous_s, 5)]
             is_last = overflow is not None or step == plan.last_step or Vote.HALT in votes
             if overflow is not None:  # the compute weights keep the step, so they cannot be checked

@@ -16,14 +16,17 @@ class SerialThread:
     def __init__(self, name: str) -> None:
         self._name = name
         self._executor = ThreadPoolExecutor(1, name)
+        self.is_busy = False
 
     def submit(self, task: Callable[[], object]) -> None:
         self._executor.submit(self._run_task, task)
 
     def _run_task(self, task: Callable[[], object]) -> None:
+        self.is_busy = True
         try:
             task()
         except BaseException:
             # A process that heartbeats without this thread's answers would block the cluster.
             _logger.exception("the %s thread failed", self._name)
             os._exit(RESTART_EXIT_CODE)
+        self.is_busy = False

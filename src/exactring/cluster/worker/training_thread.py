@@ -4,6 +4,7 @@ from exactring import failpoints
 from exactring.cluster import protocol
 from exactring.cluster.network.chunk_transfer import (
     DeltaRequest,
+    EchoRequest,
     HistoryRequest,
     MemoryRequest,
     PageRequest,
@@ -20,6 +21,7 @@ from exactring.cluster.worker.prefetch import serve_deltas
 from exactring.cluster.worker.preparation import WorkerPreparation
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.retained_state import RetainedTrainingState
+from exactring.cluster.worker.speed_checks import serve_echoes
 from exactring.cluster.worker.threads import SerialThread
 from exactring.job.layout import Layout
 from exactring.transport.connection import Connection
@@ -40,6 +42,10 @@ class TrainingThread:
         self.plan_relay = PlanRelay(resources)
         settings = resources.settings
         self.endpoint = Endpoint(settings.host, settings.port, resources.tls, self._serve_chunks)
+
+    @property
+    def is_busy(self) -> bool:
+        return self._thread.is_busy
 
     def survey(self, number: int, send: Send) -> None:
         def report_memory() -> None:
@@ -73,6 +79,7 @@ class TrainingThread:
 
     def start(self, start: protocol.Start, send: Send) -> None:
         self._cancel_generation()
+        self._resources.watchdog.count_progress()
         prefetch = self._preparation.prefetch if self._preparation else None
         generation = WorkerGeneration(self._resources, start, send, prefetch)
         if self.generation and start.memory_action != "discard":
@@ -109,6 +116,8 @@ class TrainingThread:
             chunks, timeout_s = request.chunk_indices, resources.failure_timeout_s
             arrays = self._memory.export_chunks(request.generation, chunks, timeout_s)
             send_chunks(connection, (None if array is None else array.data for array in arrays))
+        elif isinstance(request, EchoRequest):
+            serve_echoes(connection, resources.failure_timeout_s)
         elif isinstance(request, DeltaRequest):
             serve_deltas(connection, request, self._memory, resources.failure_timeout_s)
         else:

@@ -1,0 +1,212 @@
+"""Finding a machine whose processor, link or disk is so slow that the job is faster without it.
+
+Machines have different shares of the work, so time alone is no evidence. A suspect must lose much
+of its time, and also be several times worse than the median per unit of work. If all machines are
+slow, so is the median (journal/gray-failures.md).
+"""
+
+from collections import Counter, defaultdict
+from statistics import median
+from typing import NamedTuple
+
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.generation import Generation
+from exactring.cluster.control.roster import STALL_LIMIT, Roster, Worker
+from exactring.cluster.protocol import SpeedRequirement
+
+WINDOW = 0.6  # failure timeouts
+MIN_WINDOW_COUNT = 3  # in a row. One pause that is too short for a disconnection touches two.
+MIN_STEP_COUNT = 2  # that those windows span, so that one phase of a long step does not decide
+MIN_OUTLIER_RATIO = 4
+MIN_SPEEDUP = 1.25
+MIN_MACHINES_PER_EVICTION = 8  # at most one machine in so many is out for being slow, or one
+# A disk that no save waits for is evicted only if its machine has at most this share of the
+# threads. It still holds up archives and stops.
+MAX_SLOW_DISK_SHARE = 0.1
+EVICTION_INTERVAL = 12  # failure timeouts; it bounds what wrong evictions can cost
+_EPSILON = 1e-9
+
+
+class Usage(NamedTuple):
+    """A worker's TimeUsage over one window, per second."""
+
+    suspended: float
+    working: float
+    processor: float
+    waiting: float
+    transit: float
+    received_bytes: float
+    transit_by_machine: dict[str, float]
+
+    @property
+    def efficiency(self) -> float:
+        """The share of its working time for which it had a processor."""
+        return min(1.0, (self.processor + _EPSILON) / (self.working + _EPSILON))
+
+
+class Suspect(NamedTuple):
+    name: str
+    lost_share: float  # of the job's time, that this machine costs
+    reason: str
+    requirement: SpeedRequirement
+
+
+class StragglerDetector:
+    def __init__(
+        self, context: Context, roster: Roster, generation: Generation, evicted_at_s: float
+    ) -> None:
+        """evicted_at_s is the time of the last eviction in an earlier generation."""
+        self._context, self._roster, self._generation = context, roster, generation
+        self.evicted_at_s = evicted_at_s
+        self._window_started_at_s = context.now_s
+        self._window_counts: Counter[str] = Counter()  # in a row, by suspect
+        self._thread_counts: Counter[str] = Counter()
+        for member in generation.members:
+            self._thread_counts[member.machine] += member.thread_count * member.computes
+        self._thread_count = self._thread_counts.total()
+        self.slow_machines: set[str] = set()
+
+    def evict_stragglers(self, has_transfers: bool) -> None:
+        """Judge a finished window. has_transfers: other traffic may be filling some links."""
+        context, generation = self._context, self._generation
+        window_s = WINDOW * context.timeout_s
+        if context.now_s < self._window_started_at_s + window_s:
+            return
+        self._window_started_at_s = context.now_s
+        usages = {w: usage for w in generation.workers if (usage := self._take_usage(w))}
+        suspects = self._find_suspects(usages, has_transfers) if generation.is_training else []
+        self._window_counts = Counter({s.name: self._window_counts[s.name] + 1 for s in suspects})
+        step_s = generation.workers[0].heartbeat.step_s
+        min_count = max(MIN_WINDOW_COUNT, MIN_STEP_COUNT * step_s / window_s)
+        self.slow_machines = {name for name, count in self._window_counts.items() if count > 1}
+        is_due = context.now_s >= self.evicted_at_s + EVICTION_INTERVAL * context.timeout_s
+        for suspect in sorted(suspects, key=lambda item: -item.lost_share) if is_due else ():
+            speedup = (1 - self._get_thread_share(suspect.name)) / (
+                1 - suspect.lost_share + _EPSILON
+            )
+            if self._window_counts[suspect.name] >= min_count and speedup >= MIN_SPEEDUP:
+                self._evict_machine(suspect)
+        for suspect in _find_slow_disks(generation.workers, STALL_LIMIT * context.timeout_s):
+            self.slow_machines.add(suspect.name)
+            is_small = self._get_thread_share(suspect.name) <= MAX_SLOW_DISK_SHARE
+            if is_small or generation.saves.is_waiting_for(suspect.name):
+                self._evict_machine(suspect)
+
+    def _get_thread_share(self, name: str) -> float:
+        return self._thread_counts[name] / self._thread_count
+
+    def _take_usage(self, worker: Worker) -> Usage | None:
+        samples, workers = list(worker.time_usages), self._generation.workers
+        worker.time_usages.clear()
+        duration_s = sum(sample.duration_s for sample in samples)
+        if not duration_s:
+            return None
+        transit_by_machine: defaultdict[str, float] = defaultdict(float)
+        for sample in samples:
+            if sample.slowest_transit_s and sample.slowest_rank < len(workers):
+                name = workers[sample.slowest_rank].hello.machine.name
+                transit_by_machine[name] += sample.slowest_transit_s / duration_s
+        rows = (
+            (
+                s.suspended_s,
+                s.working_s,
+                s.processor_s,
+                s.waiting_s,
+                s.transit_s,
+                s.received_byte_count,
+            )
+            for s in samples
+        )
+        suspended, working, processor, waiting, transit, received_bytes = (
+            sum(column) / duration_s for column in zip(*rows, strict=True)
+        )
+        return Usage(
+            suspended, working, processor, waiting, transit, received_bytes, transit_by_machine
+        )
+
+    def _find_suspects(self, usages: dict[Worker, Usage], has_transfers: bool) -> list[Suspect]:
+        computing = [usage for worker, usage in usages.items() if worker.hello.computes]
+        if len({worker.hello.machine.name for worker in usages}) < 3 or not computing:
+            return []
+        suspects = _find_slow_processors(usages, computing)
+        # A process that does not run also delays its frames, in both directions.
+        if not (suspects or has_transfers) and (suspect := _find_slow_link(usages)):
+            suspects = [suspect]
+        # No machine costs more time than the others spend waiting.
+        waiting = median(usage.waiting for usage in computing)
+        return [s._replace(lost_share=min(s.lost_share, waiting, 1.0)) for s in suspects]
+
+    def _evict_machine(self, suspect: Suspect) -> None:
+        roster = self._roster
+        machine = roster.machines[suspect.name]
+        limit = max(1, len(roster.machines) // MIN_MACHINES_PER_EVICTION)
+        others = set(roster.list_slow_machines()) - self._thread_counts.keys()
+        evicted_count = len(others) + len(self._thread_counts.keys() & roster.list_quarantined())
+        if evicted_count < limit and roster.can_spare(machine):
+            roster.quarantine_by_id(machine.id, suspect.reason, True, suspect.requirement)
+            self.evicted_at_s = self._context.now_s
+
+
+def _find_slow_processors(usages: dict[Worker, Usage], computing: list[Usage]) -> list[Suspect]:
+    """Find the machines that are suspended, or whose training thread runs too little."""
+    usual_suspended = median(usage.suspended for usage in computing)
+    usual_efficiency = median(usage.efficiency for usage in computing)
+    suspects: dict[str, Suspect] = {}
+    for worker, usage in usages.items():
+        lost_share, running_share = 0.0, 1.0
+        if usage.suspended > MIN_OUTLIER_RATIO * usual_suspended:
+            lost_share, running_share = usage.suspended - usual_suspended, 1 - usage.suspended
+        if usage.efficiency * MIN_OUTLIER_RATIO < usual_efficiency:
+            lost_share = max(lost_share, usage.working * (1 - usage.efficiency / usual_efficiency))
+            running_share = usage.efficiency
+        name = worker.hello.machine.name
+        if lost_share > 1 - 1 / MIN_SPEEDUP and name not in suspects:
+            running_share = max(running_share, 0.01)
+            minimum = min(0.75 * usual_efficiency, 2.5 * running_share)
+            reason = f"it runs only {running_share:.0%} of the time"
+            suspects[name] = Suspect(
+                name, lost_share, reason, SpeedRequirement("processor", minimum)
+            )
+    return list(suspects.values())
+
+
+def _find_slow_link(usages: dict[Worker, Usage]) -> Suspect | None:
+    """Find the machine at one end of most of the transit time that workers wait for."""
+    incoming: defaultdict[str, list[Usage]] = defaultdict(list)
+    outgoing: defaultdict[str, list[float]] = defaultdict(list)
+    for worker, usage in usages.items():
+        incoming[worker.hello.machine.name].append(usage)
+        for name, transit in usage.transit_by_machine.items():
+            outgoing[name].append(transit)
+    name = max(incoming, key=lambda m: sum(u.transit for u in incoming[m]) + sum(outgoing[m]))
+    lost_share = max([*(usage.transit for usage in incoming[name]), *outgoing[name]])
+    others = [usage for worker, usage in usages.items() if worker.hello.machine.name != name]
+    transits = [max(0.0, u.transit - u.transit_by_machine.get(name, 0.0)) for u in others]
+    usual_transit = median(transits)
+    if lost_share <= max(MIN_OUTLIER_RATIO * usual_transit, usual_transit + 1 - 1 / MIN_SPEEDUP):
+        return None
+    # A machine that holds more chunks than the others also moves more bytes.
+    received_bytes = median(usage.received_bytes for usage in incoming[name])
+    usual_bytes = median(usage.received_bytes for usage in others)
+    if lost_share * usual_bytes <= MIN_OUTLIER_RATIO * usual_transit * received_bytes:
+        return None
+    rate = sum(usage.received_bytes for usage in incoming[name]) / lost_share
+    reason = f"its links delay the job {lost_share:.0%} of the time, at {rate / 1e6:.1f} MB/s"
+    return Suspect(name, lost_share - usual_transit, reason, SpeedRequirement("link", 2 * rate))
+
+
+def _find_slow_disks(workers: list[Worker], min_duration_s: float) -> list[Suspect]:
+    """Find the machines that have been writing one save for min_duration_s, at a low rate."""
+    writes = [(w, write) for w in workers if (write := w.heartbeat.write) and write.duration_s]
+    rates = [write.byte_count / write.duration_s for _, write in writes if write.byte_count]
+    usual_rate, suspects = median(rates or [0.0]), {}
+    for worker, write in writes:
+        name, rate = worker.hello.machine.name, write.byte_count / write.duration_s
+        is_late = write.duration_s > min_duration_s and not write.is_finished
+        if is_late and rate * MIN_OUTLIER_RATIO < usual_rate:
+            reason = (
+                f"its disk writes {rate / 1e6:.1f} MB/s, and others {usual_rate / 1e6:.1f} MB/s"
+            )
+            requirement = SpeedRequirement("disk", min(usual_rate / 2, 3 * rate))
+            suspects[name] = Suspect(name, 0.0, reason, requirement)
+    return list(suspects.values())
