@@ -1,5 +1,6 @@
 """The hosts of a test cluster: loopback addresses, or private namespaces with their own disks."""
 
+import contextlib
 import functools
 import os
 import random
@@ -90,6 +91,17 @@ class IsolatedNetwork:
         addresses = ", ".join(map(self.get_address, sources))
         for host in destinations:
             self._run_script(host, f"nft 'add rule ip test input ip saddr {{ {addresses} }} drop'")
+
+    @contextlib.contextmanager
+    def cap_link(self, host, rate):
+        """Limit what host sends, and what it receives, to rate in the notation of tc(8)."""
+        ends = (("hub", host), (host, "switch"))
+        for namespace, device in ends:
+            shaper = f"tbf rate {rate} burst 16kb latency 200ms"
+            self._run_script(namespace, f"tc qdisc add dev {device} root {shaper}")
+        yield
+        for namespace, device in ends:
+            self._run_script(namespace, f"tc qdisc del dev {device} root")
 
     def remove_filters(self):
         for host in self._holders:

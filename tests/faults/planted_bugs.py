@@ -144,6 +144,34 @@ def flip_bit_in_snapshot():
     HeldState.commit, HeldState.export_chunk = commit, export_chunk
 
 
+def omit_frames():
+    """From the generation's FAULTY_STEP-th collective on, send no partial sums."""
+    from exactring.collective.links import Links
+    from exactring.transport.frames import Kind
+
+    real_send = Links.send
+
+    def send(self, header, *arguments, **options):
+        if header.collective < FAULTY_STEP or header.key.kind != Kind.DENSE_PARTIAL:
+            real_send(self, header, *arguments, **options)
+
+    Links.send = send
+
+
+def refuse_threads():
+    """As under `ulimit -v`, a worker connects, and then cannot start its training thread."""
+    import threading
+
+    real_start = threading.Thread.start
+
+    def start(self):
+        if self.name.startswith("training"):
+            raise RuntimeError("can't start new thread")
+        real_start(self)
+
+    threading.Thread.start = start
+
+
 def build_command(bug):
     return sys.executable, "-m", "tests.faults.planted_bugs", bug
 
@@ -153,6 +181,8 @@ BUGS = {
     "bit-flip-in-snapshot": flip_bit_in_snapshot,
     "chunks-not-synced": lambda: skip_fsync(".chunks"),
     "commit-record-not-synced": lambda: skip_fsync("state.json"),
+    "omitted-frame": omit_frames,
+    "no-threads": refuse_threads,
     "one-copy-only": keep_one_copy,
     "step-applied-twice": apply_step_twice,
     "stale-head": answer_with_stale_head,

@@ -16,6 +16,7 @@ import msgspec
 from exactring import failpoints
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.run_directory import EVENTS_FILE, read_event_log
+from exactring.cluster.rate_limit import RateLimiter
 from exactring.cluster.record import CommitRecord, History
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
@@ -32,6 +33,9 @@ from exactring.files import open_output, sync_directory, sync_file
 from exactring.locks import DirectoryLock
 
 RETRY_INTERVAL_S = 0.1
+# For each kind of event. A burst has room for two events of each of 1,000 machines.
+BURST_EVENT_COUNT = 2000
+EVENTS_PER_SECOND = 1.0
 Result = TypeVar("Result")
 _logger = logging.getLogger(__name__)
 
@@ -136,10 +140,15 @@ class EventLog:
         self._directory = directory
         self._thread = ThreadPoolExecutor(1, "events")
         self._is_tail_complete = False
+        self._limiter = RateLimiter(BURST_EVENT_COUNT, EVENTS_PER_SECOND)
 
     def append(self, event: str, fields: dict[str, object]) -> None:
         self.event_counts[event] += 1
         is_routine = event == "saved"  # several a second; the next other event makes them durable
+        added_fields = {} if is_routine else self._limiter.admit_line(event, time.monotonic())
+        if added_fields is None:
+            return
+        fields = fields | added_fields
         _logger.log(logging.DEBUG if is_routine else logging.INFO, event, extra={"fields": fields})
         line = msgspec.json.encode({"time": time.time(), "event": event} | fields, enc_hook=str)
         self._thread.submit(self._write_line, line + b"\n", not is_routine)

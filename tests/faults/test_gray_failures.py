@@ -1,0 +1,176 @@
+"""Machines that fall sick in mid-run and keep their connections: who is blamed, and progress."""
+
+import contextlib
+import resource
+import signal
+import threading
+import time
+
+import pytest
+
+from tests.faults.disks import read_event_log
+from tests.faults.planted_bugs import build_command
+from tests.faults.scenario import FAILURE_TIMEOUT_S
+from tests.faults.workloads import Workload
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
+
+SICK = "machine-1"
+
+
+def list_events(cluster, name):
+    events = read_event_log(cluster.get_directory("coordinator-0"))
+    return [event for event in events if event["event"] == name]
+
+
+def wait_for_quarantine(cluster, expected_reason, count=1):
+    """Wait for count quarantines, the last with expected_reason, and for progress without SICK."""
+    wait_until(lambda: len(list_events(cluster, "quarantined")) >= count)
+    assert expected_reason in list_events(cluster, "quarantined")[count - 1]["reason"]
+    cluster.wait_for_progress(machine_count=len(cluster.machines) - 1)
+
+
+def finish_and_check_blame(cluster):
+    cluster.finish()
+    assert {event["machine"] for event in list_events(cluster, "quarantined")} == {SICK}
+
+
+def restart_machine(cluster, machine):
+    cluster.kill_hosts(machine)
+    cluster.start_hosts(machine)
+
+
+@contextlib.contextmanager
+def run_one_tenth_of_the_time(cluster, machines):
+    is_done = threading.Event()
+
+    def send_signals():
+        while not is_done.wait(0.05):
+            for signal_number, delay_s in ((signal.SIGSTOP, 0.45), (signal.SIGCONT, 0)):
+                for machine in machines:
+                    cluster.processes[machine].send_signal(signal_number)
+                time.sleep(delay_s)
+
+    thread = threading.Thread(target=send_signals)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_done.set()
+        thread.join()
+
+
+@pytest.mark.parametrize(
+    ("failpoint", "action", "expected_reason"),
+    [
+        ("step.before_commit", "block", "training thread is blocked"),
+        ("ring.update", "block", "training thread is blocked"),
+        ("data.read", "block", ""),
+        ("step.before_commit", "error", "failed with OSError"),
+    ],
+)
+def test_thread_blocks_or_fails_in_mid_run(start_cluster, failpoint, action, expected_reason):
+    cluster = start_cluster(thread_count=2)
+    cluster.arm_failpoint(f"{failpoint}@{SICK}", action)
+    if action == "block":
+        cluster.wait_for_status(quarantined_machines=[SICK])
+    wait_for_quarantine(cluster, expected_reason)
+    cluster.disarm_failpoint(f"{failpoint}@{SICK}")
+    finish_and_check_blame(cluster)
+
+
+def test_dataset_blocks_on_open_when_all_machines_start(start_cluster):
+    cluster = start_cluster()
+    cluster.kill_hosts(*cluster.hosts)
+    cluster.arm_failpoint(f"data.open@{SICK}", "block")
+    cluster.start_hosts(*cluster.hosts)
+    wait_for_quarantine(cluster, "")
+    cluster.disarm_failpoint(f"data.open@{SICK}")
+    finish_and_check_blame(cluster)
+
+
+def test_stop_returns_when_every_training_thread_is_blocked(start_cluster):
+    cluster = start_cluster(machine_count=3)
+    cluster.arm_failpoint("step.before_commit", "block")
+    status = cluster.wait_for_status(state="paused")
+    assert "blocked" in status["reason"] and status["samples_per_second"] == 0
+    cluster.stop()
+    cluster.check_promises()
+
+
+def test_machine_that_omits_a_frame_is_blamed(start_cluster):
+    cluster = start_cluster()
+    cluster.kill_hosts(SICK)
+    cluster.product_command = build_command("omitted-frame")
+    cluster.start_hosts(SICK)
+    wait_until(lambda: list_events(cluster, "quarantined"))
+    assert {event["machine"] for event in list_events(cluster, "stalled")} == {SICK}
+    cluster.kill_hosts(SICK)
+    finish_and_check_blame(cluster)
+
+
+@pytest.mark.parametrize("limit", ["descriptors", "memory"])
+def test_machine_reaches_a_resource_limit_in_mid_run(start_cluster, limit):
+    cluster = start_cluster(Workload(cardinalities=(50, 100_000)), machine_count=5)
+    kind = resource.RLIMIT_NOFILE if limit == "descriptors" else resource.RLIMIT_AS
+    for pid in cluster.processes[SICK].list_pids():
+        resource.prlimit(pid, kind, (3, resource.prlimit(pid, kind)[1]))
+    cluster.kill_hosts("machine-3")  # the next generation needs new links and more memory
+    cluster.wait_for_sustained_progress(machine_count=3)
+    assert {event["machine"] for event in list_events(cluster, "quarantined")} <= {SICK}
+    restart_machine(cluster, SICK)
+    cluster.finish()
+
+
+def test_machine_in_a_crash_loop_does_not_keep_the_job_from_starting(start_cluster):
+    cluster = start_cluster()
+    cluster.kill_hosts(*cluster.hosts)
+    cluster.start_hosts(*set(cluster.hosts) - {SICK})
+    cluster.product_command = build_command("no-threads")
+    cluster.start_hosts(SICK)
+    cluster.wait_for_sustained_progress(machine_count=3)
+    cluster.kill_hosts(SICK)
+    cluster.finish()
+
+
+def test_machine_whose_port_refuses_is_blamed_instead_of_its_peers(start_cluster):
+    cluster = start_cluster(min_workers=3)
+    cluster.kill_hosts(*cluster.hosts)
+    cluster.start_hosts(SICK, options=("--advertise", cluster.network.get_address("no-listener")))
+    cluster.start_hosts("coordinator-0", "machine-0", "machine-2", "machine-3")
+    wait_for_quarantine(cluster, "")
+    restart_machine(cluster, SICK)
+    finish_and_check_blame(cluster)
+
+
+def test_machine_that_runs_a_tenth_of_the_time_stays_out_until_it_recovers(start_cluster):
+    cluster = start_cluster()
+    with run_one_tenth_of_the_time(cluster, [SICK]):
+        wait_for_quarantine(cluster, "of the time")
+        generation_count = len(list_events(cluster, "generation_started"))
+        wait_for_quarantine(cluster, "processor speed", count=2)
+        assert SICK in cluster.wait_for_status()["slow_machines"]
+        assert len(list_events(cluster, "generation_started")) == generation_count
+    finish_and_check_blame(cluster)
+
+
+@pytest.mark.parametrize(
+    ("slow_count", "min_workers"), [(1, 3), (3, 1)], ids=["it-is-needed", "all-are-slow"]
+)
+def test_slow_machines_are_kept(start_cluster, slow_count, min_workers):
+    cluster = start_cluster(machine_count=3, min_workers=min_workers)
+    with run_one_tenth_of_the_time(cluster, cluster.machines[:slow_count]):
+        time.sleep(4 * FAILURE_TIMEOUT_S)
+        status = cluster.wait_for_progress(machine_count=3)
+        assert slow_count > 1 or "machine-0" in status["slow_machines"]
+    cluster.finish()
+    assert not list_events(cluster, "quarantined")
+
+
+def test_machine_with_a_capped_link_stays_out_until_it_recovers(start_cluster):
+    cluster = start_cluster(Workload(hidden_sizes=(512, 512)), is_isolated=True)
+    with cluster.network.cap_link(SICK, "4mbit"):
+        wait_for_quarantine(cluster, "its links delay the job")
+        wait_for_quarantine(cluster, "link speed", count=2)
+    finish_and_check_blame(cluster)
