@@ -31,7 +31,8 @@ class Ring:
         is_connected = not (is_cut or any(worker.is_paused for worker in members))
         if len(members) == len(self._workers) and is_connected:
             self._progress_at_s = world.clock.now_s
-            self._run_half_step()
+            if not world.is_ring_stalled:
+                self._run_half_step()
         elif (
             world.clock.now_s - self._progress_at_s > self._plan.failure_timeout_s
             and not self._is_last

@@ -64,7 +64,9 @@ class Worker(Process):
         if self._connection and self.clock.now_s - self._heard_at_s > timeout_s:
             self._disconnect()
         if self._connection:
-            self._connection.send(protocol.Heartbeat(self._world.measure_stall_s(self.host)))
+            world = self._world
+            heartbeat = world.create_heartbeat and world.create_heartbeat(self.host)
+            self._connection.send(heartbeat or protocol.Heartbeat(world.measure_stall_s(self.host)))
         elif self.clock.now_s >= self.connects_after_s:
             self._connect()
         self.call_later(timeout_s / 8, self._beat)

@@ -61,6 +61,8 @@ class World:
             self.is_exclusive, self.separate_stores = True, {"coordinator-1": Store()}
         self.meter = None  # a LeaderMeter
         self.cut_links, self.full_disks, self.stalls = set(), set(), {}
+        self.create_heartbeat = None  # from a machine name; replaces the workers' own heartbeats
+        self.is_ring_stalled = False  # no step is made, although all links work
         self.link_delays_s = {}  # by (sender's host, receiver's host)
         self.write_delays_s = {}  # of chunk writes, by machine name
         self.corrupted_steps = []  # each entry fails that step's checksum once, on all workers

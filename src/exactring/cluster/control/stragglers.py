@@ -156,7 +156,8 @@ def _find_slow_processors(usages: dict[Worker, Usage], computing: list[Usage]) -
         lost_share, running_share = 0.0, 1.0
         if usage.suspended > MIN_OUTLIER_RATIO * usual_suspended:
             lost_share, running_share = usage.suspended - usual_suspended, 1 - usage.suspended
-        if usage.efficiency * MIN_OUTLIER_RATIO < usual_efficiency:
+        is_blocked = worker.heartbeat.blocked_s > 0  # stalls.py decides, and names that cause
+        if usage.efficiency * MIN_OUTLIER_RATIO < usual_efficiency and not is_blocked:
             lost_share = max(lost_share, usage.working * (1 - usage.efficiency / usual_efficiency))
             running_share = usage.efficiency
         name = worker.hello.machine.name

@@ -1,0 +1,148 @@
+"""Whom the leader blames, given the heartbeats of sick machines and of healthy but unequal ones."""
+
+import re
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from exactring.cluster.control import events
+from exactring.cluster.protocol import ChunkWrite, Heartbeat, TimeUsage
+from tests.simulation.scaling import count_events, create_large_world, run_until_event
+from tests.simulation.world import STEP_COUNT
+
+HEALTHY = TimeUsage(
+    duration_s=1,
+    working_s=0.5,
+    processor_s=0.5,
+    waiting_s=0.5,
+    transit_s=0.05,
+    slowest_transit_s=0.01,
+    received_byte_count=30_000_000,
+)
+WAITING = replace(HEALTHY, working_s=0.1, processor_s=0.1, waiting_s=0.9)
+SICK_RANK = 2
+
+
+def create_training_world(machine_count=16, **scenario_fields):
+    world = create_large_world(machine_count, timeout_s=0.5, **scenario_fields)
+    run_until_event(world, "training_resumed")
+    return world, sorted(world.workers)[SICK_RANK]
+
+
+def run_for(world, duration_s):
+    world.clock.run_until(world.clock.now_s + duration_s)
+
+
+def get_status(world):
+    return world.coordinators["coordinator-0"].leader.get_status(True)
+
+
+def list_quarantined(world):
+    lines = (line for line in world.trace if " quarantined {" in line)
+    return {re.search(r"machine-\d+", line)[0] for line in lines}
+
+
+def report_usage(world, sick, sick_usage, other_usage):
+    world.create_heartbeat = lambda name: Heartbeat(
+        0.0, usage=sick_usage if name == sick else other_usage
+    )
+
+
+@pytest.mark.parametrize(
+    ("sick_fields", "other_fields"),
+    [
+        ({"suspended_s": 0.85, "transit_s": 0.8, "slowest_transit_s": 0.8}, {}),
+        ({"working_s": 0.95, "waiting_s": 0.05}, {}),
+        ({"transit_s": 0.8, "slowest_transit_s": 0.2}, {}),
+        ({}, {"transit_s": 0.7, "slowest_transit_s": 0.65, "slowest_rank": SICK_RANK}),
+    ],
+    ids=["suspended", "starved", "incoming-link", "outgoing-link"],
+)
+def test_slow_machine_is_evicted_and_named(sick_fields, other_fields):
+    world, sick = create_training_world()
+    report_usage(world, sick, replace(WAITING, **sick_fields), replace(WAITING, **other_fields))
+    run_until_event(world, "quarantined")
+    assert get_status(world).slow_machines == get_status(world).quarantined_machines == (sick,)
+    world.create_heartbeat = None
+    run_for(world, 20)
+    assert list_quarantined(world) == {sick}
+    assert world.final_status.saved_step == STEP_COUNT
+
+
+@pytest.mark.parametrize(
+    ("one_fields", "other_fields"),
+    [
+        ({"working_s": 1, "processor_s": 1, "waiting_s": 0}, {}),
+        ({"working_s": 0.9, "processor_s": 0.15}, {"working_s": 0.2, "processor_s": 0.05}),
+        ({"suspended_s": 0.9}, {"suspended_s": 0.8}),
+        ({"transit_s": 0.8}, {"transit_s": 0.6}),
+        ({"transit_s": 0.6, "received_byte_count": 400_000_000}, {}),
+        ({"suspended_s": 0.9}, {"working_s": 0.95, "processor_s": 0.95, "waiting_s": 0.05}),
+    ],
+    ids=["more-work", "oversubscribed", "all-slow", "slow-network", "more-bytes", "nobody-waits"],
+)
+def test_machine_that_does_not_slow_the_job_is_kept(one_fields, other_fields):
+    world, name = create_training_world()
+    report_usage(world, name, replace(WAITING, **one_fields), replace(WAITING, **other_fields))
+    run_for(world, 20)
+    assert not list_quarantined(world)
+    assert world.final_status.saved_step == STEP_COUNT
+
+
+def test_eviction_ends_when_the_job_needs_the_machine():
+    world, sick = create_training_world(min_workers=15)
+    report_usage(world, sick, replace(WAITING, suspended_s=0.9), WAITING)
+    run_until_event(world, "quarantined")
+    world.workers[max(world.workers)][0].kill()
+    run_for(world, 20)
+    assert count_events(world, "quarantine_lifted") == count_events(world, "quarantined") == 1
+    assert world.final_status.saved_step == STEP_COUNT
+
+
+@pytest.mark.parametrize(("usual_rate", "is_evicted"), [(200e6, True), (10e6, False)])
+def test_disk_is_evicted_only_if_the_others_are_faster(usual_rate, is_evicted):
+    world, sick = create_training_world()
+    writes = {sick: ChunkWrite(10_000_000, 2.0, is_finished=False)}
+    usual_write = ChunkWrite(int(2 * usual_rate), 2.0, is_finished=is_evicted)
+    world.create_heartbeat = lambda name: Heartbeat(0.0, write=writes.get(name, usual_write))
+    run_for(world, 2)
+    assert list_quarantined(world) == ({sick} if is_evicted else set())
+
+
+def test_wait_for_the_object_store_pauses_blames_nobody_and_allows_a_stop():
+    world, name = create_training_world()
+    world.is_ring_stalled = True
+    world.create_heartbeat = lambda host: Heartbeat(
+        0.0, activity="pages" if host == name else "peers", no_progress_s=100
+    )
+    run_for(world, 60)
+    status = get_status(world)
+    assert (status.state, status.samples_per_second) == ("paused", 0) and name in status.reason
+    assert not list_quarantined(world) and not count_events(world, "generation_ended")
+    world.coordinators["coordinator-0"].handle(events.StopRequested(1.0))
+    run_for(world, 10)
+    assert world.stopped_status
+
+
+def test_long_step_is_not_a_stall():
+    world, name = create_training_world()
+    world.is_ring_stalled = True
+    world.create_heartbeat = lambda host: Heartbeat(
+        0.0, activity="working" if host == name else "peers", no_progress_s=100, step_s=60
+    )
+    run_for(world, 20)
+    assert get_status(world).state == "running" and not count_events(world, "generation_ended")
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_broken_link_is_rerouted_and_an_isolated_machine_is_blamed(seed):
+    world, _ = create_training_world(8)
+    left, right, sick = Random(seed).sample(sorted(world.workers), 3)
+    world.cut_links.add((left, right))
+    run_until_event(world, "training_resumed")
+    assert get_status(world).machine_count == 8 and not list_quarantined(world)
+    world.cut_links |= {(name, sick) for name in world.workers if name != sick}
+    run_for(world, 30)
+    assert list_quarantined(world) == {sick}
+    assert world.final_status.saved_step == STEP_COUNT
