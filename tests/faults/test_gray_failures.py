@@ -10,6 +10,7 @@ import pytest
 
 from tests.faults.disks import read_event_log
 from tests.faults.planted_bugs import build_command
+from tests.faults.processes import PRODUCT
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 from tests.faults.workloads import Workload
 from tests.support.waiting import wait_until
@@ -126,12 +127,14 @@ def test_machine_reaches_a_resource_limit_in_mid_run(start_cluster, limit):
 def test_machine_in_a_crash_loop_does_not_keep_the_job_from_starting(start_cluster):
     cluster = start_cluster()
     cluster.kill_hosts(*cluster.hosts)
-    cluster.start_hosts(*set(cluster.hosts) - {SICK})
     cluster.product_command = build_command("no-threads")
     cluster.start_hosts(SICK)
+    cluster.product_command = PRODUCT
+    cluster.start_hosts(*sorted(set(cluster.hosts) - {SICK}))
+    wait_for_quarantine(cluster, "was lost")
     cluster.wait_for_sustained_progress(machine_count=3)
     cluster.kill_hosts(SICK)
-    cluster.finish()
+    finish_and_check_blame(cluster)
 
 
 def test_machine_whose_port_refuses_is_blamed_instead_of_its_peers(start_cluster):

@@ -90,6 +90,19 @@ def test_machine_that_does_not_slow_the_job_is_kept(one_fields, other_fields):
     assert world.final_status.saved_step == STEP_COUNT
 
 
+@pytest.mark.parametrize(("worst_share", "evicted_count"), [(0.3, 0), (0.6, 2)])
+def test_machines_with_stolen_time_are_evicted_together_or_not_at_all(worst_share, evicted_count):
+    world, _ = create_training_world(64)
+    shares = [worst_share, worst_share, 0.27, 0.24, 0.22, 0.19, 0.19]
+    by_name = dict(zip(sorted(world.workers), shares, strict=False))
+    world.create_heartbeat = lambda name: Heartbeat(
+        0.0, usage=replace(WAITING, suspended_s=by_name.get(name, 0.0))
+    )
+    run_for(world, 1.7)
+    assert len(list_quarantined(world)) >= evicted_count
+    assert count_events(world, "generation_ended") == min(1, evicted_count)
+
+
 def test_eviction_ends_when_the_job_needs_the_machine():
     world, sick = create_training_world(min_workers=15)
     report_usage(world, sick, replace(WAITING, suspended_s=0.9), WAITING)

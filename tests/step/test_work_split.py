@@ -20,7 +20,7 @@ def test_slices_cover_the_batch_whatever_the_times(sample_count):
         sizes = list_sizes(split, len(thread_counts))
         assert sizes.sum() == sample_count
         assert (sizes[thread_counts == 0] == 0).all()
-        split.record_times(sizes, *random.integers(0, 10**9, (2, len(thread_counts))))
+        split.record_times(sizes, random.integers(0, 10**9, len(thread_counts)))
 
 
 def test_half_speed_worker_gets_half_the_samples():
@@ -28,21 +28,19 @@ def test_half_speed_worker_gets_half_the_samples():
     split = WorkSplit(np.ones(16, np.int64), 65_536)
     for _ in range(10):
         times = list_sizes(split, 16) * costs
-        split.record_times(times // costs, times, times)
+        split.record_times(times // costs, times)
     times = list_sizes(split, 16) * costs
     assert times.max() < 1.03 * times.min()
-    assert split.list_slow_ranks() == [0]
 
 
-def test_fixed_work_moves_samples_but_does_not_make_a_worker_slow():
+def test_fixed_work_moves_samples_to_other_workers():
     fixed_times = np.array([300_000] + [100_000] * 15)
     split = WorkSplit(np.ones(16, np.int64), 65_536)
     for _ in range(60):
         compute_times = list_sizes(split, 16) * 100
-        split.record_times(compute_times // 100, compute_times, compute_times + fixed_times)
+        split.record_times(compute_times // 100, compute_times + fixed_times)
     times = list_sizes(split, 16) * 100 + fixed_times
     assert times.max() < 1.03 * times.min()
-    assert split.list_slow_ranks() == []
 
 
 def test_restored_shares_keep_their_ratios_and_a_joiner_gets_the_mean():

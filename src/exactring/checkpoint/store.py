@@ -78,6 +78,14 @@ class CheckpointStore:
             if step < below_step and step not in retained_steps:
                 shutil.rmtree(self._get_step_directory(step), ignore_errors=True)
 
+    def delete_lone_manifest(self, step: int, manifest_hash: str) -> None:
+        """Delete the step's directory if that manifest is its only file."""
+        directory = self._get_step_directory(step)
+        if list(directory.glob("*")) == [path := directory / f"{manifest_hash}.manifest"]:
+            path.unlink()
+            with contextlib.suppress(OSError):  # a write has begun meanwhile
+                directory.rmdir()
+
     def _list_steps(self) -> list[int]:
         directories = self.directory.glob("step-" + "[0-9]" * 9)
         return [int(directory.name.removeprefix("step-")) for directory in directories]

@@ -382,7 +382,6 @@ class Timings(Struct, frozen=True):
     """Rank 0's measurements since its previous save."""
 
     step_durations_s: list[float]
-    slow_machines: list[str]
 
 
 class Saved(Message, frozen=True, kw_only=True):

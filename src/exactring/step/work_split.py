@@ -7,7 +7,6 @@ from exactring.job.arrays import Int64Array
 _UNIT = 1 << 12  # the share of one thread at the usual speed
 _MIN_MEASURED_SAMPLE_COUNT = 32  # per worker; below it, time says nothing about speed
 _MAX_DAMPING = 8
-_SLOW_PERCENT = 75
 
 
 class WorkSplit:
@@ -18,7 +17,6 @@ class WorkSplit:
         self._computes = thread_counts > 0
         self._step_count = 0
         worker_count = np.count_nonzero(self._computes)
-        self._speeds = np.ones(worker_count)  # per thread, relative to the median; only reported
         self._adapts = 1 < worker_count <= sample_count // _MIN_MEASURED_SAMPLE_COUNT
 
     def restore_shares(self, slice_sizes: Int64Array) -> None:
@@ -37,14 +35,12 @@ class WorkSplit:
         edges: Int64Array = np.column_stack([stops - self._shares, stops])
         return edges * self._sample_count // int(stops[-1])
 
-    def record_times(
-        self, sample_counts: Int64Array, compute_times_us: Int64Array, busy_times_us: Int64Array
-    ) -> None:
+    def record_times(self, sample_counts: Int64Array, busy_times_us: Int64Array) -> None:
         """Move the shares toward equal busy times: quickly at first, then slowly, to ignore noise.
 
         A busy time also has the work that does not shrink with a slice, such as packing, TLS and
-        updates. A compute time has only the work on samples, so it tells a worker's speed.
-        sample_counts are those of the measured step, whose slices were cut up to three steps ago.
+        updates. sample_counts are those of the measured step, whose slices were cut up to three
+        steps ago.
         """
         self._step_count += 1
         if not self._adapts or self._step_count == 1:  # the first step faults its memory in
@@ -55,16 +51,10 @@ class WorkSplit:
         measured_shares = (
             np.maximum(sample_counts[self._computes], 1) * shares.sum() // self._sample_count
         )
-        speeds = measured_shares / threads / np.maximum(compute_times_us[self._computes], 1)
-        self._speeds += (speeds / np.median(speeds) - self._speeds) / damping
         targets = measured_shares * (times.sum() // len(times)) // times
         targets = np.clip(targets, measured_shares // 2, measured_shares * 2)
         shares = shares + (targets - shares) // damping
         self._shares[self._computes] = _limit_shares(shares, threads)
-
-    def list_slow_ranks(self) -> list[int]:
-        is_slow = self._speeds < _SLOW_PERCENT / 100
-        return [int(rank) for rank in np.flatnonzero(self._computes)[is_slow]]
 
 
 def _limit_shares(shares: Int64Array, thread_counts: Int64Array) -> Int64Array:

@@ -26,6 +26,9 @@ class Admission:
     def is_preparing(self) -> bool:
         return self._running is not None or self._passed is not None
 
+    def is_in_probation(self, worker: Worker) -> bool:
+        return self._running is not None and worker in self._running.held_chunks
+
     def receive_report(self, worker: Worker, report: protocol.Prepared) -> None:
         if self._running:
             self._running.receive_report(worker, report)

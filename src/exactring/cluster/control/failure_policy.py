@@ -1,6 +1,6 @@
 """What follows from the errors that workers report: quarantine, a retry, or the job's end."""
 
-from collections import defaultdict
+from collections import Counter
 
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Machine, Roster, Worker, count_computing_workers
@@ -8,7 +8,7 @@ from exactring.cluster.record import Failure
 from exactring.errors import InputError
 
 MAX_ERRORS_WITHOUT_PROGRESS = 8
-MAX_LOSSES_WITHOUT_PROGRESS = 3  # of one machine's workers, before it counts as a crash loop
+MAX_EARLY_LOSSES = 3  # in a row, of one worker, which then counts as being in a crash loop
 
 
 def find_shortage(context: Context, machines: list[Machine]) -> str | None:
@@ -26,17 +26,16 @@ class FailurePolicy:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         self._input_error_machines: set[str] = set()
+        self._early_loss_counts: Counter[tuple[str, int]] = Counter()  # by machine and worker index
         self._saved_step = 0
-        # These three count since the saved step last advanced.
+        # These two count since the saved step last advanced.
         self._failed_generations: set[int] = set()  # all workers may report the same error
         self._failed_machines: set[str] = set()
-        self._loss_generations: defaultdict[str, set[int]] = defaultdict(set)  # by machine
 
     def record_saved_step(self, step: int) -> None:
         if step > self._saved_step:
             self._saved_step, self._failed_generations = step, set()
             self._failed_machines.clear()
-            self._loss_generations.clear()
 
     def record_error(self, worker: Worker, failure: Failure, generation: int) -> None:
         """Retry after an error that no machine is known to have caused.
@@ -67,10 +66,13 @@ class FailurePolicy:
         else:
             roster.quarantine(machine, f"it failed with {failure.message}")
 
-    def record_loss(self, worker: Worker, generation: int) -> None:
-        """A machine whose workers die at each start would keep every generation from training."""
-        generations = self._loss_generations[worker.hello.machine.name]
-        generations.add(generation)
-        if len(generations) >= MAX_LOSSES_WITHOUT_PROGRESS:
-            reason = f"it was lost at the start of {len(generations)} generations"
+    def record_early_loss(self, worker: Worker) -> None:
+        """worker was lost before its first step. A crash loop would end every generation."""
+        key = worker.hello.machine.name, worker.hello.worker_index
+        self._early_loss_counts[key] += 1
+        if self._early_loss_counts[key] >= MAX_EARLY_LOSSES:
+            reason = f"a worker was lost {self._early_loss_counts[key]} times before its first step"
             self._roster.quarantine_by_id(worker.hello.machine, reason, is_optional=True)
+
+    def forget_losses(self, worker: Worker) -> None:
+        self._early_loss_counts.pop((worker.hello.machine.name, worker.hello.worker_index), None)

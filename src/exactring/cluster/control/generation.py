@@ -57,7 +57,6 @@ class Generation:
         self.is_complete = False  # its last save is published
         self.uses_memory = False
         self.save_count = 0
-        self.slow_machines: list[str] = []
         self.held_chunks: list[list[int]] = []  # by rank
         self.saves = SaveCollector(
             context,
@@ -145,7 +144,6 @@ class Generation:
         if saved := self.saves.announce_publication():
             self.save_count += 1
             self.is_complete = saved.is_last
-            self.slow_machines = saved.timings.slow_machines if saved.timings else []
 
     def _place_chunks(
         self, point: RestorePoint, prepared_chunks: Mapping[Worker, list[int]]

@@ -87,8 +87,11 @@ class Recovery:
     def record_disconnection(self, worker: Worker) -> None:
         """The connection of worker has closed. Its peers may have ended the generation already."""
         generation = self.generation or self._previous
-        if generation and worker in generation.ranks and not generation.is_training:
-            self._failure_policy.record_loss(worker, generation.number)
+        is_member = generation is not None and worker in generation.ranks
+        if generation and is_member and generation.is_training:
+            self._failure_policy.forget_losses(worker)
+        elif is_member or self._admission.is_in_probation(worker):
+            self._failure_policy.record_early_loss(worker)
 
     def send_surveys(self) -> None:
         """Take every worker that follows this leader out of whatever generation it is in."""

@@ -65,7 +65,7 @@ def build_status(term: TermState, is_confirmed: bool, samples_per_second: float)
         if state == "paused" or (is_idle and state == "running")
         else samples_per_second,
         missing_machines=tuple(missing),
-        slow_machines=tuple(sorted(slow.union(generation.slow_machines if generation else ()))),
+        slow_machines=tuple(sorted(slow)),
         quarantined_machines=tuple(term.roster.list_quarantined()),
     )
 

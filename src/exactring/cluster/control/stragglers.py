@@ -23,7 +23,9 @@ MIN_MACHINES_PER_EVICTION = 8  # at most one machine in so many is out for being
 # A disk that no save waits for is evicted only if its machine has at most this share of the
 # threads. It still holds up archives and stops.
 MAX_SLOW_DISK_SHARE = 0.1
-EVICTION_INTERVAL = 12  # failure timeouts; it bounds what wrong evictions can cost
+# An eviction costs a generation, so the next one waits for the longer of these two times.
+MIN_EVICTION_INTERVAL = 12  # failure timeouts
+START_UP_COUNT = 20  # times from the start of the generation to its first step
 _EPSILON = 1e-9
 
 
@@ -58,6 +60,7 @@ class StragglerDetector:
         """evicted_at_s is the time of the last eviction in an earlier generation."""
         self._context, self._roster, self._generation = context, roster, generation
         self.evicted_at_s = evicted_at_s
+        self._start_up_s: float | None = None
         self._window_started_at_s = context.now_s
         self._window_counts: Counter[str] = Counter()  # in a row, by suspect
         self._thread_counts: Counter[str] = Counter()
@@ -76,21 +79,47 @@ class StragglerDetector:
         usages = {w: usage for w in generation.workers if (usage := self._take_usage(w))}
         suspects = self._find_suspects(usages, has_transfers) if generation.is_training else []
         self._window_counts = Counter({s.name: self._window_counts[s.name] + 1 for s in suspects})
+        if generation.is_training and self._start_up_s is None:
+            self._start_up_s = max(0.0, context.now_s - window_s - generation.started_at_s)
         step_s = generation.workers[0].heartbeat.step_s
         min_count = max(MIN_WINDOW_COUNT, MIN_STEP_COUNT * step_s / window_s)
-        self.slow_machines = {name for name, count in self._window_counts.items() if count > 1}
-        is_due = context.now_s >= self.evicted_at_s + EVICTION_INTERVAL * context.timeout_s
-        for suspect in sorted(suspects, key=lambda item: -item.lost_share) if is_due else ():
-            speedup = (1 - self._get_thread_share(suspect.name)) / (
-                1 - suspect.lost_share + _EPSILON
-            )
-            if self._window_counts[suspect.name] >= min_count and speedup >= MIN_SPEEDUP:
-                self._evict_machine(suspect)
+        persistent = [s for s in suspects if self._window_counts[s.name] >= min_count]
+        self.slow_machines = {suspect.name for suspect in persistent}
+        interval_s = max(
+            MIN_EVICTION_INTERVAL * context.timeout_s, START_UP_COUNT * (self._start_up_s or 0.0)
+        )
+        evicted = []
+        if persistent and context.now_s >= self.evicted_at_s + interval_s:
+            evicted = self._choose_evictions(persistent, usages)
         for suspect in _find_slow_disks(generation.workers, STALL_LIMIT * context.timeout_s):
             self.slow_machines.add(suspect.name)
             is_small = self._get_thread_share(suspect.name) <= MAX_SLOW_DISK_SHARE
             if is_small or generation.saves.is_waiting_for(suspect.name):
-                self._evict_machine(suspect)
+                evicted.append(suspect)
+        if evicted:
+            self._evict_machines(evicted)
+
+    def _choose_evictions(
+        self, suspects: list[Suspect], usages: dict[Worker, Usage]
+    ) -> list[Suspect]:
+        """Return the suspects without which the job is fastest: the next slowest sets its pace."""
+        suspects = sorted(suspects, key=lambda suspect: -suspect.lost_share)
+        names = {suspect.name for suspect in suspects}
+        others = [u.suspended for w, u in usages.items() if w.hello.machine.name not in names]
+        floor = max(others) - median(others) if others else 1.0
+        next_shares = [*(suspect.lost_share for suspect in suspects[1:]), floor]
+        best_count, best_speed = 0, MIN_SPEEDUP * (1 - suspects[0].lost_share)
+        thread_share = 1.0
+        for index, suspect in enumerate(suspects[: self._count_allowed_evictions()]):
+            thread_share -= self._get_thread_share(suspect.name)
+            if (speed := thread_share * (1 - max(floor, next_shares[index]))) > best_speed:
+                best_count, best_speed = index + 1, speed
+        return suspects[:best_count]
+
+    def _count_allowed_evictions(self) -> int:
+        roster = self._roster
+        limit = max(1, len(roster.machines) // MIN_MACHINES_PER_EVICTION)
+        return max(0, limit - len(roster.list_slow_machines()))
 
     def _get_thread_share(self, name: str) -> float:
         return self._thread_counts[name] / self._thread_count
@@ -136,15 +165,15 @@ class StragglerDetector:
         waiting = median(usage.waiting for usage in computing)
         return [s._replace(lost_share=min(s.lost_share, waiting, 1.0)) for s in suspects]
 
-    def _evict_machine(self, suspect: Suspect) -> None:
-        roster = self._roster
-        machine = roster.machines[suspect.name]
-        limit = max(1, len(roster.machines) // MIN_MACHINES_PER_EVICTION)
-        others = set(roster.list_slow_machines()) - self._thread_counts.keys()
-        evicted_count = len(others) + len(self._thread_counts.keys() & roster.list_quarantined())
-        if evicted_count < limit and roster.can_spare(machine):
-            roster.quarantine_by_id(machine.id, suspect.reason, True, suspect.requirement)
-            self.evicted_at_s = self._context.now_s
+    def _evict_machines(self, suspects: list[Suspect]) -> None:
+        roster, spare = self._roster, self._roster.count_spare_capacity()
+        for suspect in suspects[: self._count_allowed_evictions()]:
+            machine = roster.machines[suspect.name]
+            if roster.is_usable(machine) and spare.take_machine(machine):
+                roster.quarantine_by_id(
+                    machine.id, suspect.reason, is_optional=True, requirement=suspect.requirement
+                )
+                self.evicted_at_s = self._context.now_s
 
 
 def _find_slow_processors(usages: dict[Worker, Usage], computing: list[Usage]) -> list[Suspect]:

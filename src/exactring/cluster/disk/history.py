@@ -171,6 +171,7 @@ class HistoryStore:
                 self._write_state(
                     self._extend(state, commit.record, commit.job, entries, commit.manifests)
                 )
+                self._delete_superseded_manifests(state, commit.record)
 
     def mark_published(self, order: tuple[int, int], frees_checkpoints: bool = True) -> None:
         with wait_for_lock(self._lock_path):
@@ -251,6 +252,14 @@ class HistoryStore:
         elif entries:
             state = replace(state, ledger=self._append_blob(state.ledger, encode_entries(entries)))
         return replace(state, record=record)
+
+    def _delete_superseded_manifests(self, old_state: _State, record: CommitRecord) -> None:
+        """A voter in a crash loop stores records, but never learns of their publication."""
+        published = old_state.published.checkpoints if old_state.published else ()
+        kept_steps = {item.step for item in (*published, *record.checkpoints)}
+        for item in old_state.record.checkpoints if old_state.record else ():
+            if item.step not in kept_steps and item.step < record.retention.first_step:
+                self.checkpoints.delete_lone_manifest(item.step, item.manifest_hash)
 
     def _delete_unused_files(self, state: _State) -> None:
         used_names = {"state.json", *(blob.name for blob in (state.job, state.ledger) if blob)}

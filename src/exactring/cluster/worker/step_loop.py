@@ -122,8 +122,7 @@ class StepLoop:
 
     def _save(self, is_last: bool, overflow: str | None = None, check_time_s: float = 0.0) -> None:
         step, sent_byte_count = self._memory.entries[-1].step, self._ring.remote_sent_byte_count
-        slow_machines = {self._plan.members[rank].machine for rank in self._split.list_slow_ranks()}
-        timings = Timings(self._step_durations_s, sorted(slow_machines))
+        timings = Timings(self._step_durations_s)
         report = Saved(
             generation=self._start.generation,
             step=step,
@@ -180,7 +179,7 @@ class StepLoop:
 
     def _review_reports(self, reports: Int64Array) -> tuple[Int64Array, Int64Array]:
         """On rank 0, return all workers' reports combined into one row, and their next slices."""
-        self._split.record_times(*reports.T[[_SAMPLE_COUNT, _COMPUTE_TIME_US, _BUSY_TIME_US]])
+        self._split.record_times(*reports.T[[_SAMPLE_COUNT, _BUSY_TIME_US]])
         combined_report = reports.sum(axis=0)  # the digests wrap modulo 2**64
         combined_report[_COMPUTE_TIME_US] = reports[:, _COMPUTE_TIME_US].max()
         combined_report[_VOTE] = combine_votes(reports[:, _VOTE])
