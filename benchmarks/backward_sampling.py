@@ -66,8 +66,8 @@ class WeightedSource:
         self._source = SyntheticSource(replace(spec, record_count=2**40), 2)
         self._class_weights = class_weights
 
-    def read_batch(self, indices: Int64Array, *context: int) -> Batch:
-        batch = self._source.read_batch(indices, *context)
+    def read_batch(self, indices: Int64Array, *thread_state_address: int) -> Batch:
+        batch = self._source.read_batch(indices, *thread_state_address)
         if self._class_weights is None:
             return batch
         weights = np.array(self._class_weights)[batch.labels] * (indices % 7 + 1) // 4

@@ -29,7 +29,11 @@ WARMUP_STEP_COUNT = 3
 
 def time_steps(job_path: Path, seconds: float) -> Throughput:
     (job, paths), pool = load_job(job_path), ThreadPool(len(os.sched_getaffinity(0)))
-    source, schedule, context = open_source(job, paths.dataset), Schedule(job), pool.get_context()
+    source, schedule, thread_state_address = (
+        open_source(job, paths.dataset),
+        Schedule(job),
+        pool.get_thread_state_address(),
+    )
     model = LocalTrainer(job, source, pool)
     layout, weights, state = model.layout, model.weights, model.held_state
     trainer, chunks = SliceTrainer(job, layout, weights, pool), np.arange(layout.dense_chunk_count)
@@ -44,7 +48,7 @@ def time_steps(job_path: Path, seconds: float) -> Throughput:
     def update_rows(step: int) -> None:
         totals = trainer.get_embedding_gradients()
         weights.add_embedding_differences(
-            state.apply_sparse(step, totals, True, pool.get_context())
+            state.apply_sparse(step, totals, True, pool.get_thread_state_address())
         )
 
     def run_step(step: int) -> None:
@@ -54,13 +58,15 @@ def time_steps(job_path: Path, seconds: float) -> Throughput:
             step,
             0,
             samples.sample_count,
-            lambda start, stop: source.read_batch(samples.get_indices(start, stop), context),
+            lambda start, stop: source.read_batch(
+                samples.get_indices(start, stop), thread_state_address
+            ),
         )
         trainer.run_layers(0)
         times_s.append(time.perf_counter())
         row_update = pool.start_task(lambda: update_rows(step))
         arrays = trainer.describe_gradients(0), state.describe_arrays(step), state.trees.arrays
-        process_chunks(context, batch, no_parts, *arrays)
+        process_chunks(thread_state_address, batch, no_parts, *arrays)
         row_update.result()
         state.commit()
         phase_times_s.append(np.diff([*times_s, time.perf_counter()]))

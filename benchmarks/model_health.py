@@ -16,7 +16,7 @@ from exactring.data.source import RecordSource, open_source
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.buffers import allocate_arrays
-from exactring.kernels.task_queue import SERIAL_CONTEXT
+from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.formats import NO_DROPOUT
 from exactring.numerics.model.forward import run_forward_block
@@ -50,7 +50,7 @@ def measure_active_shares(job: Job, weights: ComputeWeights, source: RecordSourc
     shape = BLOCK_COUNT, BLOCK_ROWS
     for indices in np.random.default_rng(0).integers(job.data.record_count, size=shape):
         inputs = *source.read_batch(indices)[:2], np.uint64(0), 0
-        run_forward_block(SERIAL_CONTEXT, network, *inputs, activations, logits, counts)
+        run_forward_block(NO_THREAD_STATE, network, *inputs, activations, logits, counts)
         is_active |= activations.any(axis=1)
     sizes = enumerate(job.model.hidden_sizes, 1)
     return [float(is_active[index, :size].mean()) for index, size in sizes]

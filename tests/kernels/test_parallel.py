@@ -8,43 +8,46 @@ import pytest
 
 from exactring.kernels.memory import fetch_and_add
 from exactring.kernels.parallel import get_scratch, parallel_kernel
-from exactring.kernels.task_queue import SERIAL_CONTEXT
+from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.kernels.threads import ThreadPool
 from tests.support.waiting import wait_until
 
 
 @parallel_kernel
-def count_visit(context, column, counts, row):
+def count_visit(thread_state_address, column, counts, row):
     fetch_and_add(counts, (row, column), 1)
 
 
 @parallel_kernel
-def visit_row(context, row, counts, failing_row):
+def visit_row(thread_state_address, row, counts, failing_row):
     if row == failing_row:
         raise ValueError("injected")
     marker = counts.ctypes.data + row
-    if context != SERIAL_CONTEXT:
-        get_scratch(context).view(np.int64)[-1] = marker
-    count_visit(context, counts.shape[1], (counts, row))
-    if context != SERIAL_CONTEXT and get_scratch(context).view(np.int64)[-1] != marker:
+    if thread_state_address != NO_THREAD_STATE:
+        get_scratch(thread_state_address).view(np.int64)[-1] = marker
+    count_visit(thread_state_address, counts.shape[1], (counts, row))
+    if (
+        thread_state_address != NO_THREAD_STATE
+        and get_scratch(thread_state_address).view(np.int64)[-1] != marker
+    ):
         counts[row] = -1
 
 
 @numba.njit(nogil=True)
-def visit_cells(context, counts, failing_row):
-    visit_row(context, len(counts), (counts, failing_row))
+def visit_cells(thread_state_address, counts, failing_row):
+    visit_row(thread_state_address, len(counts), (counts, failing_row))
 
 
 @parallel_kernel
-def wait_for_other_tasks(context, index, arrivals, task_count):
+def wait_for_other_tasks(thread_state_address, index, arrivals, task_count):
     fetch_and_add(arrivals, 0, 1)
     while fetch_and_add(arrivals, 0, 0) < task_count:
         pass
 
 
 @numba.njit(nogil=True)
-def meet_in_tasks(context, arrivals, task_count):
-    wait_for_other_tasks(context, task_count, (arrivals, task_count))
+def meet_in_tasks(thread_state_address, arrivals, task_count):
+    wait_for_other_tasks(thread_state_address, task_count, (arrivals, task_count))
 
 
 @pytest.mark.parametrize(("thread_count", "poster_count"), [(1, 2), (2, 1), (5, 4), (3, 70)])
@@ -53,7 +56,7 @@ def test_each_task_of_concurrent_nested_jobs_runs_once(thread_count, poster_coun
         generator = np.random.default_rng(seed)
         for _ in range(1000 // poster_count):
             counts = np.zeros(generator.integers(0, 40, 2), np.int64)
-            visit_cells(pool.get_context(), counts, -1)
+            visit_cells(pool.get_thread_state_address(), counts, -1)
             assert (counts == 1).all()
 
     with closing(ThreadPool(thread_count)) as pool, ThreadPoolExecutor(poster_count) as executor:
@@ -64,26 +67,26 @@ def test_all_threads_take_part():
     with closing(ThreadPool(6)) as pool:
         for _ in range(5):
             arrivals = np.zeros(1, np.int64)
-            meet_in_tasks(pool.get_context(), arrivals, 6)
+            meet_in_tasks(pool.get_thread_state_address(), arrivals, 6)
             assert arrivals[0] == 6
 
 
 @pytest.mark.parametrize("thread_count", [0, 1, 3])
 def test_a_failing_task_fails_its_job_after_the_others_have_ended(thread_count):
     with closing(ThreadPool(max(1, thread_count))) as pool:
-        context = pool.get_context() if thread_count else SERIAL_CONTEXT
+        thread_state_address = pool.get_thread_state_address() if thread_count else NO_THREAD_STATE
         counts = np.zeros((9, 4), np.int64)
         with pytest.raises(RuntimeError, match="parallel task"):
-            visit_cells(context, counts, 3)
+            visit_cells(thread_state_address, counts, 3)
         assert counts.sum(axis=1).tolist() == [4, 4, 4, 0, 4, 4, 4, 4, 4]
-        visit_cells(context, counts, -1)
+        visit_cells(thread_state_address, counts, -1)
         assert counts[3].sum() == 4
 
 
 def test_a_dropped_pool_ends_its_helpers():
     threads_before = set(threading.enumerate())
     pool = ThreadPool(4)
-    pool.get_context()
+    pool.get_thread_state_address()
     assert len(set(threading.enumerate()) - threads_before) == 3
     del pool
     wait_until(lambda: set(threading.enumerate()) <= threads_before)

@@ -89,7 +89,9 @@ class RingWorker:
         start, stop = (samples.sample_count * i // count for i in (index, index + 1))
         if step in self.slice_edges:
             start, stop = self.slice_edges[step][index : index + 2]
-        batch = self.source.read_batch(samples.get_indices(start, stop), self.pool.get_context())
+        batch = self.source.read_batch(
+            samples.get_indices(start, stop), self.pool.get_thread_state_address()
+        )
         if self.ring.fetches_rows:
             return start, *renumber_categories(self.layout, batch)
         return start, batch, None

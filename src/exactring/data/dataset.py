@@ -17,7 +17,7 @@ from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.memory import copy_bytes, get_address
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.sha256 import DIGEST_BYTES, allocate_address_table, hash_scattered_messages
-from exactring.kernels.task_queue import SERIAL_CONTEXT
+from exactring.kernels.task_queue import NO_THREAD_STATE
 
 _BUFFER_BYTES = 1 << 16  # pages are hashed and unpacked while they are in the L2 cache
 _MIN_BUFFER_PAGE_COUNT = 16  # fills the lanes of the hash
@@ -183,7 +183,7 @@ def _read_records(
 
 @parallel_kernel
 def _read_part(
-    _context: int,
+    _thread_state_address: int,
     part: int,
     file: tuple[Any, ...],
     indices: Int64Array,
@@ -202,11 +202,11 @@ def _read_part(
     " int64[::1], Tuple((int8[:, ::1], int32[:, ::1], uint8[::1], int32[::1])))"
 )
 def _read_parts(
-    context: int, file: tuple[Any, ...], indices: Int64Array, batch: tuple[Any, ...]
+    thread_state_address: int, file: tuple[Any, ...], indices: Int64Array, batch: tuple[Any, ...]
 ) -> int:
     """file has the leading arguments of _read_records. Returns a bad page, or _NO_FAILURE."""
     bad_pages = np.empty(divide_up(len(indices), RECORDS_PER_TASK), np.int64)
-    _read_part(context, len(bad_pages), (file, indices, batch, bad_pages))
+    _read_part(thread_state_address, len(bad_pages), (file, indices, batch, bad_pages))
     for page in bad_pages:
         if page != _NO_FAILURE:
             return int(page)
@@ -246,7 +246,11 @@ class PageReader:
         return None if bad_page == _NO_FAILURE else bad_page
 
     def read_batch(
-        self, pages: int | PageTable, indices: Int64Array, context: int, records_path: Path
+        self,
+        pages: int | PageTable,
+        indices: Int64Array,
+        thread_state_address: int,
+        records_path: Path,
     ) -> Batch:
         """Return the records with these global indices.
 
@@ -264,7 +268,7 @@ class PageReader:
             self._widths,
             self._cardinalities,
         )
-        bad_page = _read_parts(context, file, indices, tuple(batch))
+        bad_page = _read_parts(thread_state_address, file, indices, tuple(batch))
         if bad_page != _NO_FAILURE:
             raise self.build_page_error(records_path, bad_page)
         return batch
@@ -293,8 +297,8 @@ class DatasetSource:
         # Read-ahead would only evict pages that are needed.
         os.posix_fadvise(self._descriptor, 0, 0, os.POSIX_FADV_RANDOM)
 
-    def read_batch(self, indices: Int64Array, context: int = SERIAL_CONTEXT) -> Batch:
-        return self._reader.read_batch(self._descriptor, indices, context, self._path)
+    def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
+        return self._reader.read_batch(self._descriptor, indices, thread_state_address, self._path)
 
 
 def _check_file_size(path: Path, byte_count: int, expected_byte_count: int) -> None:

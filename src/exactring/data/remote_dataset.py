@@ -13,7 +13,7 @@ from exactring.data.dataset import PageReader, PageTable
 from exactring.data.manifest import RECORDS_NAME
 from exactring.errors import InputError
 from exactring.job.arrays import Batch, Int64Array
-from exactring.kernels.task_queue import SERIAL_CONTEXT
+from exactring.kernels.task_queue import NO_THREAD_STATE
 
 _MAX_GAP_BYTES = 256 << 10  # reading through a smaller gap is cheaper than another request
 _MAX_REQUEST_BYTES = 8 << 20
@@ -30,12 +30,12 @@ class RemoteDataset:
     def __init__(self, directory: Path, reader: PageReader) -> None:
         self.reader, self.records_path = reader, directory / RECORDS_NAME
 
-    def read_batch(self, indices: Int64Array, context: int = SERIAL_CONTEXT) -> Batch:
+    def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
         layout = self.reader.layout
         page_numbers = np.unique(check_indices(indices, layout.record_count) >> layout.page_shift)
         table = PageTable(page_numbers, self.reader.allocate_pages(len(page_numbers)))
         self.fill_table(table)
-        return self.reader.read_batch(table, indices, context, self.records_path)
+        return self.reader.read_batch(table, indices, thread_state_address, self.records_path)
 
     def fill_table(self, table: PageTable) -> None:
         """Read and verify the pages of table."""

@@ -9,15 +9,15 @@ from exactring.data.synthetic import SyntheticSource
 from exactring.errors import InputError
 from exactring.job.arrays import Batch, Int64Array
 from exactring.job.spec import Job
-from exactring.kernels.task_queue import SERIAL_CONTEXT
+from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.object_store import S3Path
 
 
 class RecordSource(Protocol):
-    def read_batch(self, indices: Int64Array, context: int = SERIAL_CONTEXT) -> Batch:
+    def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
         """Return the records with these global indices. Thread-safe.
 
-        context is that of a ThreadPool whose threads may share the work.
+        thread_state_address is that of a ThreadPool whose threads may share the work.
         Raises InputError if a stored byte differs from the dataset hash.
         """
 

@@ -21,7 +21,7 @@ from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import Stream, derive_key, draw_bits
 from exactring.kernels.signatures import Int64s1D, Integer, describe_tuple
-from exactring.kernels.task_queue import SERIAL_CONTEXT
+from exactring.kernels.task_queue import NO_THREAD_STATE
 
 _CALIBRATION_RECORD_COUNT = 1 << 18
 _CALIBRATION_BATCH_SIZE = 1 << 12
@@ -128,7 +128,7 @@ def _generate_records(
 
 @parallel_kernel
 def _generate_part(
-    _context: int,
+    _thread_state_address: int,
     part: int,
     generator: _Generator,
     indices: Int64Array,
@@ -148,13 +148,13 @@ def _generate_part(
     )
 )
 def _generate_parts(
-    context: int,
+    thread_state_address: int,
     generator: _Generator,
     indices: Int64Array,
     outputs: tuple[Int8Array, Int32Array, Int32Array],
 ) -> None:
     part_count = divide_up(len(indices), RECORDS_PER_TASK)
-    _generate_part(context, part_count, (generator, indices, outputs))
+    _generate_part(thread_state_address, part_count, (generator, indices, outputs))
 
 
 class SyntheticSource:
@@ -170,10 +170,10 @@ class SyntheticSource:
         self._generator = _Generator(numerics_version, key, self._cardinalities, terms)
         self._threshold = self._calibrate_threshold()
 
-    def read_batch(self, indices: Int64Array, context: int = SERIAL_CONTEXT) -> Batch:
+    def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
         indices = check_indices(indices, self._spec.record_count)
         batch, scores = self._generate(
-            indices, self._spec.numeric_column_count, len(self._cardinalities), context
+            indices, self._spec.numeric_column_count, len(self._cardinalities), thread_state_address
         )
         np.greater_equal(scores, self._threshold, out=batch.labels.view(np.bool_))
         return batch
@@ -183,12 +183,12 @@ class SyntheticSource:
         indices: Int64Array,
         numeric_count: int,
         categorical_count: int,
-        context: int = SERIAL_CONTEXT,
+        thread_state_address: int = NO_THREAD_STATE,
     ) -> tuple[Batch, Int32Array]:
         batch = allocate_batch(len(indices), numeric_count, categorical_count)
         scores = np.empty(len(indices), np.int32)
         outputs = batch.levels, batch.categories, scores
-        _generate_parts(context, self._generator, indices, outputs)
+        _generate_parts(thread_state_address, self._generator, indices, outputs)
         return batch, scores
 
     def _calibrate_threshold(self) -> int:

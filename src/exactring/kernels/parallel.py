@@ -13,19 +13,19 @@ from exactring.job.arrays import Bytes
 from exactring.kernels.intrinsics import INT64, Value, to_pointer
 from exactring.kernels.jit import helper_kernel, inline_kernel
 from exactring.kernels.memory import to_byte_pointer
-from exactring.kernels.task_queue import CONTEXT_SCRATCH, TASK_FUNCTION_TYPE, run_parallel_loop
+from exactring.kernels.task_queue import TASK_FUNCTION_TYPE, THREAD_STATE_SCRATCH, run_parallel_loop
 
-CONTEXT_BYTES = 2 << 20  # one huge page, so that scratch memory uses all sets of the L2 cache
-SCRATCH_BYTES = CONTEXT_BYTES - CONTEXT_SCRATCH
+THREAD_STATE_BYTES = 2 << 20  # one huge page, so that scratch memory uses all sets of the L2 cache
+SCRATCH_BYTES = THREAD_STATE_BYTES - THREAD_STATE_SCRATCH
 
 _RUN_JOB_SIGNATURE = types.void(*[types.int64] * 4)
 
 
 def parallel_kernel(run_task: Callable[..., None]) -> Callable[[int, int, tuple[Any, ...]], None]:
-    """Turn run_task(context, index, *arguments) into run(context, task_count, arguments).
+    """Turn run_task(address, index, *arguments) into run(address, task_count, arguments).
 
     Only kernels can call the result. It returns when the tasks of all indices have ended. Each
-    task gets the context of the thread that runs it.
+    task gets the thread state address of the thread that runs it.
     """
     task: Any = helper_kernel(run_task)
 
@@ -76,7 +76,7 @@ def _emit_adapter(target: Any, module: Any, compiled: Any, bundle_type: Any) -> 
     adapter = ir.Function(module, TASK_FUNCTION_TYPE, module.get_unique_name("run_task"))
     adapter.linkage = "internal"
     builder = ir.IRBuilder(adapter.append_basic_block())
-    address, context, index = adapter.args
+    address, thread_state_address, index = adapter.args
     arguments = cgutils.unpack_tuple(
         builder, builder.load(to_pointer(builder, address, bundle_type))
     )
@@ -85,16 +85,18 @@ def _emit_adapter(target: Any, module: Any, compiled: Any, bundle_type: Any) -> 
         target.declare_function(module, compiled.fndesc),
         compiled.signature.return_type,
         compiled.signature.args,
-        [context, index, *arguments],
+        [thread_state_address, index, *arguments],
     )
     builder.ret(builder.zext(status.is_error, INT64))
     return adapter
 
 
 @inline_kernel
-def get_scratch(context: int) -> Bytes:
+def get_scratch(thread_state_address: int) -> Bytes:
     """Return the running thread's own memory. A task of a nested loop must not use it."""
-    scratch: Bytes = carray(to_byte_pointer(context + CONTEXT_SCRATCH), SCRATCH_BYTES, np.uint8)
+    scratch: Bytes = carray(
+        to_byte_pointer(thread_state_address + THREAD_STATE_SCRATCH), SCRATCH_BYTES, np.uint8
+    )
     return scratch
 
 

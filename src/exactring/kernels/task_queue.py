@@ -4,7 +4,7 @@ Any number of threads may post jobs at once, from inside a task too. The poster 
 tasks, so a job ends even if no helper ever comes. Helpers prefer the job nearest to its end, and
 join a nested job only when they would otherwise be idle (journal/native-tasks.md).
 
-A *context* is the address of one thread's record: its queue, its depth and its scratch memory.
+A *thread state* is one thread's record: its queue, its depth and its scratch memory.
 """
 
 from llvmlite import ir
@@ -28,15 +28,17 @@ from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.memory import CACHE_LINE_BYTES
 from exactring.kernels.vectors import count_trailing_zeros
 
-SERIAL_CONTEXT = 0  # runs every job on the caller, and has no scratch memory
-TASK_FUNCTION_TYPE = ir.FunctionType(INT64, [INT64] * 3)  # (arguments, context, index) -> failed
+NO_THREAD_STATE = 0  # runs every job on the caller, and has no scratch memory
+TASK_FUNCTION_TYPE = ir.FunctionType(
+    INT64, [INT64] * 3
+)  # (arguments, thread state, index) -> failed
 
 _SLOT_COUNT = 63  # one bit each in a positive mask; further jobs run on their posters alone
 _SPIN_COUNT = 2000  # about 50 us, which is what waking a thread costs in a virtual machine
 
-# Byte offsets in a context. Scratch memory follows the first cache line.
-CONTEXT_QUEUE, _DEPTH = 0, WORD_BYTES
-CONTEXT_SCRATCH = CACHE_LINE_BYTES
+# Byte offsets in a thread state. Scratch memory follows the first cache line.
+THREAD_STATE_QUEUE, _DEPTH = 0, WORD_BYTES
+THREAD_STATE_SCRATCH = CACHE_LINE_BYTES
 # Byte offsets in a queue. _OPEN has a bit for each slot that may have unclaimed tasks.
 _OPEN, _IS_CLOSED = 0, WORD_BYTES
 _USED, _SLEEPER_COUNT = CACHE_LINE_BYTES, CACHE_LINE_BYTES + WORD_BYTES
@@ -53,10 +55,10 @@ QUEUE_BYTES = _SLOTS + _SLOT_COUNT * _SLOT_BYTES
 
 @define_intrinsic(types.int64)
 def _call_task(
-    site: CallSite, function: Value, arguments: Value, context: Value, index: Value
+    site: CallSite, function: Value, arguments: Value, thread_state_address: Value, index: Value
 ) -> Value:
     pointer = to_pointer(site.builder, function, TASK_FUNCTION_TYPE)
-    return site.builder.call(pointer, [arguments, context, index])
+    return site.builder.call(pointer, [arguments, thread_state_address, index])
 
 
 @inline_kernel
@@ -81,7 +83,7 @@ def _wake_helpers(queue: int, count: int) -> None:
 
 
 @helper_kernel
-def _run_next_task(context: int, queue: int, slot_index: int) -> bool:
+def _run_next_task(thread_state_address: int, queue: int, slot_index: int) -> bool:
     """Return false if the slot has no unclaimed task. A claim keeps the slot's job alive."""
     slot = _locate_slot(queue, slot_index)
     unclaimed_count = add_to_word(slot + _UNCLAIMED, -1)
@@ -91,18 +93,23 @@ def _run_next_task(context: int, queue: int, slot_index: int) -> bool:
         keep_word_bits(queue + _OPEN, ~(1 << slot_index))
     else:  # each woken thread wakes others, which spreads the system calls
         _wake_helpers(queue, min(unclaimed_count - 1, 3))
-    index, depth = atomic_load(slot + _TASK_COUNT) - unclaimed_count, atomic_load(context + _DEPTH)
-    atomic_store(context + _DEPTH, depth + 1)
-    if _call_task(atomic_load(slot + _FUNCTION), atomic_load(slot + _ARGUMENTS), context, index):
+    index, depth = (
+        atomic_load(slot + _TASK_COUNT) - unclaimed_count,
+        atomic_load(thread_state_address + _DEPTH),
+    )
+    atomic_store(thread_state_address + _DEPTH, depth + 1)
+    if _call_task(
+        atomic_load(slot + _FUNCTION), atomic_load(slot + _ARGUMENTS), thread_state_address, index
+    ):
         atomic_store(slot + _HAS_FAILED, 1)
-    atomic_store(context + _DEPTH, depth)
+    atomic_store(thread_state_address + _DEPTH, depth)
     if add_to_word(slot + _UNFINISHED, -1) == 1:
         post_semaphore(slot + _END_SEMAPHORE)
     return True
 
 
 @helper_kernel
-def _help_any_job(context: int, queue: int, is_nested_only: bool) -> bool:
+def _help_any_job(thread_state_address: int, queue: int, is_nested_only: bool) -> bool:
     """Run one task of any job; return false if there was none."""
     mask, best_index, best_rank = atomic_load(queue + _OPEN), -1, 0
     while mask:
@@ -114,7 +121,7 @@ def _help_any_job(context: int, queue: int, is_nested_only: bool) -> bool:
         is_eligible = unclaimed_count > 0 and (depth > 0 or not is_nested_only)
         if is_eligible and (best_index < 0 or rank < best_rank):
             best_index, best_rank = index, rank
-    return best_index >= 0 and _run_next_task(context, queue, best_index)
+    return best_index >= 0 and _run_next_task(thread_state_address, queue, best_index)
 
 
 @inline_kernel
@@ -129,11 +136,13 @@ def _acquire_slot(queue: int) -> int:
 
 
 @inline_kernel
-def _wait_for_job(context: int, queue: int, slot: int) -> None:
+def _wait_for_job(thread_state_address: int, queue: int, slot: int) -> None:
     """Inside a task the scratch memory is in use, so only an outermost poster helps meanwhile."""
-    may_help, spin_count = atomic_load(context + _DEPTH) == 0, 0
+    may_help, spin_count = atomic_load(thread_state_address + _DEPTH) == 0, 0
     while atomic_load(slot + _UNFINISHED) > 1:
-        spin_count = 0 if may_help and _help_any_job(context, queue, True) else spin_count + 1
+        spin_count = (
+            0 if may_help and _help_any_job(thread_state_address, queue, True) else spin_count + 1
+        )
         pause_processor()
         if spin_count > _SPIN_COUNT:
             if add_to_word(slot + _UNFINISHED, -1) > 1:
@@ -142,30 +151,36 @@ def _wait_for_job(context: int, queue: int, slot: int) -> None:
 
 
 @compile_kernel("void(int64, int64, int64, int64)")
-def run_parallel_loop(context: int, task_count: int, function: int, arguments: int) -> None:
-    """Call function(arguments, a context, index) for each index below task_count."""
-    queue = atomic_load(context + CONTEXT_QUEUE) if context and task_count > 1 else 0
+def run_parallel_loop(
+    thread_state_address: int, task_count: int, function: int, arguments: int
+) -> None:
+    """Call function(arguments, a thread state address, index) for each index below task_count."""
+    queue = (
+        atomic_load(thread_state_address + THREAD_STATE_QUEUE)
+        if thread_state_address and task_count > 1
+        else 0
+    )
     slot_index, has_failed = _acquire_slot(queue) if queue else -1, 0
     if slot_index < 0:
-        depth = add_to_word(context + _DEPTH, 1) if context else 0
+        depth = add_to_word(thread_state_address + _DEPTH, 1) if thread_state_address else 0
         for index in range(task_count):
-            has_failed |= _call_task(function, arguments, context, index)
-        if context:
-            atomic_store(context + _DEPTH, depth)
+            has_failed |= _call_task(function, arguments, thread_state_address, index)
+        if thread_state_address:
+            atomic_store(thread_state_address + _DEPTH, depth)
     else:
         slot = _locate_slot(queue, slot_index)
         atomic_store(slot + _UNFINISHED, task_count + 1)
         atomic_store(slot + _TASK_COUNT, task_count)
         atomic_store(slot + _FUNCTION, function)
         atomic_store(slot + _ARGUMENTS, arguments)
-        atomic_store(slot + _POSTER_DEPTH, atomic_load(context + _DEPTH))
+        atomic_store(slot + _POSTER_DEPTH, atomic_load(thread_state_address + _DEPTH))
         atomic_store(slot + _HAS_FAILED, 0)
         atomic_store(slot + _UNCLAIMED, task_count)
         set_word_bits(queue + _OPEN, 1 << slot_index)
-        while _run_next_task(context, queue, slot_index):
+        while _run_next_task(thread_state_address, queue, slot_index):
             pass
         keep_word_bits(queue + _OPEN, ~(1 << slot_index))
-        _wait_for_job(context, queue, slot)
+        _wait_for_job(thread_state_address, queue, slot)
         has_failed = atomic_load(slot + _HAS_FAILED)
         keep_word_bits(queue + _USED, ~(1 << slot_index))
     if has_failed:
@@ -181,11 +196,11 @@ def initialize_queue(queue: int) -> None:
 
 
 @compile_kernel("void(int64)")
-def serve_jobs(context: int) -> None:
+def serve_jobs(thread_state_address: int) -> None:
     """Be a helper until close_queue."""
-    queue, spin_count = atomic_load(context + CONTEXT_QUEUE), 0
+    queue, spin_count = atomic_load(thread_state_address + THREAD_STATE_QUEUE), 0
     while not atomic_load(queue + _IS_CLOSED):
-        spin_count = 0 if _help_any_job(context, queue, False) else spin_count + 1
+        spin_count = 0 if _help_any_job(thread_state_address, queue, False) else spin_count + 1
         pause_processor()
         if spin_count > _SPIN_COUNT:
             add_to_word(queue + _SLEEPER_COUNT, 1)

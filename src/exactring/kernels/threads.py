@@ -10,11 +10,11 @@ import numpy as np
 
 from exactring.job.arrays import Bytes
 from exactring.kernels.buffers import allocate_arrays
-from exactring.kernels.parallel import CONTEXT_BYTES
+from exactring.kernels.parallel import THREAD_STATE_BYTES
 from exactring.kernels.task_queue import (
-    CONTEXT_QUEUE,
-    CONTEXT_SCRATCH,
     QUEUE_BYTES,
+    THREAD_STATE_QUEUE,
+    THREAD_STATE_SCRATCH,
     close_queue,
     initialize_queue,
     serve_jobs,
@@ -34,14 +34,14 @@ class ThreadPool:
         self._stop_helpers: Callable[[], object] = lambda: None
         self._thread_state, self._lock = threading.local(), threading.Lock()
 
-    def get_context(self) -> int:
-        """Return the calling thread's context for kernels.parallel; it ends with the thread."""
+    def get_thread_state_address(self) -> int:
+        """Return the calling thread's state for kernels.parallel; it ends with the thread."""
         state = self._thread_state
-        if not hasattr(state, "context"):
-            state.memory = _allocate_context(self._start_helpers())
-            state.context = state.memory.ctypes.data
-        context: int = state.context
-        return context
+        if not hasattr(state, "address"):
+            state.memory = _allocate_thread_state(self._start_helpers())
+            state.address = state.memory.ctypes.data
+        address: int = state.address
+        return address
 
     def run_tasks(self, run_task: Callable[[int], object], task_count: int) -> None:
         """Call run_task(0) to run_task(task_count - 1); return or raise when all have ended."""
@@ -88,15 +88,17 @@ class ThreadPool:
             return self._queue
 
 
-def _allocate_context(queue: Bytes | None) -> Bytes:
-    buffer = np.empty(2 * CONTEXT_BYTES, np.uint8)  # NumPy requests huge pages from this size on
-    context = buffer[-buffer.ctypes.data % CONTEXT_BYTES :]
-    header = context[:CONTEXT_SCRATCH].view(np.int64)
+def _allocate_thread_state(queue: Bytes | None) -> Bytes:
+    buffer = np.empty(
+        2 * THREAD_STATE_BYTES, np.uint8
+    )  # NumPy requests huge pages from this size on
+    thread_state = buffer[-buffer.ctypes.data % THREAD_STATE_BYTES :]
+    header = thread_state[:THREAD_STATE_SCRATCH].view(np.int64)
     header.fill(0)
-    header[CONTEXT_QUEUE // header.itemsize] = 0 if queue is None else queue.ctypes.data
-    return context
+    header[THREAD_STATE_QUEUE // header.itemsize] = 0 if queue is None else queue.ctypes.data
+    return thread_state
 
 
 def _serve(queue: Bytes) -> None:
-    context = _allocate_context(queue)
-    serve_jobs(context.ctypes.data)
+    thread_state = _allocate_thread_state(queue)
+    serve_jobs(thread_state.ctypes.data)

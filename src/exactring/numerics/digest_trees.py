@@ -16,7 +16,7 @@ from exactring.kernels.sha256 import (
     hash_scattered_messages,
 )
 from exactring.kernels.signatures import Bytes2D, Bytes3D, Int64s1D, describe_tuple
-from exactring.kernels.task_queue import SERIAL_CONTEXT
+from exactring.kernels.task_queue import NO_THREAD_STATE
 
 _MESSAGE_BYTES = 512
 LEAF_VALUE_COUNT = _MESSAGE_BYTES // 4
@@ -73,14 +73,16 @@ class DigestTrees:
         chunk_indices: Int64Array,
         words: Int32Array,
         offsets: Int64Array,
-        context: int = SERIAL_CONTEXT,
+        thread_state_address: int = NO_THREAD_STATE,
     ) -> Bytes:
         """Return the digests of chunk_indices.
 
         The values of chunk i start at words[offsets[i]], and zeros follow them up to a whole leaf.
         """
         roots = np.empty((len(chunk_indices), DIGEST_BYTES), np.uint8)
-        if not _update_in_groups(context, self.arrays, chunk_indices, words, offsets, roots):
+        if not _update_in_groups(
+            thread_state_address, self.arrays, chunk_indices, words, offsets, roots
+        ):
             raise ValueError(f"chunk_indices = {chunk_indices} must be held")
         return roots
 
@@ -145,7 +147,7 @@ def update_trees(
 
 @parallel_kernel
 def _update_group(
-    _context: int,
+    _thread_state_address: int,
     index: int,
     trees: TreeArrays,
     chunk_indices: Int64Array,
@@ -160,7 +162,7 @@ def _update_group(
 
 @compile_kernel((types.int64, *_UPDATE_TYPES))
 def _update_in_groups(
-    context: int,
+    thread_state_address: int,
     trees: TreeArrays,
     chunk_indices: Int64Array,
     words: Int32Array,
@@ -168,5 +170,7 @@ def _update_in_groups(
     roots: Bytes,
 ) -> bool:
     is_valid = np.empty(divide_up(len(chunk_indices), _CHUNKS_PER_TASK), np.uint8)
-    _update_group(context, len(is_valid), (trees, chunk_indices, words, offsets, roots, is_valid))
+    _update_group(
+        thread_state_address, len(is_valid), (trees, chunk_indices, words, offsets, roots, is_valid)
+    )
     return bool(is_valid.all())

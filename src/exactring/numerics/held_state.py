@@ -11,7 +11,7 @@ from exactring.errors import InputError
 from exactring.job.arrays import Bytes, Int32Array, Int64Array, SparseRows
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
-from exactring.kernels.task_queue import SERIAL_CONTEXT
+from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.numerics.digest_trees import LEAF_VALUE_COUNT, DigestTrees
 from exactring.numerics.optimizer.coefficients import CoefficientTables
 from exactring.numerics.optimizer.initialization import initialize_master
@@ -156,7 +156,11 @@ class HeldState:
             _check_size("differences", differences, byte_count)
 
     def apply_sparse(
-        self, step: int, totals: SparseRows, with_differences: bool, context: int = SERIAL_CONTEXT
+        self,
+        step: int,
+        totals: SparseRows,
+        with_differences: bool,
+        thread_state_address: int = NO_THREAD_STATE,
     ) -> SparseRows | None:
         """Apply the pending update of embedding rows. The differences have the rows of totals."""
         row_table = np.empty((len(totals.rows), 3), np.int64)
@@ -168,14 +172,26 @@ class HeldState:
         differences = np.zeros(value_count, np.uint8) if with_differences else _NO_DIFFERENCES
         old_state = np.empty((2, value_count), np.int32)
         arrays = self.describe_arrays(step)
-        update_rows(context, arrays, row_table, totals.values, differences, old_state, _LEAF_SHIFT)
+        update_rows(
+            thread_state_address,
+            arrays,
+            row_table,
+            totals.values,
+            differences,
+            old_state,
+            _LEAF_SHIFT,
+        )
         self._undo_log.append(_UndoRecord(row_table, old_state))
         return SparseRows(totals.rows, differences) if with_differences else None
 
-    def hash_chunks(self, chunk_indices: Int64Array, context: int = SERIAL_CONTEXT) -> Bytes:
+    def hash_chunks(
+        self, chunk_indices: Int64Array, thread_state_address: int = NO_THREAD_STATE
+    ) -> Bytes:
         """Return the digests, of shape (n, 32), of the master weights with any pending update."""
         chunk_indices = np.ascontiguousarray(chunk_indices, np.int64)
-        return self.trees.compute_roots(chunk_indices, self._words, self._newest_offsets, context)
+        return self.trees.compute_roots(
+            chunk_indices, self._words, self._newest_offsets, thread_state_address
+        )
 
     def get_pending_counts(self, chunk_indices: Int64Array) -> Int64Array:
         """Return for each tensor (overflowing totals, updated weights at the constraint)."""

@@ -190,7 +190,9 @@ class SliceTrainer:
             [self._dense_sums] = allocate_arrays(
                 [((self._layout.dense_parameter_count,), np.int64)]
             )
-        store_all_gradients(self._pool.get_context(), self.describe_gradients(0), self._dense_sums)
+        store_all_gradients(
+            self._pool.get_thread_state_address(), self.describe_gradients(0), self._dense_sums
+        )
         self._statistics += self._micro_batch.get_statistics()
         self._has_dense_sums = True
 

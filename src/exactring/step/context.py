@@ -77,7 +77,7 @@ class RingContext:
         self._digests: list[tuple[Int64Array, Bytes]] = []
 
     def hash_chunks(self, chunk_indices: Int64Array) -> None:
-        digests = self.held_state.hash_chunks(chunk_indices, self.pool.get_context())
+        digests = self.held_state.hash_chunks(chunk_indices, self.pool.get_thread_state_address())
         self.record_digests(chunk_indices, digests)
 
     def record_digests(self, chunk_indices: Int64Array, digests: Bytes) -> None:

@@ -275,7 +275,7 @@ class DenseFlow:
         else:
             gradients = context.trainer.describe_gradients(task.layer_index)
         totals, digests, parts = process_chunks(
-            context.pool.get_context(),
+            context.pool.get_thread_state_address(),
             batch,
             self._coalescer.table,
             gradients,

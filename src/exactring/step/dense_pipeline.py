@@ -113,7 +113,7 @@ def _use_differences(batch: ChunkBatch, index: int, differences: Bytes, totals: 
 
 @parallel_kernel
 def _process_chunk(
-    context: int,
+    thread_state_address: int,
     index: int,
     batch: ChunkBatch,
     table: Int64Array,
@@ -124,7 +124,7 @@ def _process_chunk(
 ) -> None:
     totals, digests, parts = outputs
     chunks, actions = batch.chunk_indices[index : index + 1], batch.actions[index]
-    slots, scratch = batch.input_slots[index], get_scratch(context)
+    slots, scratch = batch.input_slots[index], get_scratch(thread_state_address)
     sums = scratch[: 8 * batch.value_counts[index]].view(np.int64)
     byte_count = batch.byte_counts[index] if actions & _NEEDS_DIFFERENCES else 0
     differences = scratch[_DIFFERENCES_START : _DIFFERENCES_START + byte_count]
@@ -174,7 +174,7 @@ def _process_chunk(
     )
 )
 def process_chunks(
-    context: int,
+    thread_state_address: int,
     batch: ChunkBatch,
     table: Int64Array,
     gradients: GradientInputs,
@@ -188,5 +188,5 @@ def process_chunks(
     count, nothing = len(batch.chunk_indices), np.empty(0, np.uint8)
     digests = np.empty((count, DIGEST_BYTES), np.uint8)
     outputs = np.zeros(_TOTAL_COUNT, np.int64), digests, [nothing] * (2 * count)
-    _process_chunk(context, count, (batch, table, gradients, state, trees, outputs))
+    _process_chunk(thread_state_address, count, (batch, table, gradients, state, trees, outputs))
     return outputs

@@ -108,7 +108,10 @@ class FactorFlow:
         context = self._context
         failpoints.hit("ring.factors")
         checksum, parts = pack_strips(
-            context.pool.get_context(), context.trainer.operands, strips, self._coalescer.table
+            context.pool.get_thread_state_address(),
+            context.trainer.operands,
+            strips,
+            self._coalescer.table,
         )
         context.records.factor_checksums.append(checksum)
         context.dataflow.signal(event, parts)
@@ -144,7 +147,9 @@ class FactorFlow:
         if quad_count > self._capacity:
             self._allocate_operands(quad_count + quad_count // 8)
         arrays = strips, slots, keys, table, self.gradients.vector_sums
-        checksum, is_valid = unpack_strips(context.pool.get_context(), self._operands, *arrays)
+        checksum, is_valid = unpack_strips(
+            context.pool.get_thread_state_address(), self._operands, *arrays
+        )
         if not is_valid:
             raise MalformedFrame(f"the factors of tiles {self._own_tiles} are not packed values")
         context.records.factor_checksums.append(-checksum)

@@ -36,7 +36,7 @@ class Side(enum.IntEnum):
 
 @parallel_kernel
 def _pack_strip(
-    _context: int,
+    _thread_state_address: int,
     index: int,
     operands: PackedOperands,
     strips: Int64Array,
@@ -65,7 +65,7 @@ def _pack_strip(
 
 @compile_kernel((types.int64, _OPERANDS_TYPE, _TABLE, _TABLE))
 def pack_strips(
-    context: int, operands: PackedOperands, strips: Int64Array, table: Int64Array
+    thread_state_address: int, operands: PackedOperands, strips: Int64Array, table: Int64Array
 ) -> tuple[int, list[Bytes]]:
     """Enter strips into the part table. Return their checksum, and the parts' memory.
 
@@ -73,7 +73,7 @@ def pack_strips(
     Each strip counts in the checksum once for each worker that will unpack it.
     """
     parts, totals = [np.empty(0, np.uint8)] * len(strips), np.zeros(1, np.int64)
-    _pack_strip(context, len(strips), (operands, strips, table, parts, totals))
+    _pack_strip(thread_state_address, len(strips), (operands, strips, table, parts, totals))
     return totals[_CHECKSUM], parts
 
 
@@ -123,7 +123,7 @@ def _sum_deltas(operands: PackedOperands, panel: int, sums: Int64Array) -> None:
 
 @parallel_kernel
 def _unpack_strip(
-    _context: int,
+    _thread_state_address: int,
     index: int,
     operands: PackedOperands,
     strips: Int64Array,
@@ -164,7 +164,7 @@ def _unpack_strip(
 
 @compile_kernel((types.int64, _OPERANDS_TYPE, _TABLE, _TABLE, _TABLE, _TABLE, _VECTOR))
 def unpack_strips(
-    context: int,
+    thread_state_address: int,
     operands: PackedOperands,
     strips: Int64Array,
     slots: Int64Array,
@@ -187,6 +187,8 @@ def unpack_strips(
             return 0, False
     totals = np.zeros(2, np.int64)
     outputs = quad_indices, delta_sums, totals
-    _unpack_strip(context, len(strips), (operands, strips, slots, keys, table, outputs))
+    _unpack_strip(
+        thread_state_address, len(strips), (operands, strips, slots, keys, table, outputs)
+    )
     plan_passes(operands, 0, len(operands.quad_counts))
     return totals[_CHECKSUM], totals[_MALFORMED_COUNT] == 0

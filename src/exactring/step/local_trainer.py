@@ -98,7 +98,9 @@ class LocalTrainer:
             self._pool.run_tasks(lambda index: self._update_dense_chunk(step, index), chunk_count)
             return
         totals = np.empty(value_count, np.int64)
-        store_all_gradients(self._pool.get_context(), self._trainer.describe_gradients(0), totals)
+        store_all_gradients(
+            self._pool.get_thread_state_address(), self._trainer.describe_gradients(0), totals
+        )
         self.held_state.apply_dense(step, self._dense_indices, totals, self._differences)
 
     def _update_dense_chunk(self, step: int, chunk_index: int) -> None:

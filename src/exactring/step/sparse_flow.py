@@ -234,7 +234,7 @@ class SparseFlow:
         uses_differences = context.computes and self._delivery is RowDelivery.TOTALS
         uses_differences |= is_owner and not self._fetches
         differences = context.held_state.apply_sparse(
-            context.dataflow.step, totals, uses_differences, context.pool.get_context()
+            context.dataflow.step, totals, uses_differences, context.pool.get_thread_state_address()
         )
         failpoints.hit("ring.update")
         if differences is None:

@@ -12,7 +12,7 @@ from exactring.errors import OverflowRefusal
 from exactring.job.arrays import Batch, Int32Array, Int64Array
 from exactring.job.layout import Layout
 from exactring.job.spec import DataSummary, Job
-from exactring.kernels.task_queue import SERIAL_CONTEXT
+from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.formats import LOGIT_LIMIT, LOSS_FRACTION
 from exactring.numerics.model.inference import compute_logits, compute_probabilities
@@ -42,7 +42,7 @@ class Score(NamedTuple):
 class _MemorySource(NamedTuple):
     records: Batch
 
-    def read_batch(self, indices: Int64Array, context: int = SERIAL_CONTEXT) -> Batch:
+    def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
         return _select_records(self.records, indices)
 
 

@@ -28,7 +28,7 @@ from exactring.data.shard_cache import ShardCache
 from exactring.errors import ExactringError
 from exactring.job.arrays import Batch, Int64Array
 from exactring.job.spec import Job
-from exactring.kernels.task_queue import SERIAL_CONTEXT
+from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import StoreUnavailableError
 from exactring.transport.connection import Connection
@@ -51,9 +51,9 @@ class Window(NamedTuple):
     table: PageTable
     cache: ShardCache
 
-    def read_batch(self, indices: Int64Array, context: int = SERIAL_CONTEXT) -> Batch:
+    def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
         records_path = self.cache.dataset.records_path
-        return self.cache.reader.read_batch(self.table, indices, context, records_path)
+        return self.cache.reader.read_batch(self.table, indices, thread_state_address, records_path)
 
     def has_slice(self, step: int, positions: range) -> bool:
         start, stop = self.positions.start, self.positions.stop

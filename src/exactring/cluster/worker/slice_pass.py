@@ -77,7 +77,11 @@ class SlicePass:
         for start in range(0, len(indices), size):
             with self._resources.watchdog.watch_operation():
                 failpoints.hit("data.read")
-                parts.append(source.read_batch(indices[start : start + size], pool.get_context()))
+                parts.append(
+                    source.read_batch(
+                        indices[start : start + size], pool.get_thread_state_address()
+                    )
+                )
             self._resources.watchdog.count_progress()
         return (
             parts[0]

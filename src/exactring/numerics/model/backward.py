@@ -124,7 +124,7 @@ def _round_lower_deltas(
 
 @helper_kernel
 def _run_input_columns(
-    context: int,
+    thread_state_address: int,
     network: Network,
     workspace: Workspace,
     embeddings: EmbeddingDeltas,
@@ -138,7 +138,9 @@ def _run_input_columns(
     if not width and not has_embeddings:
         return
     first_column = 0 if width else embeddings.first_column
-    multiply_deltas(context, network.backend, layer, deltas.mantissas, first_column, totals)
+    multiply_deltas(
+        thread_state_address, network.backend, layer, deltas.mantissas, first_column, totals
+    )
     if network.column_drop_limit:
         for row, position in enumerate(block.positions):
             zero_total = UNSIGNED_OFFSET * deltas.mantissa_sums[row]
@@ -168,7 +170,7 @@ def _run_input_columns(
     )
 )
 def run_backward_block(
-    context: int,
+    thread_state_address: int,
     network: Network,
     workspace: Workspace,
     operands: PackedOperands,
@@ -196,9 +198,13 @@ def run_backward_block(
             layer, mantissas = network.layers[index], workspace.mantissas[index % 2]
             pack_operands(operands, index, layer, mantissas, deltas.exponents, inputs)
             if index:
-                multiply_deltas(context, network.backend, layer, deltas.mantissas, 0, totals)
+                multiply_deltas(
+                    thread_state_address, network.backend, layer, deltas.mantissas, 0, totals
+                )
             else:
-                _run_input_columns(context, network, workspace, embeddings, block, levels, totals)
+                _run_input_columns(
+                    thread_state_address, network, workspace, embeddings, block, levels, totals
+                )
                 if len(embeddings.keys) == 0:
                     break
                 row_starts = network.table_row_starts

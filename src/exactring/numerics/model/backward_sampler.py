@@ -107,7 +107,7 @@ class BackwardSampler:
             activations=self._activations[:thread_count],
             statistics=self._statistics,
         )
-        _run_blocks(self._pool.get_context(), network, run, self._rows, *batch)
+        _run_blocks(self._pool.get_thread_state_address(), network, run, self._rows, *batch)
         if run.counters[_FAILURE_COUNT]:
             raise build_category_error(network)
         self.row_count = int(run.counters[_KEPT_COUNT])
@@ -165,7 +165,7 @@ def _copy_activations(
 
 @parallel_kernel
 def _run_thread(
-    context: int,
+    thread_state_address: int,
     thread_index: int,
     network: Network,
     run: _ForwardRun,
@@ -186,7 +186,9 @@ def _run_thread(
         start, stop = run.block_starts[block_index], run.block_starts[block_index + 1]
         position, block_logits = run.first_position + start, logits[: stop - start]
         inputs = levels[start:stop], categories[start:stop], np.uint64(run.dropout_key), position
-        if not run_forward_block(context, network, *inputs, activations, block_logits, statistics):
+        if not run_forward_block(
+            thread_state_address, network, *inputs, activations, block_logits, statistics
+        ):
             fetch_and_add(run.counters, _FAILURE_COUNT, 1)
             return
         compute_errors(block_logits, labels[start:], sample_weights[start:], errors, statistics)
@@ -218,7 +220,7 @@ def _run_thread(
     )
 )
 def _run_blocks(
-    context: int,
+    thread_state_address: int,
     network: Network,
     run: _ForwardRun,
     kept: KeptRows,
@@ -228,4 +230,4 @@ def _run_blocks(
     sample_weights: Int32Array,
 ) -> None:
     batch = levels, categories, labels, sample_weights
-    _run_thread(context, len(run.activations), (network, run, kept, batch))
+    _run_thread(thread_state_address, len(run.activations), (network, run, kept, batch))

@@ -103,7 +103,7 @@ def propagate_errors(
 
 @inline_kernel
 def multiply_deltas(
-    context: int,
+    thread_state_address: int,
     backend: int,
     layer: Layer,
     mantissas: Int8Array,
@@ -113,12 +113,14 @@ def multiply_deltas(
     """Multiply by the unsigned weights. totals starts at column_start, the start of a panel."""
     width = choose_task_width(len(mantissas), layer.fan_out)
     task_count = divide_up(layer.fan_in - column_start, width)
-    _multiply_columns(context, task_count, (width, backend, layer, mantissas, column_start, totals))
+    _multiply_columns(
+        thread_state_address, task_count, (width, backend, layer, mantissas, column_start, totals)
+    )
 
 
 @parallel_kernel
 def _multiply_columns(
-    _context: int,
+    _thread_state_address: int,
     task_index: int,
     task_width: int,
     backend: int,

@@ -21,7 +21,7 @@ from exactring.kernels.signatures import (
     Integer,
     describe_tuple,
 )
-from exactring.kernels.task_queue import SERIAL_CONTEXT
+from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.kernels.threads import ThreadPool
 from exactring.kernels.vectors import load_lanes, store_wide_lanes
 
@@ -96,7 +96,7 @@ class EmbeddingGradients:
         starts = _find_table_starts(self._keys, sample_count, widths)
         sums = self._reserve_sums(*starts[-1].tolist())
         tables = self._columns, widths, starts
-        _sum_tables(self._pool.get_context(), self.deltas, sample_count, tables, *sums)
+        _sum_tables(self._pool.get_thread_state_address(), self.deltas, sample_count, tables, *sums)
         return sums
 
     def _reserve_sums(self, row_count: int, value_count: int) -> SparseRows:
@@ -145,7 +145,7 @@ def _find_table_starts(keys: Int64Array, sample_count: int, widths: Int64Array) 
 
 @parallel_kernel
 def _sum_table(
-    _context: int,
+    _thread_state_address: int,
     table: int,
     deltas: EmbeddingDeltas,
     sample_count: int,
@@ -188,7 +188,7 @@ def _sum_table(
     )
 )
 def _sum_tables(
-    context: int,
+    thread_state_address: int,
     deltas: EmbeddingDeltas,
     sample_count: int,
     tables: tuple[Int64Array, Int64Array, Int64Array],
@@ -197,5 +197,5 @@ def _sum_tables(
 ) -> None:
     """tables has their first columns in the deltas, their widths, and their starts in the sums."""
     if sample_count * len(deltas.keys) < _MIN_PARALLEL_KEY_COUNT:
-        context = SERIAL_CONTEXT
-    _sum_table(context, len(deltas.keys), (deltas, sample_count, tables, rows, values))
+        thread_state_address = NO_THREAD_STATE
+    _sum_table(thread_state_address, len(deltas.keys), (deltas, sample_count, tables, rows, values))

@@ -110,7 +110,7 @@ def _encode_inputs(
 
 @parallel_kernel
 def _run_hidden_columns(
-    _context: int,
+    _thread_state_address: int,
     task_index: int,
     task_width: int,
     network: Network,
@@ -201,7 +201,7 @@ def _run_output_layer(
     )
 )
 def run_forward_block(
-    context: int,
+    thread_state_address: int,
     network: Network,
     levels: Int8Array,
     categories: Int32Array,
@@ -229,7 +229,9 @@ def run_forward_block(
             statistics[FIRST_SATURATION_INDEX + LAYER_STRIDE * index :],
         )
         _run_hidden_columns(
-            context, divide_up(layer.fan_out, width), (width, network, layer, *inputs, *outputs)
+            thread_state_address,
+            divide_up(layer.fan_out, width),
+            (width, network, layer, *inputs, *outputs),
         )
     weights, bias = network.output_weights, network.output_bias[0]
     _run_output_layer(activations[-1], weights, bias, network.output_fraction, logits)

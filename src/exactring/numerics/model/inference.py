@@ -7,7 +7,7 @@ from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.buffers import allocate_arrays, round_up
 from exactring.kernels.gemm import TILE_ROWS
-from exactring.kernels.task_queue import SERIAL_CONTEXT
+from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.formats import NO_DROPOUT
@@ -44,7 +44,7 @@ def compute_logits(
             block = slice(rows.start, rows.stop)
             inputs = batch.levels[block], batch.categories[block], np.uint64(0), rows.start
             outputs = activations, logits[block], counts
-            if not run_forward_block(SERIAL_CONTEXT, network, *inputs, *outputs):
+            if not run_forward_block(NO_THREAD_STATE, network, *inputs, *outputs):
                 raise build_category_error(network)
 
     pool.run_tasks(run_thread, min(pool.thread_count, len(blocks)))

@@ -227,7 +227,11 @@ def _store_increment_gradients(sums: Int64Array, width: int, gradients: Int64Arr
 
 @parallel_kernel
 def _store_columns(
-    _context: int, task_index: int, width: int, thread_sums: Int64Array, gradients: Int64Array
+    _thread_state_address: int,
+    task_index: int,
+    width: int,
+    thread_sums: Int64Array,
+    gradients: Int64Array,
 ) -> None:
     column_count, increment_count = thread_sums.shape[1], (LEVEL_SEGMENT_COUNT + 1) * width
     first_column = task_index * _COLUMNS_PER_TASK
@@ -248,14 +252,14 @@ def _store_columns(
 
 @inline_kernel
 def store_level_gradients(
-    context: int, width: int, thread_sums: Int64Array, gradients: Int64Array
+    thread_state_address: int, width: int, thread_sums: Int64Array, gradients: Int64Array
 ) -> None:
     """Write the gradient sums of the increments and then of the offsets, and clear thread_sums.
 
     thread_sums has the sums of add_level_deltas for each thread.
     """
     task_count = divide_up(thread_sums.shape[1], _COLUMNS_PER_TASK)
-    _store_columns(context, task_count, (width, thread_sums, gradients))
+    _store_columns(thread_state_address, task_count, (width, thread_sums, gradients))
 
 
 assert LANE_COUNT == 2 * SEGMENT_LEVEL_COUNT and MISSING_BASIS == 1 << _TABLE_SHIFT

@@ -100,7 +100,9 @@ class MicroBatch:
         run = self._run._replace(top_layer=self.lowest_layer - 1, bottom_layer=layer_index)
         inputs = self._network, self._workspaces, self.operands, self._embeddings, run
         levels, categories, labels, weights = self._batch
-        if not run_blocks(self._pool.get_context(), *inputs, levels, categories, labels, weights):
+        if not run_blocks(
+            self._pool.get_thread_state_address(), *inputs, levels, categories, labels, weights
+        ):
             raise build_category_error(self._network)
         self.lowest_layer = layer_index
 

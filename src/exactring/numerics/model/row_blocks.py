@@ -68,7 +68,7 @@ class LayerRun(NamedTuple):
 
 @parallel_kernel
 def _run_thread(
-    context: int,
+    thread_state_address: int,
     thread_index: int,
     network: Network,
     workspaces: Workspaces,
@@ -102,7 +102,14 @@ def _run_thread(
             logits, key = np.empty(stop - start, np.int32), np.uint64(run.dropout_key)
             activations, statistics = workspace.activations, workspace.statistics
             if not run_forward_block(
-                context, network, *inputs, key, positions[0], activations, logits, statistics
+                thread_state_address,
+                network,
+                *inputs,
+                key,
+                positions[0],
+                activations,
+                logits,
+                statistics,
             ):
                 fetch_and_add(counters, _FAILURE_COUNT, 1)
                 return
@@ -113,7 +120,7 @@ def _run_thread(
         block = Block(positions, errors, *first_rows, *keys, run.top_layer, run.bottom_layer)
         totals = workspaces.totals[thread_index]
         run_backward_block(
-            context, network, workspace, operands, embeddings, block, *inputs, totals
+            thread_state_address, network, workspace, operands, embeddings, block, *inputs, totals
         )
 
 
@@ -129,7 +136,7 @@ def _run_thread(
     )
 )
 def run_blocks(
-    context: int,
+    thread_state_address: int,
     network: Network,
     workspaces: Workspaces,
     operands: PackedOperands,
@@ -149,11 +156,11 @@ def run_blocks(
     counters, batch = np.zeros(2, np.int64), (levels, categories, labels, sample_weights)
     arguments = network, workspaces, operands, embeddings, run, batch, counters
     thread_count = min(run.thread_count, run.workspace_count)
-    _run_thread(context, thread_count, arguments)
+    _run_thread(thread_state_address, thread_count, arguments)
     width = network.level_tables.width
     if run.bottom_layer == 0 and width:
         thread_sums = workspaces.level_sums[:thread_count]
-        store_level_gradients(context, width, thread_sums, run.level_gradients)
+        store_level_gradients(thread_state_address, width, thread_sums, run.level_gradients)
     if counters[_FAILURE_COUNT]:
         return False
     output_start = len(sums) - len(network.output_weights) - 1

@@ -295,11 +295,15 @@ def compute_gradients(gradients: GradientInputs, chunk_index: int, sums: Int64Ar
 
 
 @parallel_kernel
-def _store_chunk(_context: int, index: int, gradients: GradientInputs, sums: Int64Array) -> None:
+def _store_chunk(
+    _thread_state_address: int, index: int, gradients: GradientInputs, sums: Int64Array
+) -> None:
     compute_gradients(gradients, index, sums[gradients.chunks[index, -1] :])
 
 
 @compile_kernel(types.void(types.int64, GRADIENT_INPUTS_TYPE, types.int64[::1]))
-def store_all_gradients(context: int, gradients: GradientInputs, sums: Int64Array) -> None:
+def store_all_gradients(
+    thread_state_address: int, gradients: GradientInputs, sums: Int64Array
+) -> None:
     """Write the gradient sums of all dense chunks to sums, which may be the earlier sums."""
-    _store_chunk(context, len(gradients.chunks), (gradients, sums))
+    _store_chunk(thread_state_address, len(gradients.chunks), (gradients, sums))

@@ -168,7 +168,7 @@ def locate_rows(
 
 @parallel_kernel
 def _update_row_group(
-    _context: int,
+    _thread_state_address: int,
     group_index: int,
     state_arrays: StateArrays,
     all_rows: Int64Array,
@@ -225,7 +225,7 @@ def _update_row_group(
     )
 )
 def update_rows(
-    context: int,
+    thread_state_address: int,
     state: StateArrays,
     row_table: Int64Array,
     totals: Int64Array,
@@ -238,7 +238,7 @@ def update_rows(
     old_state receives the masters and the moments of every row from before the update.
     """
     arguments = state, row_table, totals, differences, old_state, leaf_shift
-    _update_row_group(context, divide_up(len(row_table), _ROWS_PER_TASK), arguments)
+    _update_row_group(thread_state_address, divide_up(len(row_table), _ROWS_PER_TASK), arguments)
 
 
 @compile_kernel("void(int32[::1], int64, int64[:, ::1], int64[:, ::1], int32[:, ::1])")
