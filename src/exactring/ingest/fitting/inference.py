@@ -27,19 +27,32 @@ _NUMBER = (
     rf"{AFFIX}(?:[.,]?{_DIGIT}+(?:[.,]{_DIGIT}*|[{GROUP_SPACES}]\d{{3}})*(?:[eE][-+]?\d{{1,3}})?"
     rf"|(?i:inf|infinity)){AFFIX}"
 )
-_PLAIN_PATTERNS = {
-    "boolean": "true|false",
-    "digits": r"\d+",
-    "code": r"0\d+|-?\d{16,}",  # a leading zero, or more digits than a float holds exactly
-    "fraction": r"-?\d*[.,]\d+",
-}
-_PLAIN_NUMBER = r"-?\d+(?:\.\d{1,3})?|-?(?:\d|\d{3,})\.\d+"  # 10.2020 may be a month
+# A text adds to the counts of the first pattern that it matches. Common ones come first.
+_CLASSES = (
+    # Without 10.2020, which may be a month.
+    (r"-?\d+\.(?:\d{1,3}|\d{5,})|-?(?:\d|\d{3,})\.\d+", ("number", "fraction")),
+    # A leading zero, or more digits than a float holds exactly.
+    (r"0\d+|\d{16,}", ("number", "digits", "code")),
+    (r"\d+", ("number", "digits")),
+    (r"-\d{16,}", ("number", "code")),
+    (r"-\d+", ("number",)),
+    ("true|false", ("boolean",)),
+    (DATE_LIKE_PATTERN, ("date",)),
+    (
+        rf"-?\d*[.,]\d+|{AFFIX}(?:{CURRENCY}){_NUMBER}|{_NUMBER}(?:{CURRENCY}){AFFIX}",
+        ("number", "fraction"),
+    ),
+    (_NUMBER, ("number",)),
+    (r"\d+[xX*#]+", ()),  # no quantity, but a masked code like 100xx
+)
 _QUANTITIES = (
     rf"{_NUMBER}(?P<unit>[^\d]{{1,12}})",
     # Before a plain integer, a word makes a code, like "Branch 12".
     r'(?P<unit>[^\d]{1,8})\d+(?:(?:[.,]\d{3})+(?:[.,]\d\d)?|[.,]\d\d)"?',
 )
-_MASKED_CODE = r"\d+[xX*#]+"  # like the postal code 100xx
+_ANY_PATTERN = "|".join(("true|false", DATE_LIKE_PATTERN, _NUMBER, *_QUANTITIES)).replace(
+    "P<unit>", ":"
+)
 _MAGNITUDES = {"k", "m", "mm", "mn", "mio", "b", "bn", "cr", "dr"}
 _MAX_LENGTH = 64
 _MIN_QUANTITY_COUNT = 16  # fewer distinct quantities, like "36 months", work well as categories
@@ -61,31 +74,22 @@ class KindProfiles:
             is_date = _match_formats(texts, formats)
             self._add_counts("date", columns[is_date])
             texts, columns = texts.filter(~is_date), columns[~is_date]
-        is_short = convert_to_mask(pc.less_equal(pc.binary_length(texts), _MAX_LENGTH))
-        is_kept = is_short & _match_texts(texts, r"(?i:.*\pN.*|.*inf.*|true|false)")
+        # Most keys fail this one pattern at their first characters, and need no other.
+        is_kept = convert_to_mask(pc.less_equal(pc.binary_length(texts), _MAX_LENGTH))
+        is_kept = is_kept & _match_texts(texts, _ANY_PATTERN)
         texts, columns = texts.filter(is_kept), columns[is_kept]
-        for name, pattern in _PLAIN_PATTERNS.items():
-            self._add_counts(name, columns[_match_texts(texts, pattern)])
-        # Each pattern gets what the cheaper ones before it left.
-        for name, pattern in (
-            ("number", _PLAIN_NUMBER),
-            ("date", DATE_LIKE_PATTERN),
-            ("number", _NUMBER),
-        ):
+        for pattern, count_names in _CLASSES:
             is_match = _match_texts(texts, pattern)
-            self._add_counts(name, columns[is_match])
-            if pattern == _NUMBER:
-                is_amount = is_match & _match_texts(texts, rf".*(?:{CURRENCY}).*")
-                self._add_counts("fraction", columns[is_amount])
+            for name in count_names:
+                self._add_counts(name, columns[is_match])
             texts, columns = texts.filter(~is_match), columns[~is_match]
-        is_unmasked = ~_match_texts(texts, _MASKED_CODE)
         for pattern in _QUANTITIES:
-            if (is_quantity := is_unmasked & _match_texts(texts, pattern)).any():
+            if (is_quantity := _match_texts(texts, pattern)).any():
                 units = pc.extract_regex(texts.filter(is_quantity), f"^{pattern}$").field(0)
                 self._add_units(units.to_pylist(), columns[is_quantity])
 
     def get_counts(self, name: str) -> Counter[str]:
-        """Return the counts of all, date, number, and the names of _PLAIN_PATTERNS."""
+        """Return the counts of "all" and of the names in _CLASSES."""
         return self._counts[self.names.index(name)]
 
     def infer_kind(self, name: str) -> ColumnKind:

@@ -138,15 +138,20 @@ def _check_units(column: Column, texts: pa.Array, is_percentage: Mask) -> None:
             "or --percent fraction to read it as 0.125",
         )
     currencies = column.notation.currencies.setdefault(column.name, set())
-    pattern = rf"^[^\pL\p{{Sc}}]*(?P<currency>{CURRENCY})[^\pL]*$"
-    symbols = pc.struct_field(pc.extract_regex(texts, pattern), 0)
-    for symbol in pc.unique(symbols).drop_null().to_pylist():
+    before, after = r"^[^\pL\p{Sc}]*", r"[^\pL]*$"
+    is_left = convert_to_mask(pc.match_substring_regex(texts, f"{before}(?:{CURRENCY}){after}"))
+    while is_left.any():  # extracting the symbol of every row would be slower
+        first = texts.slice(is_left.argmax(), 1)
+        symbol = pc.extract_regex(first, f"{before}(?P<symbol>{CURRENCY}){after}")[0][0].as_py()
+        has_symbol = convert_to_mask(
+            pc.match_substring_regex(texts, rf"{before}\Q{symbol}\E{after}")
+        )
         currencies.add(symbol)
         if len(currencies) > 1:  # the other one may be in another chunk or file
             column.refuse_rows(
-                convert_to_mask(pc.equal(symbols, symbol)),
-                "but also amounts in another currency; convert them to one",
+                has_symbol, "but also amounts in another currency; convert them to one"
             )
+        is_left = is_left & ~has_symbol
 
 
 def _check_syntax(column: Column, texts: pa.Array, decimal_mark: str, group_marks: str) -> None:
