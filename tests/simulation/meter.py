@@ -49,7 +49,9 @@ class LeaderMeter:
         else:
             self.totals.update(message_cost=cost)
         for message in messages:
-            if not isinstance(message, protocol.Heartbeat | protocol.Welcome):
+            if isinstance(message, protocol.Heartbeat | protocol.Welcome):
+                self.totals.update(heartbeat_count=1)
+            else:
                 self.totals.update(
                     message_count=1, byte_count=len(protocol.encode_message(message))
                 )

@@ -9,6 +9,7 @@ from exactring.cluster import protocol
 from exactring.cluster.control import events, quorum, voters
 from exactring.cluster.control.voters import MAX_VOTER_COUNT
 from tests.simulation.disk import Disk
+from tests.simulation.meter import LeaderMeter
 from tests.simulation.scaling import (
     count_events,
     create_large_world,
@@ -80,6 +81,18 @@ def test_leader_work_grows_linearly():
     small, large = measure_cached_phases(200), measure_cached_phases(800)
     for phase, name in product(small, ("message_cost", "message_count", "byte_count")):
         assert large[phase].totals[name] <= 5 * small[phase].totals[name], (phase, name)
+
+
+@pytest.mark.slow
+def test_idle_leader_of_1000_machines_handles_a_bounded_rate_and_keeps_them():
+    world = create_large_world(1000, until_step=1)
+    run_for(world, 30)
+    world.meter = meter = LeaderMeter()
+    run_for(world, 30)
+    assert meter.totals["heartbeat_count"] <= 30 * 550
+    assert meter.totals["tick_cost"] <= 30 * 500_000
+    assert count_events(world, "generation_started") == 1
+    assert not get_leader(world).get_status(True).missing_machines
 
 
 def test_record_size_does_not_depend_on_the_machine_count():

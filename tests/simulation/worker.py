@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
+from exactring.cluster.control.heartbeats import HEARTBEAT_INTERVAL
 from exactring.cluster.record import Failure, MachineId
 from exactring.cluster.worker.reporter import Reporter
 from exactring.job.spec import hash_job
@@ -42,6 +43,7 @@ class Worker(Process):
         self._world, self._index, self._worker_count = world, index, worker_count
         self.disk, self.port = world.disks[machine], world.create_port(self)
         self._connection, self._heard_at_s, self._disk_free_at_s = None, 0.0, 0.0
+        self._interval_s = HEARTBEAT_INTERVAL * world.timeout_s
         self.connects_after_s = 0.0  # until then, an attempt to connect is timing out
         self.step = self.first_entry_step = self.pending_generation = None
         self.step_generation, self.chunks = -1, set()
@@ -61,7 +63,7 @@ class Worker(Process):
 
     def _beat(self):
         timeout_s = self._world.timeout_s
-        if self._connection and self.clock.now_s - self._heard_at_s > timeout_s:
+        if self._connection and self.clock.now_s - self._heard_at_s > 5 * self._interval_s:
             self._disconnect()
         if self._connection:
             world = self._world
@@ -69,7 +71,8 @@ class Worker(Process):
             self._connection.send(heartbeat or protocol.Heartbeat(world.measure_stall_s(self.host)))
         elif self.clock.now_s >= self.connects_after_s:
             self._connect()
-        self.call_later(timeout_s / 8, self._beat)
+        is_slowed = self._connection and self._interval_s > HEARTBEAT_INTERVAL * timeout_s
+        self.call_later(self._interval_s if is_slowed else timeout_s / 8, self._beat)
 
     def _connect(self):
         leaders = [c for c in self._world.coordinators.values() if c.leader]
@@ -103,6 +106,8 @@ class Worker(Process):
         match message:
             case None:
                 self._connection = None
+            case protocol.Welcome(_, interval_s):
+                self._interval_s = interval_s
             case protocol.LedgerPage(entries):
                 connection.pages += entries
             case protocol.ConfirmEpoch(number):

@@ -95,6 +95,7 @@ class Welcome(Message, frozen=True):
     """Sent on connection and then as the coordinator's heartbeat."""
 
     failure_timeout_s: float
+    heartbeat_interval_s: float  # of the worker's heartbeats
 
 
 class Refusal(Message, frozen=True):

@@ -7,6 +7,7 @@ import numpy as np
 
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.heartbeats import LARGE_CLUSTER_MACHINE_COUNT
 from exactring.cluster.control.known_ledger import KnownLedger
 from exactring.cluster.control.placement import (
     MIN_HOLDER_COUNT,
@@ -24,9 +25,6 @@ from exactring.collective.routes import NO_PEER
 from exactring.job.arrays import Int32Array
 from exactring.job.spec import Job
 
-# Beyond this many machines, a first packet to a new peer can take seconds. The timeout of ring
-# links then grows in proportion; lost machines are still noticed by their heartbeats.
-LARGE_CLUSTER_MACHINE_COUNT = 256
 # The bytes, per second of the failure timeout, that a machine may send or receive before a
 # generation's first step. Larger moves of embedding chunks happen while the generation trains, at
 # the price of one more generation (journal/membership-changes.md).

@@ -4,7 +4,7 @@ import math
 
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.generation import Generation
-from exactring.cluster.control.roster import HEARTBEAT_INTERVAL, STALL_LIMIT, Roster
+from exactring.cluster.control.roster import STALL_LIMIT, Roster
 from exactring.cluster.control.stalls import StallDetector
 from exactring.cluster.control.stragglers import StragglerDetector
 
@@ -33,7 +33,7 @@ class HealthMonitor:
         context, roster = self._context, self._roster
         if context.now_s < self._due_at_s:
             return False
-        self._due_at_s = context.now_s + HEARTBEAT_INTERVAL * context.timeout_s
+        self._due_at_s = context.now_s + roster.heartbeats.interval_s
         self._stalls.quarantine_hung_machines()
         workers = generation.workers if generation else list(roster.workers.values())
         self.idle_s = self._stalls.measure_idle_s(workers)

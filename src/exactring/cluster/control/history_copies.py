@@ -12,8 +12,8 @@ from exactring.cluster.control.roster import Machine, Roster
 from exactring.cluster.record import CommitRecord
 
 FAN_OUT = 8
+HEARTBEATS_PER_COPY = 10  # a copy costs every machine several fsyncs, so frequent saves share one
 # Durations, as multiples of the failure timeout.
-COPY_INTERVAL = 2  # a copy costs every machine several fsyncs, so frequent saves share one
 RETRY_INTERVAL = 0.2
 REPLY_TIMEOUT = 12
 FINAL_COPY_WAIT = 1
@@ -48,7 +48,9 @@ class HistoryCopies:
             return
         if order > machine.published_order:
             machine.copied_order, schedule.blocked_until_s = order, 0.0
-            schedule.due_at_s = context.now_s + COPY_INTERVAL * context.timeout_s
+            schedule.due_at_s = (
+                context.now_s + HEARTBEATS_PER_COPY * self._roster.heartbeats.interval_s
+            )
         else:
             schedule.blocked_until_s = context.now_s + RETRY_INTERVAL * context.timeout_s
 
@@ -73,7 +75,7 @@ class HistoryCopies:
     def _request_copy(self, machine: Machine, parent: Machine, voter: Machine) -> None:
         """Have machine copy from parent, or from voter if parent has failed it for an interval."""
         context, order = self._context, machine.published_order
-        interval_s = COPY_INTERVAL * context.timeout_s
+        interval_s = HEARTBEATS_PER_COPY * self._roster.heartbeats.interval_s
         if (schedule := self._schedules.get(machine)) is None:
             delay_s = 0.0 if order == (0, 0) else interval_s
             schedule = self._schedules[machine] = _Schedule(context.now_s + delay_s)

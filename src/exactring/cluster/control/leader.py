@@ -1,7 +1,7 @@
 """One term of leadership, as a state machine without sockets, clocks or disks.
 
 A message only updates the state that it concerns. Everything that looks at all machines happens
-in a *pass*, which a large cluster runs once per tick (journal/voters.md).
+in a *pass*, which a large cluster runs at most once per tick (journal/voters.md).
 """
 
 from weakref import WeakSet
@@ -28,6 +28,8 @@ MAX_TICK_GAP_S = 4 * events.TICK_INTERVAL_S  # beyond it, the leader itself was 
 ISOLATION_LIMIT = 3  # failure timeouts
 # Up to this many workers a pass is so cheap that it follows every event, without a tick's latency.
 MAX_EAGER_WORKER_COUNT = 32
+# Beyond 200 workers, passes are further apart than ticks, which keeps their share of a core fixed.
+PASS_INTERVAL_PER_WORKER_S = 0.00025
 _PASS_EVENTS = events.Tick, events.StopRequested, events.RetireRequested
 
 
@@ -41,7 +43,8 @@ class Leader:
         self._repair = Repair(context, self._roster)
         self._history_copies = HistoryCopies(context, self._roster)
         self._statuses: dict[bool, Status] = {}  # by is_confirmed; valid until the next pass
-        self._ticked_at_s = self._connected_at_s = now_s
+        self._ticked_at_s = self._connected_at_s = self._pass_due_at_s = now_s
+        self._unobserved_s = 0.0  # in which the leader did not run, since the last pass
         self._logged_state: tuple[State, str | None] = ("starting", None)
         self._rate = reporting.SampleRate(run.job.global_batch_size)
         self._notified_workers: WeakSet[Worker] = WeakSet()
@@ -58,6 +61,10 @@ class Leader:
     def handle(self, event: Event, now_s: float) -> list[Action]:
         context = self._context
         context.now_s, context.actions = now_s, []
+        if isinstance(event, events.Tick) and not self._count_tick():
+            if self._state.publisher:
+                self._reads.answer_reads(self._state.publisher.list_memberships())
+            return context.actions
         self._apply_event(event)
         if _is_heartbeat(event) or any(type(item) is events.Resign for item in context.actions):
             return context.actions
@@ -96,6 +103,17 @@ class Leader:
         known, name_set = self._state.list_known_machines(), set(names)
         return {machine.disk_id for machine in known if machine.name in name_set}
 
+    def _count_tick(self) -> bool:
+        """Note for how long the leader has not run, and return whether a pass is due."""
+        now_s = self._context.now_s
+        self._unobserved_s += max(0.0, now_s - self._ticked_at_s - MAX_TICK_GAP_S)
+        self._ticked_at_s = now_s
+        if now_s < self._pass_due_at_s:
+            return False
+        interval_s = PASS_INTERVAL_PER_WORKER_S * len(self._roster.workers)
+        self._pass_due_at_s = now_s + interval_s - events.TICK_INTERVAL_S / 2
+        return True
+
     def _apply_event(self, event: Event) -> None:
         context, roster, state = self._context, self._roster, self._state
         match event:
@@ -111,9 +129,8 @@ class Leader:
                 roster.remove(roster.workers[connection_id])
                 roster.changed_at_s = context.now_s
             case events.Tick():
-                unobserved_s = max(0.0, context.now_s - self._ticked_at_s - MAX_TICK_GAP_S)
-                roster.check_heartbeats(unobserved_s)
-                self._ticked_at_s = context.now_s
+                roster.check_heartbeats(self._unobserved_s)
+                self._unobserved_s = 0.0
             case events.Recorded() if state.publisher:
                 self._finish_recording(state.publisher)
             case events.EpochRecorded():

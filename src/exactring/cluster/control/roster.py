@@ -9,6 +9,7 @@ from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import ChunkListing
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Close
+from exactring.cluster.control.heartbeats import Heartbeats
 from exactring.cluster.protocol import (
     Heartbeat,
     Hello,
@@ -21,18 +22,12 @@ from exactring.cluster.record import MachineId
 from exactring.ledger.entry import LedgerEntry
 
 # Durations, as multiples of the failure timeout.
-HEARTBEAT_INTERVAL = 0.2
 STALL_LIMIT = 3
 FIRST_QUARANTINE = 2
 MAX_QUARANTINE = 64
 REQUIREMENT_LIFETIME = 720  # after its eviction, a machine gets one try without a speed check
-CONGESTION_DELAY = 0.5  # when most workers are silent for this long, the leader's link is suspect
-CONGESTED_TIMEOUT = 4
 
 MAX_KEPT_USAGE_COUNT = 8
-MIN_CONGESTED_WORKER_COUNT = 32  # fewer workers cannot overload a coordinator
-# Beyond this many machines, packets can be seconds late, so the timeouts grow with the cluster.
-LARGE_CLUSTER_MACHINE_COUNT = 256
 
 
 @dataclass(eq=False)
@@ -123,7 +118,7 @@ class Roster:
         self.largest_ring_size = 0
         self._quarantines: dict[MachineId, Quarantine] = {}
         self._requirements: dict[MachineId, tuple[SpeedRequirement, float]] = {}  # with its end
-        self._heartbeat_at_s = self._congested_until_s = context.now_s
+        self.heartbeats = Heartbeats(context)
         self._machines_by_disk_id: dict[str, Machine] = {}
         self._usable: list[Machine] | None = None  # None if it must be computed again
         self._usable_epoch = 0
@@ -150,7 +145,7 @@ class Roster:
         machine.is_stale = True
         self.changed_at_s = context.now_s
         self.largest_ring_size = max(self.largest_ring_size, hello.ring_size)
-        context.send(connection_id, protocol.Welcome(context.timeout_s))
+        context.send(connection_id, self.heartbeats.create_welcome())
 
     def remove(self, worker: Worker) -> None:
         machine = self.get_machine(worker)
@@ -305,14 +300,11 @@ class Roster:
     def check_heartbeats(self, unobserved_s: float) -> None:
         """Send and check heartbeats. For unobserved_s, the leader itself did not run."""
         context = self._context
-        if context.now_s >= self._heartbeat_at_s:
-            self._heartbeat_at_s = context.now_s + HEARTBEAT_INTERVAL * context.timeout_s
-            heartbeat = protocol.Welcome(context.timeout_s)
-            for connection_id in self.workers:
-                context.send(connection_id, heartbeat)
+        self.heartbeats.send_due(self.workers)
         for worker in self.workers.values() if unobserved_s else ():
             worker.heard_at_s = min(worker.heard_at_s + unobserved_s, context.now_s)
-        oldest_s = context.now_s - self._choose_heartbeat_timeout_s()
+        heard_at_s = [worker.heard_at_s for worker in self.workers.values()]
+        oldest_s = context.now_s - self.heartbeats.choose_timeout_s(heard_at_s, len(self.machines))
         stall_limit_s = STALL_LIMIT * context.timeout_s
         for worker in list(self.workers.values()):
             if worker.heard_at_s < oldest_s:
@@ -320,17 +312,6 @@ class Roster:
             elif worker.heartbeat.stalled_s > stall_limit_s:
                 reason = "a disk operation makes no progress"
                 self.prolong_quarantine(self.get_machine(worker), reason)
-
-    def _choose_heartbeat_timeout_s(self) -> float:
-        """A leader cannot see a backlog in front of its sockets, except as everyone's silence."""
-        now_s, timeout_s = self._context.now_s, self._context.timeout_s
-        if len(self.workers) >= MIN_CONGESTED_WORKER_COUNT:
-            oldest_s = now_s - CONGESTION_DELAY * timeout_s
-            late_count = sum(worker.heard_at_s < oldest_s for worker in self.workers.values())
-            if 2 * late_count > len(self.workers):
-                self._congested_until_s = now_s + timeout_s
-        size_factor = math.sqrt(max(1, len(self.machines) / LARGE_CLUSTER_MACHINE_COUNT))
-        return timeout_s * max(size_factor, CONGESTED_TIMEOUT * (now_s < self._congested_until_s))
 
     def _find_admission_problem(self, hello: Hello) -> str | None:
         if hello.protocol_version != protocol.PROTOCOL_VERSION:

@@ -24,8 +24,8 @@ from exactring.job.spec import Job
 
 REQUIRED_COPY_COUNT = 2
 MIN_DEFAULT_ARCHIVE_INTERVAL = 1000
-# A save costs the leader about 0.15 ms for each worker. This keeps saves under 10% of its core.
-SAVE_INTERVAL_PER_WORKER_S = 0.002
+# A save costs the leader up to three messages, about 1 ms, for each worker: a tenth of its core.
+SAVE_INTERVAL_PER_WORKER_S = 0.01
 
 
 class StateDivergedError(Exception):

@@ -14,7 +14,7 @@ from exactring.cluster.control.generation import Generation
 from exactring.cluster.control.roster import STALL_LIMIT, Roster, Worker
 from exactring.cluster.protocol import SpeedRequirement
 
-WINDOW = 0.6  # failure timeouts
+HEARTBEATS_PER_WINDOW = 3
 MIN_WINDOW_COUNT = 3  # in a row. One pause that is too short for a disconnection touches two.
 MIN_STEP_COUNT = 2  # that those windows span, so that one phase of a long step does not decide
 MIN_OUTLIER_RATIO = 4
@@ -72,7 +72,7 @@ class StragglerDetector:
     def evict_stragglers(self, has_transfers: bool) -> None:
         """Judge a finished window. has_transfers: other traffic may be filling some links."""
         context, generation = self._context, self._generation
-        window_s = WINDOW * context.timeout_s
+        window_s = HEARTBEATS_PER_WINDOW * self._roster.heartbeats.interval_s
         if context.now_s < self._window_started_at_s + window_s:
             return
         self._window_started_at_s = context.now_s

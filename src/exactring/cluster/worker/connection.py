@@ -15,6 +15,7 @@ import aiohttp
 from aiohttp import ClientWebSocketResponse as Socket
 
 from exactring.cluster import protocol
+from exactring.cluster.control.heartbeats import INTERVALS_PER_LEADER_TIMEOUT
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.decoding import DECODE_ERRORS
 
@@ -23,7 +24,6 @@ RETRY_INTERVAL = 0.03  # doubles after each round of attempts, up to the limit o
 UNKNOWN_SIZE_RETRY_INTERVAL = 0.2
 CONNECT_TIMEOUT = 0.4  # may double after each timeout, up to MAX_CONNECT_TIMEOUT
 MAX_CONNECT_TIMEOUT = 4
-REPLACEMENT_DELAY = 0.2  # for a leader that accepts connections again to resume the old one
 HANDSHAKE_COST_S = 0.002  # the coordinator's processor time for one TLS connection, rounded up
 # Added to the connect timeout for each worker. An attempt that gives up in the coordinator's queue
 # still costs it a handshake, and so makes the others time out too.
@@ -131,9 +131,10 @@ class _Connection:
     async def serve(self, url: str, dialer: _Dialer) -> tuple[str, Socket] | None:
         """Return None when the connection to url closes, or a replacement when it stays silent."""
         while not self._reader.done():
-            heard_at_s, timeout_s = self._heard_at_s, self._resources.failure_timeout_s
+            heard_at_s = self._heard_at_s
             # Short, because the first message may lower the failure timeout.
-            wait_s = min(heard_at_s + timeout_s - self._loop.time(), 1.0)
+            silence_s = INTERVALS_PER_LEADER_TIMEOUT * self._resources.heartbeat_interval_s
+            wait_s = min(heard_at_s + silence_s - self._loop.time(), 1.0)
             if wait_s > 0:
                 await asyncio.wait([self._reader], timeout=wait_s)
                 continue
@@ -142,8 +143,8 @@ class _Connection:
             if search.cancelled():
                 continue
             new_url, socket = search.result()
-            if new_url == url:
-                await asyncio.wait([self._reader], timeout=REPLACEMENT_DELAY * timeout_s)
+            if new_url == url:  # a leader that wakes up accepts before it sends heartbeats
+                await asyncio.wait([self._reader], timeout=self._resources.heartbeat_interval_s)
             if self._heard_at_s == heard_at_s or self._reader.done():
                 return new_url, socket
             await self._close_socket(socket)

@@ -9,7 +9,6 @@ import time
 
 from exactring import failpoints
 from exactring.cluster import protocol
-from exactring.cluster.control.roster import HEARTBEAT_INTERVAL
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.record import MachineId
@@ -90,7 +89,7 @@ class _WorkerProcess:
         while True:
             slept_at_s = time.monotonic()
             with contextlib.suppress(TimeoutError):
-                interval_s = HEARTBEAT_INTERVAL * resources.failure_timeout_s
+                interval_s = resources.heartbeat_interval_s
                 async with asyncio.timeout(interval_s):
                     await self._heartbeat_due.wait()
             self._heartbeat_due.clear()
@@ -146,9 +145,10 @@ class _WorkerProcess:
     def _handle_message(self, message: protocol.CoordinatorMessage, send: Send) -> None:
         resources, generation = self._resources, self._training.generation
         match message:
-            case protocol.Welcome(timeout_s) if timeout_s != resources.failure_timeout_s:
-                resources.failure_timeout_s = timeout_s
-                self._heartbeat_due.set()
+            case protocol.Welcome(timeout_s, interval_s):
+                if interval_s < 0.9 * resources.heartbeat_interval_s:
+                    self._heartbeat_due.set()
+                resources.failure_timeout_s, resources.heartbeat_interval_s = timeout_s, interval_s
             case protocol.ConfirmEpoch(number):
                 self._promise_thread.submit(
                     lambda: send(protocol.EpochConfirmation(number, *read_promise(resources)))

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from exactring.cluster.control.heartbeats import HEARTBEAT_INTERVAL
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.protocol import WorkerMessage
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, WorkerSettings
@@ -23,6 +24,7 @@ class Resources:
     tls: TlsContexts | None
     pool: ThreadPool
     failure_timeout_s: float = DEFAULT_FAILURE_TIMEOUT_S  # the coordinator's, once it has said it
+    heartbeat_interval_s: float = HEARTBEAT_INTERVAL * DEFAULT_FAILURE_TIMEOUT_S  # likewise
     watchdog: Watchdog = field(default_factory=Watchdog)
     hash_thread: SerialThread = field(default_factory=lambda: SerialThread("hash"))
     save_thread: SerialThread = field(default_factory=lambda: SerialThread("save"))
