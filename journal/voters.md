@@ -18,8 +18,8 @@ A loop made it permanent. A leader that was more than T behind sent no heartbeat
 ## Why it went unnoticed
 
 - **"512 workers" was tested as 3 to 64 machines.** All four costs depend on machines, not workers. The largest real cluster
-  had 64, where they are 250 times smaller than at 1,000. The claim for 1,000 was an extrapolation from a capacity model that
-  had no term for the coordinator, because "it carries no tensors".
+  had 64, where they are 250 times smaller than at 1,000. The capacity model had no term for the coordinator, because it
+  carries no tensors.
 - **The simulator's leader is infinitely fast.** Simulated time does not advance while the leader computes, so no amount of work
   could make it late. And it ran 2 to 14 machines.
 - **No test counted anything.** Timed tests are rightly banned, but nothing replaced them with counts of operations or bytes.
@@ -43,7 +43,7 @@ loss blocks the run (binomial; a live leader needs a write quorum, a new one a r
 
 Blocked means a pause until machines return or are retired, not a loss. 31 would be three times safer against a third failing
 at once, for twice the record and twice the disks that a commit waits for. Losses that do not come at once are handled by
-replacing each lost voter within a tick, so 15 stayed.
+replacing each lost voter within a pass, so 15 stayed.
 
 **Slow voters are dropped, not outvoted.** Publishing on a majority, as Raft does, would never wait. But "all members have
 it" is what lets three machines survive an old disk, so a slow voter is instead left out of a second record. That record
@@ -58,7 +58,7 @@ recovery, so clusters of up to 32 workers still run the pass after every event.
 lack. Sending each the manifests costs N x 150 kB for the weekly job. It now lists (index, 8 bytes of hash) for what it holds,
 only when probed, and the leader adds each reported save.
 
-**Non-voters copy from peers, every 2T.** A copy at every save would cost each machine three fsyncs and a handshake. A copy
+**Non-voters copy from peers, at most every 2T.** A copy at every save would cost each machine three fsyncs and a handshake. A copy
 is stored under the acceptance rule of a commit, so the model check already covers it. It deletes no checkpoint: it can
 arrive late, while a recomputation is writing an old step. Deletion follows the leader's `Published` message instead.
 
@@ -83,12 +83,47 @@ one fault.
 
 ## Results
 
-RESULTS
+The real leader with simulated workers, per machine (`python -m tests.simulation.scaling 1000 10000`, one run on a busy
+host, before the rate limits below). Each phase ends with a published save. Heartbeats and sockets are not included.
+
+| Phase | Messages at 1,000 / 10,000 | Bytes | Microseconds for messages | Microseconds for one pass |
+|---|---|---|---|---|
+| Start | 10.2 / 10.0 | 1,288 / 1,198 | 41 / 40 | 1.6 / 2.9 |
+| Save | 4.4 / 4.0 | 482 / 326 | 22 / 24 | 3.1 / 5.7 |
+| One machine lost | 5.7 / 5.1 | 1,123 / 958 | 24 / 21 | 5.6 / 9.2 |
+| New leader | 8.7 / 8.2 | 5,489 / 5,376 | 44 / 31 | 3.1 / 5.6 |
+| A tenth lost | 7.2 / 6.7 | 1,173 / 970 | 35 / 29 | 4.9 / 7.3 |
+
+Real processes over TLS on one 32-core host (`python -m benchmarks.many_machines DIRECTORY --workers N --machines 3 N`), also
+before the rate limits. Other jobs ran beside them, at load averages of 100 to 400, so the times are rough. All ledgers were equal.
+
+| Workers | Seconds on 3 machines | Seconds on N machines | Coordinator on N: cores | MB | Status p99, s |
+|---|---|---|---|---|---|
+| 512, three alternating pairs | 26.2, 30.2, 54.0 | 28.2, 48.9, 23.7 | 0.15 to 0.23 | 325 to 378 | 0.6 to 3.7 |
+| 1,000, one pair | 40.0 | 43.4 | 0.19 | 488 | 2.7 |
+
+The changes were built together, so their separate gains were not measured, except for these two.
+
+**Connect timeouts made a second collapse.** With 300 machines on the busy host, a restarted coordinator took 15.4 s to find its
+quorum. Attempts gave up after 2 s in its accept queue, and still cost it a handshake each. With 10 ms more timeout for each worker of
+the ring, and the workers of a crowded host at a lower priority, it took 3.9 s, and no attempt timed out (one run each).
+
+**Linear was not enough on small virtual machines.** With 116 real machines, a coordinator on two cores used 0.09 of a core with
+rare saves, and 0.22 with a save every 2 s and three readers. A message costs 0.3 to 0.8 ms there, so 1,000 machines
+would have taken 0.7 to 1.9 cores. The rates are now bounded, at the price of later detection and fewer saves:
+
+| At 1,000 workers, computed | Before | After |
+|---|---|---|
+| Heartbeats a second, in both directions | 2,000 | 500 |
+| Passes a second | 20 | 4 |
+| Shortest default save interval | 2 s | 10 s |
+| Interval of the non-voters' copies | 10 s | 30 s |
+| Silence before a worker looks for another leader | 5 s | 15 s |
 
 ## Wrong guesses
 
 - That retired members could be left out of confirmations, as they are left out of the other quorums. See model-check.md.
-- That a store with the head was enough after losing all voters. It has no ledger, and the non-voters' copies are up to 2T
+- That a store with the head was enough after losing all voters. It has no ledger, and the non-voters' copies are seconds
   older, so the run waited for ever. Hence `lost_head`.
 - That "three members survive an old disk and a lost store" covers every history of three machines. It does not cover
   A, B replaced by A, C: only A has seen both, so A's old disk and B are a complete, outdated membership. Waiting for the
