@@ -75,20 +75,28 @@ def test_chunks_may_lack_replicas(expected_digests):
         assert [run_step(cluster, step) for step in range(1, 5)] == expected_digests
 
 
-@pytest.mark.parametrize("is_first_fetch", [False, True])
-def test_a_changed_fetched_row_fails_the_checksum_everywhere(is_first_fetch):
+@pytest.mark.parametrize(("worker_count", "failing_step"), [(5, None), (4, 1), (5, 2)])
+def test_a_changed_fetched_row_fails_the_checksum_everywhere(
+    expected_digests, worker_count, failing_step
+):
+    """The rows for step 2 arrive in step 1. No step that has read a wrong one may return."""
+
     def flip_bit(send, header, payload):
         send(header, payload ^ (header.key.kind == Kind.SPARSE_RETURN))
 
     def run_collective(worker):
-        if is_first_fetch:
+        if failing_step is None:
             worker.fetched_step = None
             worker.fetch_rows(1)
         else:
-            worker.run_step(1)
+            worker.run_step(failing_step)
 
-    with start_cluster(JOB, ["c"] * 5) as cluster:
+    with start_cluster(JOB, ["c"] * worker_count) as cluster:
+        send = cluster.workers[2].ring._links.send
         intercept_frames(cluster.workers[2], flip_bit)
+        if failing_step == 2:
+            assert run_step(cluster, 1) == expected_digests[0]
+            cluster.workers[2].ring._links.send = send
         for future in cluster.submit_all(run_collective):
             with pytest.raises(ChecksumError, match="embedding rows"):
                 future.result(timeout=120)

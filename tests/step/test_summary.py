@@ -1,10 +1,16 @@
+import threading
+
 import numpy as np
 import pytest
 
 from exactring.step import summary
 from exactring.step.summary import find_tree_neighbours
+from exactring.transport.errors import ChecksumError
+from exactring.transport.frames import Kind
+from tests.step.test_ring_faults import intercept_frames
 from tests.support.jobs import build_job
 from tests.support.rings import start_cluster
+from tests.support.waiting import wait_until
 
 
 @pytest.mark.parametrize("member_count", [1, 2, 32, 33, 97, 512, 1000, 1025])
@@ -33,3 +39,43 @@ def test_each_worker_gets_the_shared_table_and_its_own_row(monkeypatch):
         for rank, outcome in enumerate(cluster.run_all(lambda worker: worker.run_step(1))):
             assert np.array_equal(outcome.worker_reports, [[55, 11]])
             assert np.array_equal(outcome.assignment, [10 * rank, 10])
+
+
+def test_the_summaries_do_not_wait_for_the_differences():
+    held_frames = []
+
+    def hold_differences(send, header, payload):
+        if header.key.kind == Kind.DENSE_DIFFERENCES:
+            held_frames.append((send, header, payload))
+        else:
+            send(header, payload)
+
+    with start_cluster(build_job(), ["c"] * 5) as cluster:
+        reviewed = threading.Event()
+        cluster.workers[0].ring.review_reports = lambda reports: reviewed.set() or (reports,) * 2
+        for worker in cluster.workers:
+            intercept_frames(worker, hold_differences)
+        futures = cluster.submit_all(lambda worker: worker.run_step(1))
+        assert reviewed.wait(120)
+        assert not all(future.done() for future in futures)
+
+        def release_frames():
+            while held_frames:
+                send, *frame = held_frames.pop()
+                send(*frame)
+            return all(future.done() for future in futures)
+
+        wait_until(release_frames)
+        assert len({future.result().digest for future in futures}) == 1
+
+
+def test_wrong_differences_fail_the_next_step_everywhere():
+    with start_cluster(build_job(), ["c"] * 5) as cluster:
+        worker = cluster.workers[3]
+        worker.ring._tree.take_result = lambda take=worker.ring._tree.take_result: (
+            worker.ring._context.records.applied_difference_checksums.append(1) or take()
+        )
+        cluster.run_all(lambda worker: worker.run_step(1))
+        for future in cluster.submit_all(lambda worker: worker.run_step(2)):
+            with pytest.raises(ChecksumError, match="applied differences"):
+                future.result(timeout=120)

@@ -2,7 +2,7 @@
 
 import heapq
 import threading
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
 from typing import Any, NamedTuple
 
 from exactring.codec.packing import MalformedFrame
@@ -28,10 +28,19 @@ class Task(NamedTuple):
     priority: tuple[int, ...]  # the lowest runs first
 
 
+def _list_frames(inputs: tuple[Hashable, ...]) -> list[FrameKey]:
+    """Return the frames among inputs, and those whose Decoded events are among them."""
+    origins = [key.frame if isinstance(key, Decoded) else key for key in inputs]
+    return [key for key in origins if isinstance(key, FrameKey)]
+
+
 class Graph:
     """Tasks, some of which may be barriers: a barrier runs after all those added before it."""
 
-    def __init__(self) -> None:
+    def __init__(self, late_kinds: Collection[int] = ()) -> None:
+        """A task is late if it reads a frame of late_kinds. A barrier may leave those out."""
+        self._late_kinds = late_kinds
+        self._unawaited: dict[int, bool] = {}  # the tasks without a next barrier; true if late
         self.tasks: list[Task] = []
         self.consumers: dict[Hashable, list[int]] = {}
         self.input_counts: list[int] = []
@@ -53,13 +62,18 @@ class Graph:
                 self.payload_limits[key.kind, key.item] = max(
                     payload_limit, self.payload_limits.get(key[:2], 0)
                 )
+        self._unawaited[len(self.tasks)] = any(
+            key.kind in self._late_kinds for key in _list_frames(task.inputs)
+        )
         self.tasks.append(task)
         self.input_counts.append(len(task.inputs))
 
-    def add_barrier(self, run: Callable[[list[Any]], None]) -> None:
-        awaited = range(self.barrier_index or 0, len(self.tasks))
-        self.barrier_index = awaited.stop
-        self.next_barriers |= dict.fromkeys(awaited, awaited.stop)
+    def add_barrier(self, run: Callable[[list[Any]], None], awaits_late: bool = True) -> None:
+        awaited = [i for i, is_late in self._unawaited.items() if awaits_late or not is_late]
+        self.barrier_index = len(self.tasks)
+        for index in awaited:
+            self.next_barriers[index] = self.barrier_index
+            del self._unawaited[index]
         self.add_task(run, ())
         self.input_counts[-1] = len(awaited)
 
@@ -291,8 +305,7 @@ class Dataflow:
         try:
             task.run([values.get(key) for key in task.inputs])
         except MalformedFrame as error:
-            origins = [key.frame if isinstance(key, Decoded) else key for key in task.inputs]
-            peers = [key.peer for key in origins if isinstance(key, FrameKey)]
+            peers = [key.peer for key in _list_frames(task.inputs)]
             raise LinkError(peers[0], f"{error} (from one of ranks {peers})") from error
         with self._changed:
             self._unfinished_count -= 1

@@ -57,6 +57,11 @@ _PHASES: dict[int, int] = {
     Kind.RESULT: 6,
 }
 _CHECKSUM_COUNT = 7
+# With more computing workers than this, a step's summary travels beside the frames that deliver the
+# new weights. Their checksums then go into the next step's summary: wrong weights can harm only
+# that step, which is discarded (journal/summary-tree.md).
+_MAX_SERIAL_SUMMARY_WORKER_COUNT = 4
+_DELIVERY_KINDS = (Kind.DENSE_DIFFERENCES, Kind.SPARSE_RETURN)
 _GOODBYE_TIMEOUT_S = 1.0
 
 
@@ -102,6 +107,9 @@ class Ring:
         self._sparse, self._shared_weights = SparseFlow(context), SharedWeights(context)
         self._ready_sources, self._ready_targets = _pair_holder_only_workers(plan, rank)
         self.review_reports: Review = share_member_values  # runs on rank 0, on all workers' notes
+        computing_count = sum(member.computes for member in plan.members)
+        self._overlaps_summary = computing_count > _MAX_SERIAL_SUMMARY_WORKER_COUNT
+        self._previous_deliveries: tuple[list[int], ...] = ([], [], [])
         self._step_graph = self._build_step_graph()
         dataflow.payload_limits = {
             **self._step_graph.payload_limits,
@@ -206,6 +214,7 @@ class Ring:
             context.records, self._note = StepRecords(), note
             self._sparse.start_collective(next_request)
             self._dataflow.run(step, self._step_graph, backward_pass, start_next)
+        self._previous_deliveries = self._list_delivery_checksums()
         result = self._tree.take_result()
         statistics_stop = _CHECKSUM_COUNT + get_statistic_count(context.layout)
         self._verify_checksums(step, result.sums[:_CHECKSUM_COUNT].tolist())
@@ -214,6 +223,17 @@ class Ring:
         return StepOutcome(
             statistics, update_counts, result.digest, result.member_values, result.own_values
         )
+
+    def wait_for_peers(self, step: int) -> None:
+        """Call it between a last step and close, which drops the frames that are still queued."""
+        if self._overlaps_summary:  # otherwise the step's result says that all have arrived
+            graph, no_values = Graph(), np.empty(0, np.int64)
+            self._tree.add_tasks(
+                graph, lambda: Summary(no_values, no_values, None), shares_chunk_values=False
+            )
+            with self._call_lock:
+                self._dataflow.run(step, graph)
+            self._tree.take_result()
 
     def is_update_complete(self, step: int) -> bool:
         return self._updated_step == step
@@ -231,18 +251,20 @@ class Ring:
             self._shared_weights.stop_sharing()
 
     def _build_step_graph(self) -> Graph:
-        context, graph = self._context, Graph()
+        context, graph = self._context, Graph(_DELIVERY_KINDS if self._overlaps_summary else ())
         keys = [FrameKey(Kind.READY, 0, peer) for peer in self._ready_sources]
         graph.add_task(self._announce_readiness, keys)
         self._dense_sources, self._dense_targets = DenseFlow(context, self._tiling).add_tasks(graph)
-        self._shared_weights.add_tasks(graph)
-        self._sparse.add_tasks(graph, updates=True)
-        self._tree.add_tasks(
-            graph,
-            self._summarize_step,
-            shares_chunk_values=False,
-            review=lambda reports: self.review_reports(reports),
-        )
+        if self._overlaps_summary:
+            self._sparse.add_tasks(graph, updates=True)
+            self._tree.add_summary_barrier(graph, self._summarize_step)
+            self._shared_weights.add_tasks(graph)
+            graph.add_barrier(lambda _: None)  # the next forward pass waits for it
+        else:
+            self._shared_weights.add_tasks(graph)
+            self._sparse.add_tasks(graph, updates=True)
+            self._tree.add_summary_barrier(graph, self._summarize_step)
+        self._tree.add_round_trip(graph, False, lambda reports: self.review_reports(reports))
         return graph
 
     def _send(self, key: FrameKey, payload: Bytes) -> None:
@@ -271,12 +293,26 @@ class Ring:
         for index in layer_indices:
             self._dataflow.signal(get_layer_event(index))
 
+    def _list_delivery_checksums(self) -> tuple[list[int], ...]:
+        records = self._context.records
+        return (
+            records.reported_difference_checksums,
+            records.applied_difference_checksums,
+            self._sparse.delivery_checksums,
+        )
+
     def _summarize_step(self) -> Summary:
         context, records = self._context, self._context.records
         self._updated_step = self._dataflow.step
         checksums = (
-            *records.list_checksums(),
-            self._sparse.delivery_checksums,
+            records.gradient_checksums,
+            records.reported_total_checksums,
+            records.replica_total_checksums,
+            *(
+                self._previous_deliveries
+                if self._overlaps_summary
+                else self._list_delivery_checksums()
+            ),
             records.factor_checksums,
         )
         if context.computes:

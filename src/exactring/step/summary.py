@@ -114,7 +114,15 @@ class SummaryTree:
         review: Review = share_member_values,
     ) -> None:
         """End graph with the round trip. summarize runs after all the tasks that it has so far."""
-        graph.add_barrier(lambda _: self._context.dataflow.signal(_OWN_SUMMARY, summarize()))
+        self.add_summary_barrier(graph, summarize)
+        self.add_round_trip(graph, shares_chunk_values, review)
+
+    def add_summary_barrier(self, graph: Graph, summarize: Callable[[], Summary]) -> None:
+        """Run summarize after the tasks that graph has so far, except the late ones."""
+        signal = self._context.dataflow.signal
+        graph.add_barrier(lambda _: signal(_OWN_SUMMARY, summarize()), awaits_late=False)
+
+    def add_round_trip(self, graph: Graph, shares_chunk_values: bool, review: Review) -> None:
         keys = [FrameKey(Kind.SUMMARY, 0, child) for child in self._children]
         graph.add_task(
             lambda inputs: self._pass_up(inputs, shares_chunk_values, review),

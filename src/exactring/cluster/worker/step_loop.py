@@ -110,6 +110,7 @@ class StepLoop:
             if overflow is not None:  # the compute weights keep the step, so they cannot be checked
                 self._save(is_last, overflow)
             elif Vote.END in votes and not (is_last or self._is_archive(step)):
+                self._ring.wait_for_peers(step)
                 if self._start.rank == 0:
                     self._send(GenerationEnded(self._start.generation))
                 return
