@@ -6,7 +6,7 @@ from exactring.data.source import open_source
 from exactring.kernels.threads import ThreadPool
 from exactring.step import factor_flow
 from exactring.step.local_trainer import LocalTrainer
-from exactring.step.tiling import choose_mirrored_chunks
+from exactring.step.tiling import choose_factor_replicated_chunks
 from exactring.transport.errors import ChecksumError
 from tests.support.jobs import build_job
 from tests.support.rings import start_cluster
@@ -42,12 +42,14 @@ def test_holders_that_compute_their_totals_equal_one_process(
     assert byte_counts[0] < byte_counts[1]
 
 
-@pytest.mark.parametrize(("batch_size", "is_mirrored"), [(100, True), (16_384, False)])
-def test_large_batches_send_totals(batch_size, is_mirrored):
+@pytest.mark.parametrize(("batch_size", "replicates_factors"), [(100, True), (16_384, False)])
+def test_large_batches_send_totals(batch_size, replicates_factors):
     job = build_job(hidden_sizes=(1024, 1024), global_batch_size=batch_size)
     with start_cluster(job, ["c", "h"]) as cluster:
         layout = cluster.workers[0].layout
-        assert choose_mirrored_chunks(cluster.plan, layout, job).any() == is_mirrored
+        assert (
+            choose_factor_replicated_chunks(cluster.plan, layout, job).any() == replicates_factors
+        )
 
 
 def test_a_replica_that_computes_a_wrong_total_fails_the_step(monkeypatch):

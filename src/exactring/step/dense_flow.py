@@ -19,7 +19,7 @@ from exactring.step.dense_pipeline import Action, ChunkBatch, Total, process_chu
 from exactring.step.factor_flow import FACTORS_READY, FactorFlow, create_group_flow
 from exactring.step.frame_coalescer import FrameCoalescer
 from exactring.step.replica_factors import create_replica_flow
-from exactring.step.tiling import choose_mirrored_chunks, describe_cluster
+from exactring.step.tiling import choose_factor_replicated_chunks, describe_cluster
 from exactring.transport.frames import FrameKey, Kind
 
 # More waves overlap the wire with more computation, and fewer need fewer frames
@@ -83,7 +83,9 @@ class DenseFlow:
         self._layers = tensor_layers[layout.chunk_table[: layout.dense_chunk_count, 0]].tolist()
         self._value_counts = layout.chunk_value_counts[: layout.dense_chunk_count].tolist()
         self._is_tile = (tiling.positions != NO_TILE).tolist()
-        self._is_mirrored = choose_mirrored_chunks(context.plan, layout, context.trainer.job)
+        self._replicates_factors = choose_factor_replicated_chunks(
+            context.plan, layout, context.trainer.job
+        )
         cluster = describe_cluster(context.plan)
         batch_size = cluster.thread_count * _BATCH_VALUES_PER_THREAD
         self._max_frame_size = max(_MAX_FRAME_VALUE_COUNT, batch_size)
@@ -102,13 +104,13 @@ class DenseFlow:
         if context.computes and any(self._is_tile):
             self._factors = create_group_flow(context, coalescer, self._tiling)
             self._factors.add_tasks()
-        elif self._is_mirrored.any():
+        elif self._replicates_factors.any():
             context.trainer.keeps_factors = True
-            self._factors = create_replica_flow(context, coalescer, self._is_mirrored)
+            self._factors = create_replica_flow(context, coalescer, self._replicates_factors)
             self._factors.add_tasks()
         phases = (
             routes.reduce,
-            _omit_chunks(routes.replicate, self._is_mirrored),
+            _omit_chunks(routes.replicate, self._replicates_factors),
             routes.differences,
         )
         outgoing = {
@@ -197,7 +199,7 @@ class DenseFlow:
             if is_root and routes.is_holder[chunk]:
                 actions |= self._choose_update_actions(chunk)
             tasks.append((_TaskKey(Kind.DENSE_PARTIAL, is_tile, inputs, priority), actions))
-        elif self._is_mirrored[chunk] and routes.is_holder[chunk]:
+        elif self._replicates_factors[chunk] and routes.is_holder[chunk]:
             key = _TaskKey(Kind.DENSE_TOTAL, True, (), (_PRIORITY, wave, True))
             tasks.append((key, Action.COMPUTE_GRADIENTS | self._choose_update_actions(chunk)))
         if inputs := self._list_events(Kind.DENSE_TOTAL, chunk):
@@ -289,7 +291,7 @@ class DenseFlow:
         context, chunks = self._context, task.batch.chunk_indices
         if totals[Total.MALFORMED_COUNT]:
             raise MalformedFrame(f"a payload of chunks {chunks} is not packed values")
-        if task.key.kind == Kind.DENSE_TOTAL:  # the source of a mirrored chunk has counted it
+        if task.key.kind == Kind.DENSE_TOTAL:  # the worker that sent the factors has counted it
             totals[Total.GRADIENT_CHECKSUM] = 0
         *checksums, gradient_time_ns, _ = totals.tolist()
         for values, checksum in zip(context.records.list_checksums(), checksums, strict=True):

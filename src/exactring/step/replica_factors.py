@@ -1,7 +1,7 @@
 """The tasks that bring a lone computing worker's factors to the other holders.
 
 With few samples the factors are much smaller than the totals: 2 MB against 40 MB for 21.5M weights
-at batch 100. So each holder computes the totals of those *mirrored* chunks itself. The step's
+at batch 100. So each holder computes the totals of those chunks itself. The step's
 checksum of the replicas' totals then compares two computations (journal/one-host-speed.md).
 """
 
@@ -15,12 +15,12 @@ from exactring.step.frame_coalescer import FrameCoalescer
 
 
 def create_replica_flow(
-    context: RingContext, coalescer: FrameCoalescer, is_mirrored: Mask
+    context: RingContext, coalescer: FrameCoalescer, replicates_factors: Mask
 ) -> FactorFlow:
     members, holders = context.plan.members, context.plan.holders
     [source] = [rank for rank, member in enumerate(members) if member.computes]
     tiles = {
-        rank: np.flatnonzero(is_mirrored & (holders == rank).any(axis=1))
+        rank: np.flatnonzero(replicates_factors & (holders == rank).any(axis=1))
         for rank in range(len(members))
         if rank != source
     }

@@ -76,14 +76,14 @@ def choose_plan_tiling(plan: RingPlan, layout: Layout, row_count: int) -> Tiling
     return _cut_tiles(layout, cluster, group_count, _list_matrix_layers(layout))
 
 
-def choose_mirrored_chunks(plan: RingPlan, layout: Layout, job: Job) -> Mask:
+def choose_factor_replicated_chunks(plan: RingPlan, layout: Layout, job: Job) -> Mask:
     """Return the chunks whose holders get a lone computing worker's factors, and not its totals."""
-    cluster, is_mirrored = describe_cluster(plan), np.zeros(layout.chunk_count, np.bool_)
+    cluster, replicates_factors = describe_cluster(plan), np.zeros(layout.chunk_count, np.bool_)
     if plan.collective == "flat-ring" or plan.factor_group_size == 0 or cluster.worker_count > 1:
-        return is_mirrored
+        return replicates_factors
     max_bytes = _MAX_FACTOR_BYTES_PER_THREAD * cluster.thread_count
     if _count_factor_bytes(layout, job.global_batch_size) > max_bytes:
-        return is_mirrored
+        return replicates_factors
     row_count, thread_count = (
         job.global_batch_size * estimate_backward_share(job),
         cluster.thread_count,
@@ -97,9 +97,9 @@ def choose_mirrored_chunks(plan: RingPlan, layout: Layout, job: Job) -> Mask:
         total_ns = value_count * (_SUM_NS / 2 / thread_count + PACKED_SUM_BYTES * byte_ns)
         factor_ns = factor_count * (2 * _FACTOR_NS / thread_count + PACKED_FACTOR_BYTES * byte_ns)
         factor_ns += value_count * row_count * _PRODUCT_NS / thread_count
-        is_mirrored[chunks] = factor_ns < total_ns or plan.factor_group_size is not None
+        replicates_factors[chunks] = factor_ns < total_ns or plan.factor_group_size is not None
         saved_ns += max(0.0, total_ns - factor_ns)
-    return is_mirrored & (saved_ns > _EXCHANGE_NS or plan.factor_group_size is not None)
+    return replicates_factors & (saved_ns > _EXCHANGE_NS or plan.factor_group_size is not None)
 
 
 def choose_tiling(layout: Layout, cluster: ClusterShape, row_count: int) -> TilingCost:
