@@ -25,14 +25,16 @@ from exactring.ingest.options import Dialect, PrepareOptions
 from exactring.ingest.prepare import PrepareResult, prepare_dataset
 from exactring.ingest.tables.sources import Inputs
 from exactring.object_store import parse_path
+from exactring.saved_state.sources import open_saved_run
 from exactring.scoring.metrics import Metrics
-from exactring.scoring.prediction import evaluate_run, predict_probabilities
+from exactring.scoring.prediction import Model
 from exactring.tuning.job_writer import InitResult, write_job_file
 
 __all__ = [
     "Dialect",
     "InitResult",
     "Metrics",
+    "Model",
     "PrepareOptions",
     "PrepareResult",
     "ReplayResult",
@@ -42,6 +44,7 @@ __all__ = [
     "evaluate",
     "export",
     "init",
+    "load_model",
     "predict",
     "prepare",
     "replay",
@@ -116,10 +119,15 @@ def export(
     *,
     credentials: PathName | None = None,
     signing_key: PathName | None = None,
+    step: int | None = None,
 ) -> Verification:
     """Write the audit bundle of the saved step. run is a directory or coordinator URLs."""
     return export_bundle(
-        os.fspath(run), parse_path(output_directory), _to_path(credentials), _to_path(signing_key)
+        os.fspath(run),
+        parse_path(output_directory),
+        _to_path(credentials),
+        _to_path(signing_key),
+        step,
     )
 
 
@@ -154,6 +162,20 @@ def replay(
     return result
 
 
+def load_model(
+    run: PathName,
+    *,
+    step: int | None = None,
+    threads: int | None = None,
+    credentials: PathName | None = None,
+) -> Model:
+    """Load the model of a run or bundle, to call its predict many times.
+
+    step selects a retained checkpoint instead of the saved step. threads defaults to all cores.
+    """
+    return Model(open_saved_run(os.fspath(run), _to_path(credentials), step), threads)
+
+
 def evaluate(
     run: PathName,
     inputs: Inputs,
@@ -162,16 +184,14 @@ def evaluate(
     allow_unknown: Sequence[str] = (),
     credentials: PathName | None = None,
     weighted: bool = False,
+    by: str | None = None,
+    step: int | None = None,
 ) -> Metrics:
     """Return the saved model's metrics on labelled rows. run may also be a bundle."""
-    return evaluate_run(
-        os.fspath(run),
-        inputs,
-        dialect=dialect,
-        allow_unknown=allow_unknown,
-        credentials=_to_path(credentials),
-        is_weighted=weighted,
-    )
+    with load_model(run, step=step, credentials=credentials) as model:
+        return model.evaluate(
+            inputs, dialect=dialect, allow_unknown=allow_unknown, weighted=weighted, by=by
+        ).metrics
 
 
 def predict(
@@ -181,16 +201,11 @@ def predict(
     dialect: Dialect | None = None,
     allow_unknown: Sequence[str] = (),
     credentials: PathName | None = None,
+    step: int | None = None,
 ) -> NDArray[np.float64]:
     """Return one probability for each row of inputs, in order. run may also be a bundle."""
-    batches = predict_probabilities(
-        os.fspath(run),
-        inputs,
-        dialect=dialect,
-        allow_unknown=allow_unknown,
-        credentials=_to_path(credentials),
-    )
-    return np.concatenate([np.empty(0), *batches])
+    with load_model(run, step=step, credentials=credentials) as model:
+        return model.predict(inputs, dialect=dialect, allow_unknown=allow_unknown)
 
 
 def _to_path(name: PathName | None) -> Path | None:

@@ -2,13 +2,13 @@ import shutil
 
 import pytest
 
+from exactring import api
 from exactring.audit.export import export_bundle
 from exactring.audit.verify import verify_bundle
 from exactring.cluster.disk.run_directory import read_cluster_info
 from exactring.errors import InputError
 from exactring.saved_state import sources
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
-from exactring.scoring.prediction import evaluate_run
 from tests.support.bundles import train_and_export
 from tests.support.commands import (
     run_command,
@@ -110,6 +110,6 @@ def test_a_url_serves_chunks_and_preprocessing_over_tls(loan_run, dataset, holdo
         url = read_cluster_info(run).url
         assert url.startswith("https://")
         exported = export_bundle(url, tmp_path / "new", credentials)
-        assert evaluate_run(url, holdout, credentials=credentials).row_count == 3000
+        assert api.evaluate(url, holdout, credentials=credentials).row_count == 3000
     assert verify_bundle(tmp_path / "new") == exported
     assert exported.dataset_hash == verify_bundle(loan_run.bundle).dataset_hash

@@ -7,10 +7,10 @@ import pytest
 from safetensors import safe_open
 
 from exactring.data.source import open_source
+from exactring.ingest.encoding import encode_inputs
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.sources import open_saved_run
 from exactring.scoring.float_export import export_float_model
-from exactring.scoring.prediction import encode_rows
 from exactring.scoring.saved_model import load_model, score_batches
 from tests.support.bundles import train_and_export
 
@@ -22,7 +22,7 @@ TOLERANCE = 1e-6  # of a probability: the float32 sigmoid
 def scored_rows(bundle, holdout):
     source = open_saved_run(bundle)
     model = load_model(source)
-    batches = encode_rows(source, model.job, holdout, None, with_labels=False)
+    batches = encode_inputs(bundle / "preprocessing", holdout, dataset_hash=None, with_labels=False)
     return list(score_batches(model, batches))
 
 

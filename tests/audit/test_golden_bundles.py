@@ -9,12 +9,12 @@ from pathlib import Path
 
 import pytest
 
+from exactring import api
 from exactring.audit.replay import replay_bundle
 from exactring.audit.verify import verify_bundle
 from exactring.errors import MismatchError
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.prepare import prepare_dataset
-from exactring.scoring.prediction import predict_probabilities
 
 GOLDEN = Path(__file__).parent / "golden"
 LOANS = GOLDEN / "loans" / "loans.csv"
@@ -53,5 +53,5 @@ def test_the_synthetic_bundle_replays(tmp_path, from_step, verdict):
 
 
 def test_the_probabilities_are_unchanged():
-    content = b"".join(map(bytes, predict_probabilities(GOLDEN / "loans" / "bundle", LOANS)))
+    content = bytes(api.predict(GOLDEN / "loans" / "bundle", LOANS))
     assert hashlib.sha256(content).hexdigest() == PROBABILITIES_HASH

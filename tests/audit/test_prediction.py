@@ -13,13 +13,13 @@ from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.prepare import prepare_dataset
 from exactring.saved_state.bundle import Bundle
-from exactring.scoring.prediction import evaluate_run, predict_probabilities, write_predictions
+from exactring.scoring.prediction_files import write_predictions
 from tests.support.bundles import train_and_export
 from tests.support.commands import run_command, run_json_command
 
 
-def predict_all(run, inputs, **options):
-    return np.concatenate(list(predict_probabilities(run, inputs, **options)))
+def predict_all(run, inputs, thread_count=None):
+    return api.load_model(run, threads=thread_count).predict(inputs)
 
 
 def test_evaluate_agrees_with_the_written_predictions(loan_run, holdout, tmp_path):
@@ -63,7 +63,7 @@ def test_a_probability_depends_on_its_row_alone(loan_run, holdout):
 
 
 def test_parquet_output_names_the_weights_hash(bundle, holdout, tmp_path):
-    write_predictions(bundle, [holdout], tmp_path / "scores.parquet")
+    write_predictions(api.load_model(bundle), [holdout], tmp_path / "scores.parquet")
     metadata = pyarrow.parquet.read_schema(tmp_path / "scores.parquet").metadata
     assert metadata[b"weights_hash"].decode() == Bundle(bundle).summary.weights_hash
 
@@ -79,7 +79,7 @@ def test_a_failed_prediction_loses_nothing(bundle, holdout, tmp_path):
         ([holdout, tmp_path / "bad.csv"], output),
     ):
         with pytest.raises(InputError):
-            write_predictions(bundle, inputs, path)
+            write_predictions(api.load_model(bundle), inputs, path)
     assert (holdout.read_bytes(), output.read_text()) == (original, "kept")
     assert sorted(path.name for path in tmp_path.iterdir()) == ["bad.csv", "copy", "scores.csv"]
 
@@ -89,7 +89,7 @@ def test_altered_weights_are_not_used(bundle, holdout):
         file.seek(4096)
         file.write(b"\1\0\0\0")
     with pytest.raises(MismatchError, match=r"hidden\.0\.weight"):
-        evaluate_run(bundle, holdout)
+        api.evaluate(bundle, holdout)
 
 
 @pytest.mark.slow
@@ -99,7 +99,7 @@ def test_validation_is_logged_and_changes_no_hash(loan_run, holdout, tmp_path):
     assert status["chain_hash"] == Bundle(loan_run.bundle).summary.chain_hash
     events = map(json.loads, (run / "coordinator" / "events.jsonl").read_text().splitlines())
     last = [event for event in events if event["event"] == "validation"][-1]
-    assert (last["step"], last["auc"]) == (12, evaluate_run(run, holdout).auc)
+    assert (last["step"], last["auc"]) == (12, api.evaluate(run, holdout).auc)
     run_command("report", run, "--output", tmp_path / "report.html")
     assert "ROC curve" in (tmp_path / "report.html").read_text()
 

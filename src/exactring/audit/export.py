@@ -17,6 +17,7 @@ from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.model_file import write_model_file
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.record import CheckpointId, History
+from exactring.errors import InputError
 from exactring.files import create_directory, replace_durably, write_durably
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_job, hash_json
@@ -48,9 +49,12 @@ def export_bundle(
     output_directory: Path,
     credentials: Path | None = None,
     signing_key_path: Path | None = None,
+    step: int | None = None,
 ) -> Verification:
-    """Write the bundle of the run's saved step. It is verified before it gets its name."""
-    signing_key, source = load_signing_key(signing_key_path), open_saved_run(run, credentials)
+    """Write the bundle of step, by default the saved one. It is verified before it is named."""
+    signing_key, source = load_signing_key(signing_key_path), open_saved_run(run, credentials, step)
+    if isinstance(source, BundleSource) and source.step != source.bundle.summary.step:
+        raise InputError(f"--step {step}: a bundle is copied whole; export that step from the run")
     with write_output_directory(output_directory, CHECKSUMS_NAME) as directory:
         if isinstance(source, BundleSource):
             original = verify_bundle(source.bundle.directory)

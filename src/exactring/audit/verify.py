@@ -2,20 +2,18 @@
 
 import hashlib
 from collections import deque
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
 from exactring.audit.signatures import check_signature
-from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.model_file import MODEL_FILE_NAME
 from exactring.data.manifest import list_preprocessing_files, read_data_summary, read_manifest
 from exactring.errors import InputError, MismatchError
-from exactring.job.arrays import Int32Array
 from exactring.job.job_file import summarize_synthetic
-from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
+from exactring.job.layout import Layout
 from exactring.ledger.entry import LedgerEntry
 from exactring.saved_state.bundle import EVENTS_NAME, PREPROCESSING_NAME, SUMMARY_NAME, Bundle
 from exactring.saved_state.checksums import (
@@ -26,7 +24,11 @@ from exactring.saved_state.checksums import (
     encode_checksums,
     require_file,
 )
-from exactring.saved_state.weights import check_masters, extract_master, read_bundle_masters
+from exactring.saved_state.weights import (
+    check_masters,
+    read_bundle_masters,
+    read_checkpoint_masters,
+)
 
 UNCOVERED_CONTENT_NOTE = (
     "Exclusion reasons and events are NOT verified: no ledger hash covers them. Only a trusted "
@@ -134,24 +136,7 @@ def _check_weights(bundle: Bundle, entries: dict[int, LedgerEntry], steps: list[
     layout = Layout(bundle.job)
     streams = [read_bundle_masters(bundle, layout, entries[bundle.summary.step])]
     for step in steps:
-        masters = _read_checkpoint_masters(bundle, layout, step)
+        masters = read_checkpoint_masters(bundle, layout, step)
         streams.append(check_masters(layout, entries[step], masters, "the checkpoint"))
     with ThreadPoolExecutor(HASH_THREAD_COUNT) as executor:
         list(executor.map(lambda stream: deque(stream, maxlen=0), streams))
-
-
-def _read_checkpoint_masters(bundle: Bundle, layout: Layout, step: int) -> Iterator[Int32Array]:
-    hashes = split_hashes(bundle.read_manifest(step))
-    if len(hashes) != layout.chunk_count:
-        raise MismatchError(
-            f"the checkpoint of step {step} has {len(hashes)} chunks, expected {layout.chunk_count}"
-        )
-    for chunk_index, state in enumerate(bundle.checkpoints.read_chunks(step, enumerate(hashes))):
-        name = f"chunk {chunk_index} of the checkpoint of step {step}"
-        if state is None or len(state) % STATE_BYTES_PER_VALUE:
-            raise MismatchError(f"{name} is missing or altered")
-        master = extract_master(state)
-        # No replay ends at step 0, so nothing else would check these moments.
-        if step == 0 and state[master.nbytes :].strip(b"\0"):
-            raise MismatchError(f"{name} has moments that are not zero")
-        yield master

@@ -3,6 +3,7 @@
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
+from msgspec.structs import replace
 from typer import Argument, Option
 
 from exactring.cli import options
@@ -15,7 +16,7 @@ from exactring.cli.data_commands import (
     SeparatorOption,
     build_dialect,
 )
-from exactring.cli.output import print_result
+from exactring.cli.output import print_result, print_table
 from exactring.errors import ExactringError, MismatchError
 
 if TYPE_CHECKING:
@@ -40,6 +41,7 @@ def run_export(
     output_directory: Annotated[
         Path, Option("--output", metavar="BUNDLE", help="An absent or empty directory.")
     ],
+    step: options.StepOption = None,
     signing_key_path: options.SigningKeyOption = None,
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,
@@ -47,7 +49,7 @@ def run_export(
     """Write the audit bundle of the saved step, also while training goes on."""
     from exactring.audit.export import export_bundle
 
-    print_result(export_bundle(run, output_directory, credentials, signing_key_path), as_json)
+    print_result(export_bundle(run, output_directory, credentials, signing_key_path, step), as_json)
 
 
 def run_verify(
@@ -123,6 +125,10 @@ def run_evaluate(
         bool,
         Option("--weighted", help="Weight rows by the column of `prepare --weight`, not equally."),
     ] = False,
+    segment_column: Annotated[
+        str | None, Option("--by", metavar="COLUMN", help="Also for each value of this column.")
+    ] = None,
+    step: options.StepOption = None,
     thread_count: ScoringThreadsOption = None,
     separator: SeparatorOption = None,
     decimal_mark: DecimalMarkOption = None,
@@ -134,25 +140,33 @@ def run_evaluate(
     as_json: options.JsonOption = False,
 ) -> None:
     """Print AUC, log loss, Brier score and KS statistic of the saved model on labelled rows."""
-    from exactring.scoring.prediction import evaluate_run
+    from exactring.saved_state.sources import open_saved_run
+    from exactring.scoring.prediction import Model
 
     dialect = build_dialect(separator, decimal_mark, header_rows, encoding, column_names)
-    metrics = evaluate_run(
-        run,
-        inputs,
-        dialect=dialect,
-        allow_unknown=allow_unknown or (),
-        thread_count=thread_count,
-        credentials=credentials,
-        is_weighted=is_weighted,
-    )
-    print_result(metrics, as_json)
+    with Model(open_saved_run(run, credentials, step), thread_count) as model:
+        metrics, _ = model.evaluate(
+            inputs,
+            dialect=dialect,
+            allow_unknown=allow_unknown or (),
+            weighted=is_weighted,
+            by=segment_column,
+        )
+    print_result(metrics if as_json else replace(metrics, segments=()), as_json)
+    if metrics.segments and not as_json:
+        names = "value", "row_count", "observed_rate", "predicted_rate", "auc", "log_loss"
+        print_table(metrics.segments, names)
 
 
 def run_predict(
     run: options.RunArgument,
     inputs: InputsArgument,
     output_path: Annotated[Path, Option("--output", metavar="FILE", help=".parquet or .csv")],
+    key_names: Annotated[
+        list[str] | None,
+        Option("--key", metavar="COLUMN", help="Copy this column to the output; repeatable."),
+    ] = None,
+    step: options.StepOption = None,
     thread_count: ScoringThreadsOption = None,
     separator: SeparatorOption = None,
     decimal_mark: DecimalMarkOption = None,
@@ -164,18 +178,20 @@ def run_predict(
     as_json: options.JsonOption = False,
 ) -> None:
     """Write one bit-exact probability per row, in input order."""
-    from exactring.scoring.prediction import write_predictions
+    from exactring.saved_state.sources import open_saved_run
+    from exactring.scoring.prediction import Model
+    from exactring.scoring.prediction_files import write_predictions
 
     dialect = build_dialect(separator, decimal_mark, header_rows, encoding, column_names)
-    prediction = write_predictions(
-        run,
-        inputs,
-        output_path,
-        dialect=dialect,
-        allow_unknown=allow_unknown or (),
-        thread_count=thread_count,
-        credentials=credentials,
-    )
+    with Model(open_saved_run(run, credentials, step), thread_count) as model:
+        prediction = write_predictions(
+            model,
+            inputs,
+            output_path,
+            key_names=key_names or (),
+            dialect=dialect,
+            allow_unknown=allow_unknown or (),
+        )
     print_result(prediction, as_json)
 
 

@@ -19,6 +19,9 @@ JsonOption = Annotated[bool, Option("--json", help="Print JSON alone on standard
 CredentialsOption = Annotated[
     Path | None, Option("--credentials", metavar="DIR", help="The output of `credentials`.")
 ]
+StepOption = Annotated[
+    int | None, Option("--step", min=0, help="A retained checkpoint; by default the saved step.")
+]
 SigningKeyOption = Annotated[
     Path | None,
     Option("--signing-key", metavar="FILE", help="Sign with this Ed25519 private key, in PEM."),

@@ -1,6 +1,7 @@
 """Printing results on standard output."""
 
 import sys
+from collections.abc import Sequence
 
 import msgspec
 
@@ -24,6 +25,19 @@ def print_result(value: object, as_json: bool) -> None:
         if field not in (None, "", [], (), {}):
             text = ", ".join(map(str, field)) if isinstance(field, list | tuple) else field
             print(f"{name:<{name_width}}  {text}")
+
+
+def print_table(items: Sequence[object], names: Sequence[str]) -> None:
+    """Print the attributes names of items, aligned, after an empty line."""
+
+    def format_value(value: object) -> str:
+        if isinstance(value, float):
+            return f"{value:.4f}"
+        return "-" if value is None else repr(value)  # repr escapes control characters
+
+    rows = [names, *([format_value(getattr(item, name)) for name in names] for item in items)]
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    print("", *("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows), sep="\n")
 
 
 def print_final_status(status: Status, as_json: bool) -> None:

@@ -1,9 +1,11 @@
 """Raw rows as records, with a dataset's stored preprocessing."""
 
+import copy
 import functools
 import logging
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -28,7 +30,7 @@ from exactring.ingest.features import FeatureParser, Features
 from exactring.ingest.fitting.quantiles import LevelTables
 from exactring.ingest.fitting.vocabulary import Vocabularies
 from exactring.ingest.key_hashes import hash_keys
-from exactring.ingest.options import Dialect
+from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import Chunk, Column
 from exactring.ingest.tables.dates import STRPTIME_EARLIEST_YEAR
@@ -65,6 +67,12 @@ class Encoder:
         self._aliases = (
             None if are_hashed or unknown_values is None else _build_aliases(vocabularies)
         )
+
+    def replace_counter(self, unknown_values: UnknownValues) -> "Encoder":
+        """Return an encoder with the same tables that counts in unknown_values."""
+        encoder = copy.copy(self)
+        encoder._unknown_values = unknown_values
+        return encoder
 
     def encode_features(self, features: Features) -> Batch:
         """Return the records of features, with label 0 and weight 1."""
@@ -130,66 +138,99 @@ def get_reading_rules(preprocessing: Preprocessing, format_version: int) -> Valu
     return msgspec.structs.replace(preprocessing.rules, earliest_year=STRPTIME_EARLIEST_YEAR)
 
 
+class EncodedRows(NamedTuple):
+    batch: Batch
+    copied_columns: list[Column]  # as in the input
+
+
+class InputEncoder:
+    """Encodes new rows with the preprocessing in directory, which is loaded once. Thread-safe.
+
+    directory holds the files of list_preprocessing_files, for the dataset with dataset_hash.
+    """
+
+    def __init__(self, directory: Path, dataset_hash: str | None, pool: OrderedPool) -> None:
+        manifest = read_manifest(directory, dataset_hash)
+        preprocessing = self._preprocessing = manifest.preprocessing
+        self._rules = get_reading_rules(preprocessing, manifest.format_version)
+        self._pool, self._notation = pool, read_notation(directory)
+        self._encoder = load_encoder(
+            preprocessing,
+            manifest.format_version,
+            directory,
+            pool,
+            UnknownValues(preprocessing, None),
+        )
+        self._parser = FeatureParser(
+            {column.name: column.kind for column in preprocessing.numeric_columns},
+            [column.name for column in preprocessing.categorical_columns],
+            self._rules,
+        )
+
+    def encode_rows(
+        self,
+        inputs: Inputs,
+        *,
+        with_labels: bool,
+        with_weights: bool = False,
+        copied_names: Sequence[str] = (),
+        dialect: Dialect | None = None,
+        warn: Warn = _logger.warning,
+        allow_unknown: Sequence[str] | None = (),
+    ) -> Iterator[EncodedRows]:
+        """Yield the rows of inputs in order, in bounded memory.
+
+        Only the features and copied_names are read, the label if with_labels is true, and the
+        weight if with_weights is true; otherwise weights are 1. After the last row, it raises
+        InputError if a column outside allow_unknown had far more unknown values than in training.
+        None allows every feature.
+        """
+        preprocessing, rules = self._preprocessing, self._rules
+        unknown_values = UnknownValues(preprocessing, allow_unknown)
+        encoder = self._encoder.replace_counter(unknown_values)
+        label = [preprocessing.label] if with_labels else []
+        weight = [preprocessing.weight] if with_weights and preprocessing.weight is not None else []
+        request = ReadRequest(
+            required_columns=[*label, *weight, *preprocessing.list_feature_names(), *copied_names],
+            ignored_columns=None,
+            label=preprocessing.label if with_labels else None,
+            dialect=dialect or Dialect(),
+            warn=functools.cache(warn),  # each message once
+        )
+
+        def encode_chunk(chunk: Chunk) -> EncodedRows:
+            chunk.refuse_footer()
+            batch = encoder.encode_features(self._parser.parse_chunk(chunk))
+            for name in label:
+                column = chunk.get_column(name, rules)
+                batch.labels[:], _ = parse_labels(
+                    column, preprocessing.positive_labels, unknown_values.negative_labels
+                )
+            for name in weight:
+                batch.weights[:] = parse_weights(chunk.get_column(name, rules))
+            names = map(normalize_name, copied_names)
+            return EncodedRows(batch, [chunk.get_column(name, rules) for name in names])
+
+        reader = TableReader(list_sources(inputs, warn), request, self._pool, self._notation)
+        reader.notations.set_kinds(
+            get_feature_kinds(preprocessing) | dict.fromkeys(weight, "number")
+        )
+        yield from self._pool.map_items(encode_chunk, reader.read_chunks())
+        unknown_values.check_counts(warn)
+
+
 def encode_inputs(
     directory: Path,
     inputs: Inputs,
     *,
     dataset_hash: str | None,
-    with_labels: bool,
-    with_weights: bool = False,
-    dialect: Dialect | None = None,
     worker_count: int | None = None,
-    warn: Warn = _logger.warning,
-    allow_unknown: Sequence[str] | None = (),
+    **options: Any,
 ) -> Iterator[Batch]:
-    """Yield the rows of inputs in order, in bounded memory.
-
-    directory holds the files of list_preprocessing_files. Only the features are read, the
-    label if with_labels is true, and the weight if with_weights is true; otherwise weights are 1.
-    After the last row, it raises InputError if a column outside allow_unknown had far more
-    unknown values than in training. None allows every feature.
-    """
-    manifest = read_manifest(directory, dataset_hash)
-    preprocessing, version = manifest.preprocessing, manifest.format_version
-    rules, unknown_values = (
-        get_reading_rules(preprocessing, version),
-        UnknownValues(preprocessing, allow_unknown),
-    )
-    label = [preprocessing.label] if with_labels else []
-    weight = [preprocessing.weight] if with_weights and preprocessing.weight is not None else []
-    request = ReadRequest(
-        required_columns=[*label, *weight, *preprocessing.list_feature_names()],
-        ignored_columns=None,
-        label=preprocessing.label if with_labels else None,
-        dialect=dialect or Dialect(),
-        warn=functools.cache(warn),  # each message once
-    )
-    parser = FeatureParser(
-        {column.name: column.kind for column in preprocessing.numeric_columns},
-        [column.name for column in preprocessing.categorical_columns],
-        rules,
-    )
-
-    def encode_chunk(chunk: Chunk) -> Batch:
-        chunk.refuse_footer()
-        batch = encoder.encode_features(parser.parse_chunk(chunk))
-        for name in label:
-            column = chunk.get_column(name, rules)
-            batch.labels[:], _ = parse_labels(
-                column, preprocessing.positive_labels, unknown_values.negative_labels
-            )
-        for name in weight:
-            batch.weights[:] = parse_weights(chunk.get_column(name, rules))
-        return batch
-
+    """Yield the batches of one InputEncoder.encode_rows(inputs, **options)."""
     with OrderedPool(worker_count) as pool:
-        encoder = load_encoder(preprocessing, version, directory, pool, unknown_values)
-        reader = TableReader(list_sources(inputs, warn), request, pool, read_notation(directory))
-        reader.notations.set_kinds(
-            get_feature_kinds(preprocessing) | dict.fromkeys(weight, "number")
-        )
-        yield from pool.map_items(encode_chunk, reader.read_chunks())
-    unknown_values.check_counts(warn)
+        for rows in InputEncoder(directory, dataset_hash, pool).encode_rows(inputs, **options):
+            yield rows.batch
 
 
 def _read_vocabulary(path: Path, column: CategoricalColumn) -> pa.Array:

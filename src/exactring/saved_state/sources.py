@@ -15,7 +15,7 @@ from exactring.cluster.run_reader import is_url, open_run
 from exactring.cluster.status import Status
 from exactring.data.manifest import MANIFEST_NAME, list_preprocessing_files, read_manifest
 from exactring.data.stored_notation import NOTATION_NAME
-from exactring.errors import MismatchError
+from exactring.errors import InputError, MismatchError
 from exactring.files import create_directory, write_durably
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import Layout
@@ -24,7 +24,12 @@ from exactring.ledger.entry import LedgerEntry
 from exactring.object_store import parse_path
 from exactring.saved_state.bundle import EVENTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
 from exactring.saved_state.chunk_reader import ChunkReader, ChunkUnavailableError
-from exactring.saved_state.weights import check_masters, extract_master, read_bundle_masters
+from exactring.saved_state.weights import (
+    check_masters,
+    extract_master,
+    read_bundle_masters,
+    read_checkpoint_masters,
+)
 
 HEAD_ATTEMPT_COUNT = 4
 
@@ -40,8 +45,11 @@ class Snapshot(NamedTuple):
 
 
 class BundleSource:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, step: int | None = None) -> None:
         self.bundle = Bundle(directory)
+        self.step = self.bundle.summary.step if step is None else step
+        if step is not None:
+            self.bundle.read_manifest(step)  # its error lists the steps that the bundle has
 
     def read_status(self) -> Status:
         return self.bundle.status
@@ -50,9 +58,13 @@ class BundleSource:
         return self.bundle.read_file(EVENTS_NAME)
 
     def read_snapshot(self, consume: Callable[[Snapshot], Result]) -> Result:
-        entries = list(self.bundle.read_entries())
+        entries = list(self.bundle.read_entries())[: self.step + 1]
         layout = Layout(self.bundle.job)
-        masters = read_bundle_masters(self.bundle, layout, entries[-1])
+        if self.step == self.bundle.summary.step:
+            masters = read_bundle_masters(self.bundle, layout, entries[-1])
+        else:
+            masters = read_checkpoint_masters(self.bundle, layout, self.step)
+            masters = check_masters(layout, entries[-1], masters, "the checkpoint")
         return consume(Snapshot(self.bundle.job, layout, entries, masters))
 
     def read_dataset_path(self, dataset_hash: str) -> str | None:
@@ -66,8 +78,10 @@ class BundleSource:
 class ClusterSource:
     """A run that may still be training, and then deletes all but its two newest saves."""
 
-    def __init__(self, run: str | Path, credentials: Path | None = None) -> None:
-        self._reader = open_run(run, credentials)
+    def __init__(
+        self, run: str | Path, credentials: Path | None = None, step: int | None = None
+    ) -> None:
+        self._reader, self._step = open_run(run, credentials), step
 
     def read_status(self) -> Status:
         return self._reader.read_status()
@@ -89,6 +103,8 @@ class ClusterSource:
     def read_newest(self, consume: Callable[[History], Result]) -> Result:
         """Call consume, which reads the last checkpoint, until that is not deleted meanwhile."""
         history = self._reader.read_history()
+        if self._step is not None:
+            return consume(_truncate_history(history, self._step))
         for _ in range(HEAD_ATTEMPT_COUNT):
             try:
                 return consume(history)
@@ -106,7 +122,7 @@ class ClusterSource:
             "the run replaces its saves faster than they can be read; using the archive "
             f"checkpoint of step {archive.step} instead of step {history.record.step}"
         )
-        return consume(_truncate_history(history, archive))
+        return consume(_truncate_history(history, archive.step))
 
     def read_states(self, history: History, checkpoint: CheckpointId) -> Iterator[bytes]:
         manifest = get_manifest(history, checkpoint)
@@ -141,10 +157,13 @@ class ClusterSource:
 Source = BundleSource | ClusterSource
 
 
-def open_saved_run(run: str | Path, credentials: Path | None = None) -> Source:
+def open_saved_run(
+    run: str | Path, credentials: Path | None = None, step: int | None = None
+) -> Source:
+    """step selects a retained checkpoint instead of the saved step."""
     if not is_url(run) and is_bundle(parse_path(run)):
-        return BundleSource(parse_path(run))
-    return ClusterSource(run, credentials)
+        return BundleSource(parse_path(run), step)
+    return ClusterSource(run, credentials, step)
 
 
 def get_manifest(history: History, checkpoint: CheckpointId) -> bytes:
@@ -153,14 +172,22 @@ def get_manifest(history: History, checkpoint: CheckpointId) -> bytes:
     return history.manifests[checkpoint.manifest_hash]
 
 
-def _truncate_history(history: History, archive: CheckpointId) -> History:
-    entries = history.entries[: archive.step + 1]
+def _truncate_history(history: History, step: int) -> History:
+    checkpoints = {item.step: item for item in history.record.checkpoints}
+    if step not in checkpoints:
+        raise InputError(
+            f"the run has no checkpoint at step {step}; it has steps {list(checkpoints)}"
+        )
+    if step == history.record.step:
+        return history
+    entries = history.entries[: step + 1]
     record = replace(
         history.record,
-        step=archive.step,
+        step=step,
         data_cursor=entries[-1].data_cursor,
         chain_hash=entries[-1].chain_hash,
-        recent_saves=(archive,),
+        archives=tuple(item for item in history.record.archives if item.step <= step),
+        recent_saves=(checkpoints[step],),
         failure=None,
     )
     return replace(history, record=record, entries=entries)

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
+from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.model_file import MODEL_FILE_NAME, ModelFile
 from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Int32Array
@@ -49,3 +50,20 @@ def read_bundle_masters(bundle: Bundle, layout: Layout, head: LedgerEntry) -> It
         raise MismatchError(str(error)) from error
     masters = map(model_file.read_chunk, range(layout.chunk_count))
     return check_masters(layout, head, masters, MODEL_FILE_NAME)
+
+
+def read_checkpoint_masters(bundle: Bundle, layout: Layout, step: int) -> Iterator[Int32Array]:
+    hashes = split_hashes(bundle.read_manifest(step))
+    if len(hashes) != layout.chunk_count:
+        raise MismatchError(
+            f"the checkpoint of step {step} has {len(hashes)} chunks, expected {layout.chunk_count}"
+        )
+    for chunk_index, state in enumerate(bundle.checkpoints.read_chunks(step, enumerate(hashes))):
+        name = f"chunk {chunk_index} of the checkpoint of step {step}"
+        if state is None or len(state) % STATE_BYTES_PER_VALUE:
+            raise MismatchError(f"{name} is missing or altered")
+        master = extract_master(state)
+        # No replay ends at step 0, so nothing else would check these moments.
+        if step == 0 and state[master.nbytes :].strip(b"\0"):
+            raise MismatchError(f"{name} has moments that are not zero")
+        yield master

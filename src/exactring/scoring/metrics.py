@@ -20,15 +20,25 @@ ROC_POINT_COUNT = 100
 CALIBRATION_BIN_COUNT = 10
 
 
-class Metrics(msgspec.Struct, frozen=True, kw_only=True):
+class Scores(msgspec.Struct, frozen=True, kw_only=True):
     auc: float | None  # None if only one class occurs
     log_loss: float
     brier_score: float
     ks_statistic: float | None
     row_count: int
     positive_count: int
+
+
+class Segment(Scores, frozen=True, kw_only=True):
+    value: str | None  # as canonical text; None is missing
+    observed_rate: float
+    predicted_rate: float  # the mean probability
+
+
+class Metrics(Scores, frozen=True, kw_only=True, omit_defaults=True):
     step: int
     weights_hash: str
+    segments: tuple[Segment, ...] = ()  # only with `evaluate --by`
 
 
 class Curves(msgspec.Struct, frozen=True):
@@ -60,28 +70,42 @@ class ScoreHistogram:
         self._row_count += len(labels)
         self._positive_count += int(np.count_nonzero(labels))
 
+    @property
+    def total_weight(self) -> int:
+        return int(self._totals.sum())
+
     def compute_evaluation(self, step: int, weights_hash: str) -> Evaluation:
+        scores = msgspec.structs.asdict(self._compute_scores())
+        curves = Curves(_sample_roc(*self._compute_rates()), self._compute_calibration())
+        return Evaluation(Metrics(**scores, step=step, weights_hash=weights_hash), curves)
+
+    def compute_segment(self, value: str | None) -> Segment:
+        return Segment(
+            **msgspec.structs.asdict(self._compute_scores()),
+            value=value,
+            observed_rate=int(self._totals[1].sum()) / self.total_weight,
+            predicted_rate=math.fsum(self._totals.sum(axis=0) * self._probabilities)
+            / self.total_weight,
+        )
+
+    def _compute_scores(self) -> Scores:
         if self._row_count == 0:
             raise InputError("the input has no row to evaluate")
-        total = int(self._totals.sum())
+        total = self.total_weight
         if total == 0:
             raise InputError("every row of the input has weight 0")
         p, (negatives, positives) = self._probabilities, self._totals
         false_rates, true_rates = self._compute_rates()
         has_both_classes = false_rates.size > 0
         areas = np.diff(false_rates) * (true_rates[1:] + true_rates[:-1]) / 2
-        metrics = Metrics(
+        return Scores(
             auc=math.fsum(areas) if has_both_classes else None,
             log_loss=-math.fsum(positives * np.log(p) + negatives * np.log1p(-p)) / total,
             brier_score=math.fsum(positives * (1 - p) ** 2 + negatives * p**2) / total,
             ks_statistic=float(abs(true_rates - false_rates).max()) if has_both_classes else None,
             row_count=self._row_count,
             positive_count=self._positive_count,
-            step=step,
-            weights_hash=weights_hash,
         )
-        curves = Curves(_sample_roc(false_rates, true_rates), self._compute_calibration())
-        return Evaluation(metrics, curves)
 
     def _compute_rates(self) -> Float64Array:
         """Return false and true positive rates at falling thresholds; none with one class."""

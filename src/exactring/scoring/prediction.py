@@ -1,35 +1,24 @@
 """`evaluate` and `predict`: a saved model applied to raw rows, in bounded memory."""
 
-import logging
 from collections.abc import Iterator, Sequence
-from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any, Self
 
 import msgspec
-import pyarrow as pa
-import pyarrow.csv
-import pyarrow.parquet
+import numpy as np
 
 from exactring.errors import InputError
-from exactring.ingest.encoding import encode_inputs
+from exactring.ingest.encoding import EncodedRows, InputEncoder
 from exactring.ingest.options import Dialect
+from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.sources import Inputs
-from exactring.job.arrays import Batch
 from exactring.job.spec import Job
-from exactring.saved_state.outputs import check_output_file, write_output_file
-from exactring.saved_state.sources import Source, open_saved_run
-from exactring.scoring.metrics import Float64Array, Metrics
-from exactring.scoring.saved_model import evaluate_batches, load_model, score_batches
-
-PROBABILITY_COLUMN = "probability"
-
-_logger = logging.getLogger(__name__)
-
-
-class Prediction(msgspec.Struct, frozen=True):
-    row_count: int
-    step: int
-    weights_hash: str
+from exactring.kernels.threads import ThreadPool
+from exactring.numerics.model.inference import compute_logits, compute_probabilities
+from exactring.resources import count_available_cores
+from exactring.saved_state.sources import Source
+from exactring.scoring.metrics import Evaluation, Float64Array, ScoreHistogram
+from exactring.scoring.saved_model import SavedModel, load_model
+from exactring.scoring.segments import SegmentHistograms
 
 
 def require_dataset_hash(job: Job) -> str:
@@ -38,103 +27,73 @@ def require_dataset_hash(job: Job) -> str:
     return job.data.dataset_hash
 
 
-def encode_rows(
-    source: Source,
-    job: Job,
-    inputs: Inputs,
-    dialect: Dialect | None,
-    *,
-    with_labels: bool,
-    with_weights: bool = False,
-    allow_unknown: Sequence[str] = (),
-) -> Iterator[Batch]:
-    """Yield inputs in order, encoded with the preprocessing of the run's dataset."""
-    dataset_hash = require_dataset_hash(job)
-    with source.open_preprocessing(job) as directory:
-        yield from encode_inputs(
-            directory,
-            inputs,
-            dataset_hash=dataset_hash,
-            with_labels=with_labels,
-            with_weights=with_weights,
-            dialect=dialect,
-            warn=_logger.warning,
-            allow_unknown=allow_unknown,
+class Model:
+    """A saved model with its preprocessing, in memory. It reads source only when it is created.
+
+    thread_count defaults to the usable cores. saved_model is that of source, if already loaded.
+    """
+
+    def __init__(
+        self, source: Source, thread_count: int | None = None, saved_model: SavedModel | None = None
+    ) -> None:
+        self._saved = saved_model or load_model(source)
+        head, dataset_hash = self._saved.entries[-1], require_dataset_hash(self._saved.job)
+        self.step, self.weights_hash = head.step, head.weights_hash
+        self._table_pool = OrderedPool()
+        with source.open_preprocessing(self._saved.job) as directory:
+            self._encoder = InputEncoder(directory, dataset_hash, self._table_pool)
+        self._pool = ThreadPool(thread_count or count_available_cores())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._table_pool.close()
+        self._pool.close()
+
+    def predict(
+        self, inputs: Inputs, *, dialect: Dialect | None = None, allow_unknown: Sequence[str] = ()
+    ) -> Float64Array:
+        """Return one probability for each row of inputs, in order. Thread-safe."""
+        parts = self.score_rows(
+            inputs, with_labels=False, dialect=dialect, allow_unknown=allow_unknown
         )
+        return np.concatenate([np.empty(0), *(probabilities for _, probabilities in parts)])
 
+    def evaluate(
+        self,
+        inputs: Inputs,
+        *,
+        dialect: Dialect | None = None,
+        allow_unknown: Sequence[str] = (),
+        weighted: bool = False,
+        by: str | None = None,
+    ) -> Evaluation:
+        """Return the metrics on labelled rows, and those for each value of the column by."""
+        if weighted and not self._saved.job.data.has_weights:
+            raise InputError("weighted metrics need a run whose dataset was prepared with --weight")
+        histogram, segments = ScoreHistogram(), SegmentHistograms()
+        for (batch, columns), probabilities in self.score_rows(
+            inputs,
+            with_labels=True,
+            with_weights=weighted,
+            copied_names=() if by is None else (by,),
+            dialect=dialect,
+            allow_unknown=allow_unknown,
+        ):
+            weights = batch.weights if weighted else np.ones_like(batch.weights)
+            histogram.add_rows(probabilities, batch.labels, weights)
+            for column in columns:
+                segments.add_rows(column, probabilities, batch.labels, weights)
+        metrics, curves = histogram.compute_evaluation(self.step, self.weights_hash)
+        metrics = msgspec.structs.replace(metrics, segments=segments.compute_segments())
+        return Evaluation(metrics, curves)
 
-def evaluate_run(
-    run: str | Path,
-    inputs: Inputs,
-    *,
-    dialect: Dialect | None = None,
-    allow_unknown: Sequence[str] = (),
-    thread_count: int | None = None,
-    credentials: Path | None = None,
-    is_weighted: bool = False,
-) -> Metrics:
-    source = open_saved_run(run, credentials)
-    model = load_model(source)
-    if is_weighted and not model.job.data.has_weights:
-        raise InputError("weighted metrics need a run whose dataset was prepared with --weight")
-    batches = encode_rows(
-        source,
-        model.job,
-        inputs,
-        dialect,
-        with_labels=True,
-        allow_unknown=allow_unknown,
-        with_weights=is_weighted,
-    )
-    return evaluate_batches(model, batches, thread_count, is_weighted=is_weighted).metrics
-
-
-def predict_probabilities(
-    run: str | Path,
-    inputs: Inputs,
-    *,
-    dialect: Dialect | None = None,
-    allow_unknown: Sequence[str] = (),
-    thread_count: int | None = None,
-    credentials: Path | None = None,
-) -> Iterator[Float64Array]:
-    """Yield one probability per input row, in input order, a batch at a time."""
-    source = open_saved_run(run, credentials)
-    model = load_model(source)
-    batches = encode_rows(
-        source, model.job, inputs, dialect, with_labels=False, allow_unknown=allow_unknown
-    )
-    return (probabilities for _, probabilities in score_batches(model, batches, thread_count))
-
-
-def write_predictions(
-    run: str | Path,
-    input_paths: Sequence[Path],
-    output_path: Path,
-    *,
-    dialect: Dialect | None = None,
-    allow_unknown: Sequence[str] = (),
-    thread_count: int | None = None,
-    credentials: Path | None = None,
-) -> Prediction:
-    """Write the probabilities as Parquet or CSV, by the suffix of output_path."""
-    check_output_file(output_path, (".parquet", ".csv"), input_paths)
-    source = open_saved_run(run, credentials)
-    model = load_model(source)
-    head, row_count = model.entries[-1], 0
-    metadata = {"step": str(head.step), "weights_hash": head.weights_hash}
-    schema = pa.schema([(PROBABILITY_COLUMN, pa.float64())], metadata)
-    batches = encode_rows(
-        source, model.job, input_paths, dialect, with_labels=False, allow_unknown=allow_unknown
-    )
-    with write_output_file(output_path) as file, _open_writer(file, output_path, schema) as writer:
-        for _, probabilities in score_batches(model, batches, thread_count):
-            writer.write_batch(pa.record_batch([probabilities], schema=schema))
-            row_count += len(probabilities)
-    return Prediction(row_count, head.step, head.weights_hash)
-
-
-def _open_writer(file: BinaryIO, path: Path, schema: Any) -> Any:
-    if path.suffix.lower() == ".csv":
-        return pyarrow.csv.CSVWriter(file, schema)
-    return pyarrow.parquet.ParquetWriter(file, schema)
+    def score_rows(
+        self, inputs: Inputs, **options: Any
+    ) -> Iterator[tuple[EncodedRows, Float64Array]]:
+        """Yield the rows with their probabilities. options are those of encode_rows."""
+        job, layout, _, weights = self._saved
+        for rows in self._encoder.encode_rows(inputs, **options):
+            logits = compute_logits(job, layout, weights, rows.batch, self._pool)
+            yield rows, compute_probabilities(logits)

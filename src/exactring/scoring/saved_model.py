@@ -49,13 +49,9 @@ def score_batches(
 
 
 def evaluate_batches(
-    model: SavedModel,
-    batches: Iterable[Batch],
-    thread_count: int | None = None,
-    *,
-    is_weighted: bool = False,
+    model: SavedModel, batches: Iterable[Batch], thread_count: int | None = None
 ) -> Evaluation:
     histogram = ScoreHistogram()
     for batch, probabilities in score_batches(model, batches, thread_count):
-        histogram.add_rows(probabilities, batch.labels, batch.weights if is_weighted else 1)
+        histogram.add_rows(probabilities, batch.labels)
     return histogram.compute_evaluation(model.entries[-1].step, model.entries[-1].weights_hash)

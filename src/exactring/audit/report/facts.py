@@ -23,7 +23,7 @@ from exactring.numerics.sampling.ranges import complement_ranges, merge_ranges
 from exactring.object_store import parse_path
 from exactring.saved_state.sources import BundleSource, Source, open_saved_run
 from exactring.scoring.metrics import Curves, Evaluation, Metrics
-from exactring.scoring.prediction import encode_rows, require_dataset_hash
+from exactring.scoring.prediction import Model, require_dataset_hash
 from exactring.scoring.saved_model import SavedModel, evaluate_batches, load_model
 from exactring.scoring.validation import VALIDATION_EVENT
 
@@ -120,12 +120,11 @@ def _measure_quality(
     """Use the best labelled rows that are available."""
     job = model.job
     if inputs is not None:
-        batches = encode_rows(
-            source, job, inputs, dialect, with_labels=True, allow_unknown=allow_unknown
-        )
-        return Quality("On the rows given to `report`.", evaluate_batches(model, batches))
-    if evaluation := _find_validation(log, model.entries[-1].step):
-        return Quality("On the rows of `train --validate`, from the event log.", evaluation)
+        with Model(source, saved_model=model) as scorer:
+            evaluation = scorer.evaluate(inputs, dialect=dialect, allow_unknown=allow_unknown)
+        return Quality("On the rows given to `report`.", evaluation)
+    if validation := _find_validation(log, model.entries[-1].step):
+        return Quality("On the rows of `train --validate`, from the event log.", validation)
     if job.synthetic is not None:
         count = job.synthetic.record_count
         extended = msgspec.structs.replace(job.synthetic, record_count=count + SAMPLE_ROW_COUNT)

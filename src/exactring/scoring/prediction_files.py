@@ -1,0 +1,92 @@
+"""The output file of `predict`."""
+
+from collections.abc import Sequence
+from contextlib import ExitStack
+from pathlib import Path
+
+import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+import pyarrow.parquet
+
+from exactring.errors import InputError
+from exactring.ingest.options import Dialect, normalize_name
+from exactring.ingest.tables.chunk import Column
+from exactring.saved_state.outputs import check_output_file, write_output_file
+from exactring.scoring.prediction import Model
+
+PROBABILITY_COLUMN = "probability"
+_FORMULA_PATTERN = r"^[\s]*[=+\-@]"
+_NUMBER_PATTERN = r"^[+-]?[0-9][0-9.,]*$"
+
+
+class Prediction(msgspec.Struct, frozen=True):
+    row_count: int
+    step: int
+    weights_hash: str
+
+
+def write_predictions(
+    model: Model,
+    input_paths: Sequence[Path],
+    output_path: Path,
+    *,
+    key_names: Sequence[str] = (),
+    dialect: Dialect | None = None,
+    allow_unknown: Sequence[str] = (),
+) -> Prediction:
+    """Write the columns key_names and the probabilities, as the suffix of output_path says."""
+    check_output_file(output_path, (".parquet", ".csv"), input_paths)
+    names = [*key_names, PROBABILITY_COLUMN]
+    if len(set(map(normalize_name, names))) < len(names):
+        raise InputError(f"--key would give the output a column twice: {names}")
+    is_csv, row_count = output_path.suffix.lower() == ".csv", 0
+    open_writer = pyarrow.csv.CSVWriter if is_csv else pyarrow.parquet.ParquetWriter
+    metadata = {"step": str(model.step), "weights_hash": model.weights_hash}
+    options = {"copied_names": key_names, "dialect": dialect, "allow_unknown": allow_unknown}
+    with write_output_file(output_path) as file, ExitStack() as stack:
+        schema = None
+        for rows, probabilities in model.score_rows(input_paths, with_labels=False, **options):
+            keys = [_escape_formulas(c) if is_csv else c.cells for c in rows.copied_columns]
+            table = pa.table([*keys, probabilities], names, metadata=metadata)
+            if schema is None:
+                schema = table.schema
+                writer = stack.enter_context(open_writer(file, schema))
+            writer.write_table(_match_types(table, schema, rows.copied_columns))
+            row_count += len(probabilities)
+        if schema is None:
+            types = [*[pa.string()] * len(key_names), pa.float64()]
+            stack.enter_context(
+                open_writer(file, pa.schema(zip(names, types, strict=True), metadata))
+            )
+    return Prediction(row_count, model.step, model.weights_hash)
+
+
+def _escape_formulas(column: Column) -> pa.Array:
+    """Return the cells as text, with an apostrophe before those that a spreadsheet would run."""
+    try:
+        texts = column.cells.cast(pa.string())
+    except pa.ArrowException as error:
+        raise InputError(f"--key {column.spelling} cannot be written as CSV: {error}") from error
+    is_formula = pc.and_not(
+        pc.match_substring_regex(texts, _FORMULA_PATTERN),
+        pc.match_substring_regex(texts, _NUMBER_PATTERN),
+    )
+    return pc.if_else(is_formula, pc.binary_join_element_wise("'", texts, ""), texts)
+
+
+def _match_types(table: pa.Table, schema: pa.Schema, columns: list[Column]) -> pa.Table:
+    """Give the keys the types of the first file, if that changes no value."""
+    if table.schema == schema:
+        return table
+    try:
+        converted = table.cast(schema)
+        if converted.cast(table.schema).equals(table):
+            return converted
+    except pa.ArrowException:
+        pass
+    raise InputError(
+        f"{columns[0].describe_row(0)}: the --key columns have types {table.schema.types[:-1]}, "
+        f"but {schema.types[:-1]} in the first file"
+    )

@@ -1,0 +1,79 @@
+"""Earlier checkpoints, segments, copied keys, and a model that stays in memory."""
+
+import csv
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+
+from exactring import api
+from exactring.errors import InputError
+from exactring.saved_state.bundle import Bundle
+from exactring.scoring.prediction_files import write_predictions
+from tests.support.commands import run_command
+
+
+def test_a_loaded_model_needs_no_files_and_serves_many_threads(bundle, holdout):
+    rows = pq.read_table(holdout).slice(0, 40)
+    expected, model = api.predict(bundle, rows), api.load_model(bundle)
+    shutil.rmtree(bundle)
+    with ThreadPoolExecutor(4) as executor:
+        parts = executor.map(model.predict, (rows.slice(row, 1) for row in range(len(rows))))
+        assert np.array_equal(np.concatenate(list(parts)), expected)
+
+
+def test_an_earlier_step_is_the_same_from_run_bundle_and_export(loan_run, holdout, tmp_path):
+    entry = list(Bundle(loan_run.bundle).read_entries())[4]
+    verification = api.export(loan_run.run_directory, tmp_path / "step-4", step=4)
+    assert (verification.chain_hash, verification.checkpoint_steps[-1]) == (entry.chain_hash, 4)
+    expected = api.evaluate(tmp_path / "step-4", holdout)
+    assert expected.weights_hash == entry.weights_hash
+    for run in (loan_run.run_directory, loan_run.bundle):
+        assert api.evaluate(run, holdout, step=4) == expected
+        with pytest.raises(InputError, match=r"no checkpoint at step 5; it has steps \[.*4, 8"):
+            api.evaluate(run, holdout, step=5)
+    with pytest.raises(InputError, match="export that step from the run"):
+        api.export(loan_run.bundle, tmp_path / "refused", step=4)
+
+
+def test_each_segment_equals_the_evaluation_of_its_rows(bundle, holdout, tmp_path):
+    table = pq.read_table(holdout)
+    channels = pa.array([["web", "branch", None, " web"][row % 4] for row in range(len(table))])
+    table, model = table.append_column("Channel", channels), api.load_model(bundle)
+    segments = api.evaluate(bundle, [table[:1001], table[1001:]], by="channel").segments
+    assert [segment.value for segment in segments] == ["branch", "web", None]
+    rows = table.filter(pc.match_substring(channels, "web"))
+    expected, segment = model.evaluate(rows).metrics, segments[1]
+    assert (segment.row_count, segment.auc) == (1500, expected.auc)
+    assert segment.observed_rate == expected.positive_count / 1500
+    assert segment.predicted_rate == pytest.approx(model.predict(rows).mean())
+    pq.write_table(table, tmp_path / "rows.parquet")
+    output = run_command("evaluate", bundle, tmp_path / "rows.parquet", "--by", "channel").stdout
+    assert f"{segment.predicted_rate:.4f}" in output.splitlines()[-2]
+
+
+def test_keys_are_copied_and_stay_text_in_a_spreadsheet(bundle, holdout, tmp_path):
+    keys, model = ["007", "=1+1", "-12", None, 'a,"b"'], api.load_model(bundle)
+    rows = pq.read_table(holdout).slice(0, len(keys)).append_column("id", pa.array(keys))
+    pq.write_table(rows, path := tmp_path / "rows.parquet")
+    write_predictions(model, [path], tmp_path / "scores.parquet", key_names=["id"])
+    expected = {"id": keys, "probability": model.predict(rows).tolist()}
+    assert pq.read_table(tmp_path / "scores.parquet").to_pydict() == expected
+    run_command("predict", bundle, path, "--key", "id", "--output", tmp_path / "scores.csv")
+    with (tmp_path / "scores.csv").open(newline="") as file:
+        assert [row["id"] for row in csv.DictReader(file)] == ["007", "'=1+1", "-12", "", 'a,"b"']
+
+
+def test_keys_that_another_files_type_would_change_are_refused(bundle, holdout, tmp_path):
+    rows, paths = (
+        pq.read_table(holdout).slice(0, 1),
+        [tmp_path / "a.parquet", tmp_path / "b.parquet"],
+    )
+    for path, key in zip(paths, (7, "007"), strict=True):
+        pq.write_table(rows.append_column("id", pa.array([key])), path)
+    with pytest.raises(InputError, match=r"b\.parquet.*--key columns have types"):
+        write_predictions(api.load_model(bundle), paths, tmp_path / "out.parquet", key_names=["id"])
