@@ -72,10 +72,18 @@ class OrderedPool:
     def _submit_items(
         self, function: Callable[[Item], Result], items: Iterable[Item]
     ) -> Iterator[Future[Result]]:
+        """A sole item runs on the calling thread: two thread switches cost more than one row."""
+        pending_items: list[Item] = []
+        last: Future[Result] = Future()
         try:
-            for item in items:
-                yield self._executor.submit(function, item)
+            for index, item in enumerate(items):
+                pending_items.append(item)
+                while index > 0 and pending_items:
+                    yield self._executor.submit(function, pending_items.pop(0))
+            if not pending_items:
+                return
+            last.set_result(function(pending_items.pop()))
         except Exception as error:
-            failure: Future[Result] = Future()
-            failure.set_exception(error)
-            yield failure
+            yield from (self._executor.submit(function, item) for item in pending_items)
+            last.set_exception(error)
+        yield last
