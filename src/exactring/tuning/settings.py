@@ -54,19 +54,20 @@ def choose_settings(data: DataSummary) -> Settings:
             dropout=Decimal("0.2"),
             column_dropout=Decimal("0.1" if count < 10_000 else "0"),
         )
-    # More records need fewer epochs: 4 for a million, and one from 256 million on.
-    sample_count = max(count, 128 * math.isqrt(count) * math.isqrt(math.isqrt(count)))
+    # More records need fewer epochs: 3 for a million, and one from 85 million on.
+    sample_count = max(count, 96 * math.isqrt(count) * math.isqrt(math.isqrt(count)))
     width = 256 if count < 50_000_000 else 512
     return Settings(
         steps=min(math.ceil(sample_count / batch_size), MAX_STEPS),
         batch_size=batch_size,
         hidden_sizes=(width, width // 2),
-        embedding_size=8,
+        embedding_size=width // 64,
         level_table_width=2,
         learning_rate=Decimal("0.008"),
         weight_decay=Decimal("0.25"),
         dropout=Decimal(0),
         column_dropout=Decimal(0),
+        embedding_rate_factor=Decimal("0.25"),
         backward_sampling=True,
     )
 
