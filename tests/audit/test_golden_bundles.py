@@ -21,6 +21,7 @@ LOANS = GOLDEN / "loans" / "loans.csv"
 CHAIN_HASHES = {
     "loans": "76ab73a9faf6dfabf0d050fe68732956982eb6db81f80aff7054673fb892f0d5",
     "synthetic": "feb99d5eda9562130a4dfed591507986183459f54afe658bc7560d5f1634a922",
+    "version-2": "881a123ea9989e06d4ba0583b56331be0704ebb30eac7cd0214f111814b49dd0",
 }
 PROBABILITIES_HASH = "3c3cade097376460b87ee84f43198756c07a1d6adcaf21b4a08f22588f78ac95"
 
@@ -46,9 +47,10 @@ def test_a_dataset_of_another_format_names_the_option(tmp_path):
 
 
 @pytest.mark.parametrize(("from_step", "verdict"), [(0, "complete"), (25, "partial")])
-def test_the_synthetic_bundle_replays(tmp_path, from_step, verdict):
-    result = replay_bundle(GOLDEN / "synthetic" / "bundle", tmp_path / "run", from_step=from_step)
-    assert (result.verdict, result.chain_hash) == (verdict, CHAIN_HASHES["synthetic"])
+@pytest.mark.parametrize("name", ["synthetic", "version-2"])
+def test_the_synthetic_bundle_replays(tmp_path, name, from_step, verdict):
+    result = replay_bundle(GOLDEN / name / "bundle", tmp_path / "run", from_step=from_step)
+    assert (result.verdict, result.chain_hash) == (verdict, CHAIN_HASHES[name])
     assert result.matched_checkpoints[-1].step == 50
 
 

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from exactring.kernels.backend import list_backend_names
 from tests.faults.disks import read_event_log
 from tests.faults.workloads import Workload
 
@@ -14,6 +15,14 @@ MODEL_5M = Workload(
     numeric_column_count=40,
     cardinalities=(50, 1000, 100_000),
     hidden_sizes=(2048, 1024, 1024),
+)
+VERSION_2 = Workload(
+    numerics_version=2,
+    steps=30,
+    batch_size=1024,
+    numeric_column_count=20,
+    model="level_table_width = 3\ncolumn_dropout = 0.1\ndropout = 0.1",
+    optimizer="learning_rate = 0.02",
 )
 # Large runs share few cores, where a process may wait long for its turn.
 LONG_TIMEOUT = ("--failure-timeout", 30)
@@ -61,8 +70,13 @@ def test_5m_model_has_the_same_ledger_on_every_backend(create_train_run, backend
 
 
 @pytest.mark.slow
-def test_5m_model_is_killed_and_resumed_on_8_3_and_5_workers(create_train_run):
-    run = create_train_run(replace(MODEL_5M, steps=1_000))
+@pytest.mark.parametrize(
+    "workload",
+    [replace(MODEL_5M, steps=1_000), replace(VERSION_2, steps=100_000)],
+    ids=["5m", "version_2"],
+)
+def test_model_is_killed_and_resumed_on_8_3_and_5_workers(create_train_run, workload):
+    run = create_train_run(workload)
     for worker_count in (8, 3):
         run.start(worker_count)
         run.wait_for_progress(worker_count=worker_count)
@@ -71,6 +85,15 @@ def test_5m_model_is_killed_and_resumed_on_8_3_and_5_workers(create_train_run):
     run.wait_for_progress(worker_count=5)
     run.terminate()
     run.check_promises()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("worker_count", "backend"), [(7, "portable"), (8, "avx2"), (64, None)], ids=str
+)
+def test_version_2_has_the_one_worker_ledger(create_train_run, worker_count, backend):
+    environment = {"EXACTRING_KERNEL": backend} if backend in list_backend_names() else {}
+    finish_run(create_train_run(VERSION_2), worker_count, *LONG_TIMEOUT, environment=environment)
 
 
 @pytest.mark.slow

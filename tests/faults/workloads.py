@@ -24,7 +24,9 @@ class Workload:
     numeric_column_count: int = 8
     cardinalities: tuple = (50, 4200)
     hidden_sizes: tuple = (260, 40)
+    model: str = ""  # further lines of these two tables
     optimizer: str = ""
+    numerics_version: int | None = None
     dataset: Path | None = None  # replaces the synthetic source
     exclusions: tuple = ((1000, 2500, 1), (2000, 3000, 7))  # start, stop, from_step
 
@@ -39,10 +41,11 @@ class Workload:
             f"categorical_cardinalities = {list(self.cardinalities)}\n"
         )
         data = f"[data]\npath = '{self.dataset}'\n" if self.dataset else synthetic
+        version = f"numerics_version = {self.numerics_version}\n" if self.numerics_version else ""
         return (
-            f"seed = 7\nsteps = {self.steps}\nglobal_batch_size = {self.batch_size}\n"
+            f"{version}seed = 7\nsteps = {self.steps}\nglobal_batch_size = {self.batch_size}\n"
             f"{data}{exclusions}"
-            f"[model]\nhidden_sizes = {list(self.hidden_sizes)}\n"
+            f"[model]\nhidden_sizes = {list(self.hidden_sizes)}\n{self.model}\n"
             f"[optimizer]\n{self.optimizer}\n"
         )
 

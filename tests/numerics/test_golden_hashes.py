@@ -1,9 +1,10 @@
-"""Long runs whose hashes define numerics version 1. A changed value here is a new format."""
+"""Long runs whose hashes define the numerics versions. A changed value here is a new format."""
 
 import hashlib
 from decimal import Decimal
 
 import pytest
+from msgspec.structs import replace
 
 from exactring.job.spec import OptimizerSpec
 from exactring.kernels.backend import BACKEND_VARIABLE, list_backend_names
@@ -27,7 +28,32 @@ RUNS = {
     "sample_weights": ({"steps": 3000}, 2048),
     "full_length": ({"steps": 40_000, "record_count": 500_009, **ALL_OPTIONS}, 1000),
 }
-QUICK_RUNS = ("plain", "all_options")
+VERSION_2 = {
+    "numerics_version": 2,
+    "level_table_width": 2,
+    "column_dropout": Decimal(0),
+    "optimizer": replace(
+        OPTIMIZER,
+        learning_rate=Decimal("0.01"),
+        backward_sampling=True,
+        embedding_learning_rate=Decimal("0.05"),
+        input_epsilon=Decimal(0),
+    ),
+}
+ALL_VERSION_2_OPTIONS = VERSION_2 | ALL_OPTIONS | {"level_table_width": 3}
+ALL_VERSION_2_OPTIONS |= {
+    "column_dropout": Decimal("0.1"),
+    "optimizer": replace(VERSION_2["optimizer"], input_epsilon=Decimal("0.25")),
+}
+UNSAMPLED = {"optimizer": replace(VERSION_2["optimizer"], backward_sampling=False)}
+RUNS |= {
+    "plain_2": ({"steps": 300, **VERSION_2}, None),
+    "all_options_2": ({"steps": 300, **ALL_VERSION_2_OPTIONS}, 1000),
+    "wide_2": ({"steps": 200, **VERSION_2, **WIDE, "level_table_width": 4}, None),
+    "unsampled_2": ({"steps": 3000, **VERSION_2, **UNSAMPLED}, None),
+    "full_length_2": ({"steps": 40_000, "record_count": 500_009, **ALL_VERSION_2_OPTIONS}, None),
+}
+QUICK_RUNS = ("plain", "all_options", "plain_2", "all_options_2")
 
 # name: (SHA-256 over every step's weights hash, loss and counters; the last weights hash)
 GOLDEN_HASHES = {
@@ -59,6 +85,26 @@ GOLDEN_HASHES = {
         "ea9d8e91a5a1cf936cb2cf006d438ab2c5047651f56ecb97c2d4d1392dadc580",
         "5de27e1b38b8c0414cd928e2c1aa8e35dcb0981ed86feb03527851f7d96d6992",
     ),
+    "plain_2": (
+        "33d1541eeeea6d6526abc2fdf6b8d2f91c94e65bfbed269cca9c6141913e21b5",
+        "5bdafcabef31238004725e0098db5aa66d19ca16d495aec2c6433476414ee9ef",
+    ),
+    "all_options_2": (
+        "04f9506cf696f52c50053b894653a0339fa971105a400437f97fc1578c6c8622",
+        "6a96447410cc7562d86434c106c8609f94400cfc3cd9df5cd80ad5f629b24e19",
+    ),
+    "wide_2": (
+        "da7480bf739da1b68d9ee4ab591b80e40ca4f9857b0801c8f036047ec8c496fa",
+        "63b9e349190e4a97b285e69ad971d5e0cd869abb72c6a07c1ae9279a9cc2288e",
+    ),
+    "unsampled_2": (
+        "617875e3c4bf1786c81f3b5510f0c6f790514c6c4af6edf1af11369b501822bb",
+        "dcae0abc9a9b0d46723bd3e4ffb036f5749236e64fedbbae5a78968dba12ea02",
+    ),
+    "full_length_2": (
+        "4ba39016508d8b899e65c8ecea75e3af70de5e3d1b90166ab1b353d64d112625",
+        "86c2cf2d067d6ef47a5b261a3c2a2535869a1f0d8ed90b0c84eb390100035c1a",
+    ),
 }
 
 
@@ -77,7 +123,7 @@ def compute_run_hashes(name, thread_count):
 def list_cases():
     for name in RUNS:
         marks = [] if name in QUICK_RUNS else [pytest.mark.slow]
-        for thread_count in (1,) if name == "full_length" else (1, 2, 5):
+        for thread_count in (1,) if name.startswith("full_length") else (1, 2, 5):
             yield pytest.param(name, thread_count, marks=marks)
 
 
