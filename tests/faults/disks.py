@@ -57,13 +57,17 @@ def _read_blob(directory, blob):
 def _list_tensors(job):
     """Yield the name, row count, column count and chunk count of each tensor."""
     data, model = job["data"], job["model"]
-    fan_in = 2 * data["numeric_column_count"] + sum(model["embedding_sizes"])
+    numeric_count, table_width = data["numeric_column_count"], model.get("level_table_width")
+    fan_in = (table_width or 2) * numeric_count + sum(model["embedding_sizes"])
     layers = [(f"hidden.{index}", size) for index, size in enumerate(model["hidden_sizes"])]
     for layer, fan_out in [*layers, ("output", 1)]:
         for kind, rows, columns in (("weight", fan_out, fan_in), ("bias", 1, fan_out)):
             height, width = (1, CHUNK_VALUE_COUNT) if rows == 1 else (256, 256)
             yield f"{layer}.{kind}", rows, columns, -(-rows // height) * -(-columns // width)
         fan_in = fan_out
+    if table_width and numeric_count:
+        for kind, columns in (("increments", 33 * table_width), ("offsets", 256)):
+            yield f"levels.{kind}", numeric_count, columns, -(-numeric_count // 256)
     tables = zip(data["categorical_cardinalities"], model["embedding_sizes"], strict=True)
     for index, (rows, columns) in enumerate(tables):
         yield f"embedding.{index}", rows, columns, -(-rows // (CHUNK_VALUE_COUNT // columns))

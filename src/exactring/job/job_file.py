@@ -37,6 +37,7 @@ MIN_LEARNING_RATE = "0.0000001"
 _EMBEDDING_RATE_FACTOR = 16
 _EMBEDDING_RATE_SUM = Fraction(1, 2)
 _FULL_RATE_UNIT_COUNT = 1024
+_FULL_RATE_STEPS, _LOWEST_RATE_STEPS = 1000, 12_000
 # By numerics version.
 DEFAULT_WEIGHT_DECAYS = {1: Decimal("0.0625"), 2: Decimal("0.125")}
 MAX_WEIGHT_DECAYS = {1: "1", 2: "16"}
@@ -210,7 +211,7 @@ def _resolve_model(
 def _resolve_optimizer(job_file: JobFile, version: int, epoch_count: Fraction) -> OptimizerSpec:
     section = job_file.optimizer
     rate, decay = section.learning_rate, section.weight_decay
-    rate = _choose_learning_rate(job_file.model, version) if rate is None else rate
+    rate = _choose_learning_rate(job_file, version) if rate is None else rate
     decay = DEFAULT_WEIGHT_DECAYS[version] if decay is None else decay
     rate = _check_decimal("optimizer.learning_rate", rate, MIN_LEARNING_RATE, "1")
     decay = _check_decimal("optimizer.weight_decay", decay, "0", MAX_WEIGHT_DECAYS[version])
@@ -243,12 +244,13 @@ def _resolve_optimizer(job_file: JobFile, version: int, epoch_count: Fraction) -
     )
 
 
-def _choose_learning_rate(model: ModelSection, version: int) -> Decimal:
-    """Return the default rate. At the rate that suits a small model, a large one loses units."""
+def _choose_learning_rate(job_file: JobFile, version: int) -> Decimal:
+    """Return the default rate. At that of a small, short job, a large or long one loses units."""
     if version == 1:
         return Decimal("0.001")
-    share = min(Fraction(1), Fraction(_FULL_RATE_UNIT_COUNT, sum(model.hidden_sizes)))
-    return _round_rate(Fraction("0.006") * share)
+    size_share = Fraction(_FULL_RATE_UNIT_COUNT, sum(job_file.model.hidden_sizes))
+    length_share = Fraction(_FULL_RATE_STEPS, min(job_file.steps, _LOWEST_RATE_STEPS))
+    return _round_rate(Fraction("0.006") * min(Fraction(1), size_share, length_share))
 
 
 def _round_rate(rate: Fraction) -> Decimal:

@@ -57,13 +57,14 @@ def choose_settings(data: DataSummary) -> Settings:
     # More records need fewer epochs: 3 for a million, and one from 85 million on.
     sample_count = max(count, 96 * math.isqrt(count) * math.isqrt(math.isqrt(count)))
     width = 256 if count < 50_000_000 else 512
+    steps = min(math.ceil(sample_count / batch_size), MAX_STEPS)
     return Settings(
-        steps=min(math.ceil(sample_count / batch_size), MAX_STEPS),
+        steps=steps,
         batch_size=batch_size,
         hidden_sizes=(width, width // 2),
         embedding_size=width // 64,
         level_table_width=2,
-        learning_rate=Decimal("0.008"),
+        learning_rate=Decimal("0.008") / min(2 ** (steps // 4000).bit_length(), 8),
         weight_decay=Decimal("0.25"),
         dropout=Decimal(0),
         column_dropout=Decimal(0),
