@@ -30,6 +30,8 @@ from exactring.ledger.entry import LedgerEntry
 LEAVE_TIMEOUT = 4  # failure timeouts that a worker waits for its save after SIGTERM
 _LEAVE_POLL_INTERVAL_S = 0.02
 BLOCKED_RESTART_TIMEOUT = 60  # failure timeouts; only a new process ends a deadlock
+LOOP_ALARM_INTERVAL = 2  # failure timeouts
+MAX_LOOP_ALARM_COUNT = 3  # in a row. A suspension of any length causes only one.
 
 _logger = logging.getLogger(__name__)
 
@@ -57,14 +59,17 @@ class _WorkerProcess:
         self._exit_requested = asyncio.Event()
         self._heartbeat_due = asyncio.Event()
         self._refusal: str | None = None
+        self._loop_alarm_count = 0
 
     async def run(self) -> int:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self._exit_requested.set)
+        signal.signal(signal.SIGALRM, self._count_loop_alarm)
         connection = maintain_connection(self._resources, self._create_hello, self._open_session)
         # The caller exits the process, so the remaining tasks need no cancellation.
         timers = self._send_heartbeats(), self._health.measure_suspensions()
         tasks = map(asyncio.create_task, (connection, *timers, self._wait_for_exit()))
         done, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
+        signal.setitimer(signal.ITIMER_REAL, 0)
         done.pop().result()
         if self._refusal is not None:
             raise InputError(f"{self._resources.settings.data_directory}: {self._refusal}")
@@ -87,6 +92,8 @@ class _WorkerProcess:
     async def _send_heartbeats(self) -> None:
         resources = self._resources
         while True:
+            self._loop_alarm_count, alarm_s = 0, LOOP_ALARM_INTERVAL * resources.failure_timeout_s
+            signal.setitimer(signal.ITIMER_REAL, alarm_s, alarm_s)
             slept_at_s = time.monotonic()
             with contextlib.suppress(TimeoutError):
                 interval_s = resources.heartbeat_interval_s
@@ -103,6 +110,16 @@ class _WorkerProcess:
                 )
                 os._exit(RESTART_EXIT_CODE)
             self._promise_thread.submit(lambda: read_promise(resources))
+
+    def _count_loop_alarm(self, *_: object) -> None:
+        """The event loop has not run. A signal handler runs even while its thread waits for a lock.
+
+        Thread.start never returns if the new thread has no memory, and it may hold such a lock.
+        """
+        self._loop_alarm_count += 1
+        if self._loop_alarm_count >= MAX_LOOP_ALARM_COUNT:
+            _logger.error("restarting, because the event loop is blocked")
+            os._exit(RESTART_EXIT_CODE)
 
     def _create_hello(self) -> protocol.Hello:
         settings, generation = self._resources.settings, self._training.generation
