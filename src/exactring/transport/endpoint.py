@@ -30,6 +30,10 @@ _REQUEST, _REMOTE_LINK, _LOCAL_LINK, _REOPENED_LINK, _RELAY = range(5)
 _HELLO_FRAME_BYTES = 8 + _HELLO.size  # with its length
 _KEEP_TLS, _DROP_TLS = b"\x00", b"\x01"
 _HANDSHAKE_TIMEOUT_S = 30.0
+# A step's frames are short, so most losses are repaired by a timeout, by default of 200 ms or
+# more. The option exists from Linux 6.15 on (journal/gray-failures.md).
+_TCP_RTO_MIN_US = 45
+_MIN_RETRANSMISSION_TIMEOUT_US = 20_000
 _MAX_ADDRESS_BYTES = 512
 _IDLE_LINK_TIMEOUT_S = 120.0
 _ACCEPT_RETRY_INTERVAL_S = 0.05
@@ -146,6 +150,8 @@ def _configure_socket(stream: socket.socket, timeout_s: float) -> None:
     stream.settimeout(timeout_s)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    with contextlib.suppress(OSError):
+        stream.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, _MIN_RETRANSMISSION_TIMEOUT_US)
 
 
 class Endpoint:
