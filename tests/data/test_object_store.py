@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 import sys
+import time
 from contextlib import ExitStack
 
 import numpy as np
@@ -14,6 +15,9 @@ import pytest
 
 from exactring import api
 from exactring.cli.run_options import parse_size
+from exactring.cluster.control.roster import STALL_LIMIT
+from exactring.cluster.disk.run_directory import read_event_log
+from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S
 from exactring.cluster.worker.page_exchange import assign_shards
 from exactring.errors import InputError
 from exactring.ingest.synthetic_files import write_synthetic_loans
@@ -216,6 +220,21 @@ def test_machines_cache_their_share_and_survive_damage_and_outages(server, direc
         assert damaged_path.read_bytes() == content
         wait_for_progress(url)
         run_command("stop", url)
+        check_ledger(url, directory, tmp_path)
+
+
+@requires_s3
+@pytest.mark.slow
+def test_an_outage_pauses_the_job_blames_nobody_and_allows_a_stop(server, directory, tmp_path):
+    with ExitStack() as stack:
+        url, _, _ = start_cluster(stack, tmp_path, "--cache-size", "1MiB")
+        wait_for_progress(url)
+        server.is_down = True
+        status = wait_for_status(url, lambda status: status.state == "paused")
+        assert "dataset pages" in status.reason and status.samples_per_second == 0
+        time.sleep((STALL_LIMIT + 1) * DEFAULT_FAILURE_TIMEOUT_S)
+        run_command("stop", url)
+        assert b'"quarantined"' not in read_event_log(tmp_path / "coordinator")
         check_ledger(url, directory, tmp_path)
 
 

@@ -33,6 +33,8 @@ def check_speed(
         return
     if requirement.resource == "disk":
         rate = _measure_disk_rate(resources, min(int(minimum * duration_s), _MAX_DISK_BYTES))
+    elif resources.settings.worker_index > 0:  # the machine's workers share its link
+        return
     else:
         rate = _measure_link_rate(resources, addresses[0], duration_s)
     if rate < minimum:
