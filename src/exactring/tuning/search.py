@@ -11,6 +11,7 @@ ReportTrial = Callable[[Settings, Score], None]
 
 _COST_PER_TRIAL = 200 * 10**9  # the mean that trials may cost; about 3 s of one core
 _MAX_WEIGHT_DECAY = Decimal(16)
+_MAX_LEARNING_RATE = Decimal("0.04")
 _MIN_STEPS = 60
 _MIN_GAIN = 0.002  # of the error; smaller gains are mostly noise, and often cost steps
 
@@ -23,7 +24,7 @@ def _scale_weight_decay(factor: str) -> Move:
 
 def _scale_learning_rate(factor: str) -> Move:
     return lambda s: s._replace(
-        learning_rate=min(s.learning_rate * Decimal(factor), Decimal("0.04"))
+        learning_rate=min(s.learning_rate * Decimal(factor), _MAX_LEARNING_RATE)
     )
 
 
@@ -47,11 +48,14 @@ def _add_layer(s: Settings) -> Settings:
 
 def _damp_rare_inputs(s: Settings) -> Settings:
     """Few units, with input weights that follow their gradients' sizes, suit many weak columns."""
+    if s.input_epsilon:
+        return s
     return s._replace(
         hidden_sizes=(64,),
-        input_epsilon=Decimal(1),
-        learning_rate=Decimal("0.04"),
-        weight_decay=Decimal(2),
+        input_epsilon=Decimal("0.25"),
+        learning_rate=_MAX_LEARNING_RATE,
+        weight_decay=s.weight_decay / 4,
+        dropout=Decimal(0),
     )
 
 
