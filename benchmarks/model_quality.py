@@ -55,6 +55,7 @@ def measure_product(
 ) -> dict[str, float]:
     dataset, job, run = (directory / name for name in ("dataset", "job.toml", "run"))
     api.prepare(table[~is_test].reset_index(drop=True), dataset, label=LABEL)
+    time_command("compile")
     init_s = time_command("init", dataset, "--output", job)
     train_s = time_command("train", job, "--run-dir", run, "--threads", options.threads)
     probabilities = api.predict(run, table[is_test].reset_index(drop=True))
@@ -68,7 +69,11 @@ def measure_peer(
     features, labels = table.drop(columns=LABEL), table[LABEL].to_numpy()
     features = features.astype(dict.fromkeys(features.select_dtypes(exclude="number"), "category"))
     rows, start_s = (features[~is_test], labels[~is_test]), time.perf_counter()
-    tuning = lightgbm_peer.tune_parameters(*rows, options.trials, options.threads)
+    if options.peer_tuning:
+        tuning = lightgbm_peer.Tuning(*json.loads(options.peer_tuning))
+    else:
+        tuning = lightgbm_peer.tune_parameters(*rows, options.trials, options.threads)
+        print(f"--peer-tuning '{json.dumps(tuning)}'", file=sys.stderr)
     tuning_s = time.perf_counter() - start_s
     fit = lightgbm_peer.fit_and_score(*rows, features[is_test], tuning, options.threads)
     scores = score_probabilities(labels[is_test], 1 / (1 + np.exp(-fit.logits)))
@@ -84,6 +89,7 @@ def main() -> None:
     )
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--trials", type=int, default=30)
+    parser.add_argument("--peer-tuning", help="as an earlier run printed it; skips the trials")
     parser.add_argument("--only", choices=("exactring", "lightgbm"))
     options = parser.parse_args()
     for name in options.tables:
