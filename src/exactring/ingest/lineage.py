@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from importlib.metadata import version
 from typing import Self
 
+import numpy as np
+
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
 from exactring.ingest.tables.sources import Source
@@ -49,7 +51,7 @@ class LineageRecorder:
         if source.table is not None:
             return {"name": source.name, "row_count": source.table.num_rows}
         digest, byte_count = hashlib.sha256(), 0
-        buffer = memoryview(bytearray(_READ_BYTES))
+        buffer = np.empty(_READ_BYTES, np.uint8).data  # zeroing it would hold the GIL
         try:
             with source.path.open("rb", buffering=0) as file:
                 while not self._is_closed.is_set() and (size := file.readinto(buffer)):

@@ -40,9 +40,13 @@ def find_header(head: bytes, request: ReadRequest, source_name: str) -> Header:
     if request.dialect.column_names is not None:
         return _build_given_header(head, request)
     required = {normalize_name(name) for name in request.required_columns}
+    # This runs on the one reading thread. A separator that is absent only matters to a file of one
+    # column, which the comma reads too, unless the name has one.
+    has_comma = any("," in name for name in required)
+    separators = [item for item in _SEPARATORS if item == "," or has_comma or item.encode() in head]
     candidates = [
         Header(fields, separator, row, line_count)
-        for separator in request.dialect.separator or _SEPARATORS
+        for separator in request.dialect.separator or separators
         for row, (fields, line_count) in enumerate(
             itertools.islice(iterate_records(head, separator), _MAX_TITLE_ROWS + 1)
         )

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import itertools
 import lzma
+import re
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator
@@ -31,6 +32,7 @@ from exactring.ingest.tables.sources import Source
 from exactring.ingest.tables.text import SPACES
 from exactring.job.arrays import Int64Array
 
+_LINE = re.compile(rb"[^\r\n]*(?:\r\n?|\n|\Z)")
 _READ_ERRORS = (OSError, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.error, RuntimeError)
 
 
@@ -43,7 +45,8 @@ def split_csv_source(source: Source, request: ReadRequest) -> Iterator[Callable[
                 return
             header = find_header(head, request, source.name)
             parser = _BlockParser(source, request, header)
-            header_size = sum(map(len, head.splitlines(keepends=True)[: header.line_count]))
+            lines = itertools.islice(_LINE.finditer(head), header.line_count)
+            header_size = max((line.end() for line in lines), default=0)
             start = Block(np.frombuffer(head, np.uint8)[header_size:], header.line_count + 1)
             for block in split_blocks(stream, start, header.separator, source.name):
                 yield functools.partial(parser.parse_block, block)
