@@ -142,3 +142,10 @@ def test_deferred_moves_copy_only_what_a_save_needs(seed):
         assert len({members[rank].machine for rank in present}) == len(present) >= 2
         copy_count = sum(chunk in chunks for chunks in held)
         assert sum(chunk not in held[rank] for rank in present) == max(0, 2 - copy_count)
+
+
+def test_most_racks_of_consecutive_names_hold_no_chunk_alone():
+    groups = np.unique(place_fresh(build_members([1] * 100)), axis=0)
+    assert len(groups) == 100
+    racks = groups // 10
+    assert len(np.unique(racks[(racks == racks[:, :1]).all(axis=1)])) <= 3

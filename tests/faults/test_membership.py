@@ -4,6 +4,7 @@ import signal
 
 import pytest
 
+from exactring.cluster.control.placement import sort_into_holder_order
 from tests.faults.disks import read_event_log
 from tests.faults.processes import PRODUCT
 from tests.faults.workloads import Workload
@@ -19,6 +20,11 @@ LARGE_OPTIONS = ("--save-interval", 0.5)
 def list_events(cluster, name):
     events = read_event_log(cluster.get_directory("coordinator-0"))
     return [event for event in events if event["event"] == name]
+
+
+def list_holder_neighbours(cluster, name):
+    names = sort_into_holder_order(cluster.machines)
+    return names[names.index(name) - 1], names[(names.index(name) + 1) % len(names)]
 
 
 def count_moves(cluster):
@@ -41,7 +47,7 @@ def test_training_and_saves_go_on_while_replicas_are_rebuilt(start_cluster):
     wait_until(lambda: count_moves(cluster) == 1)
     cluster.wait_for_all_machines()
     # These two and machine-1 were the only holders of some chunks before the rebuild.
-    cluster.kill_hosts("machine-0", "machine-2")
+    cluster.kill_hosts(*list_holder_neighbours(cluster, "machine-1"))
     cluster.finish()
     assert_only_memory_was_used(cluster)
 
@@ -55,7 +61,8 @@ def test_a_save_with_a_missing_replica_survives_the_loss_of_another_disk(start_c
     cluster.kill_hosts("machine-0", "machine-2", "machine-3", "machine-4")
     cluster.audit_machines()
     cluster.disarm_failpoint("prefetch.before_report")
-    cluster.start_hosts("machine-0", "machine-3", "machine-4")
+    lost = "machine-1", list_holder_neighbours(cluster, "machine-1")[0]
+    cluster.start_hosts(*(name for name in cluster.machines if name not in lost))
     cluster.finish()
     sources = [event["source"] for event in list_events(cluster, "generation_started")]
     assert "disk" in sources and "initial" not in sources[sources.index("memory") :]

@@ -277,7 +277,7 @@ class Leader:
             recovery.advance_recovery()
         publisher.advance_publication()
         generation = recovery.generation
-        is_quiet = generation.save_count > 0 if generation else recovery.pause_reason is not None
+        is_quiet = generation.save_count > 0 if generation else recovery.is_paused_for_long
         is_final = recovery.is_complete or self._state.failure is not None
         if (published := publisher.published) is None:
             return

@@ -1,13 +1,15 @@
 """Which machines and workers hold which chunks: balanced, and close to where the chunks are.
 
-A chunk's machines are consecutive in name order, so M machines form only M groups, and few
-combinations of failures lose a chunk (journal/sharded-state.md).
+A chunk's machines are consecutive in the order of their names' hashes. M machines then form only M
+groups, so few combinations of failures lose a chunk (journal/sharded-state.md). Machines that fail
+together, such as those of a rack, often have consecutive names, but not consecutive hashes.
 """
 
+import hashlib
 import heapq
 import itertools
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import numpy as np
 
@@ -23,13 +25,20 @@ MIN_HOLDER_COUNT = 2  # a save needs every chunk on two machines
 Scores = dict[int, dict[int, int]]
 
 
+def sort_into_holder_order(names: Iterable[str]) -> list[str]:
+    """Return machine names in the cyclic order in which consecutive ones hold the same chunks."""
+    return sorted(names, key=lambda name: hashlib.sha256(name.encode()).digest())
+
+
 def place_on_machines(
-    layout: Layout, present: Sequence[Collection[int]], replica_count: int
+    layout: Layout, present: Mapping[str, Collection[int]], replica_count: int
 ) -> list[list[int]]:
-    """Return each chunk's machine indices; present[m] are the chunks that machine m has."""
+    """Return each chunk's machines as indices into present, which has each machine's chunks."""
     machine_count, sizes = len(present), layout.chunk_value_counts.tolist()
+    names, indices = sort_into_holder_order(present), {name: i for i, name in enumerate(present)}
+    order = [indices[name] for name in names]
     scores: list[dict[int, int]] = [{} for _ in range(layout.chunk_count)]
-    for machine, chunks in enumerate(present):
+    for machine, chunks in enumerate(present[name] for name in names):
         for offset in range(replica_count if chunks and replica_count < machine_count else 0):
             group = (machine - offset) % machine_count
             for chunk in chunks:
@@ -41,7 +50,7 @@ def place_on_machines(
         first_machines |= _balance_chunks(sizes, kind_scores, range(machine_count))
     first_machines |= {chunk: first_machines[leader] for chunk, leader in followers.items()}
     return [
-        [(first_machines[chunk] + offset) % machine_count for offset in range(replica_count)]
+        [order[(first_machines[chunk] + offset) % machine_count] for offset in range(replica_count)]
         for chunk in range(layout.chunk_count)
     ]
 
@@ -64,10 +73,10 @@ def place_on_workers(
     for rank, member in enumerate(members):
         ranks_by_name.setdefault(member.machine, []).append(rank)
     machines = [_rotate_ranks(ranks, index) for index, ranks in enumerate(ranks_by_name.values())]
-    present = [
-        set(on_disk.get(name, ())).union(*(in_memory[rank] for rank in ranks))
+    present = {
+        name: set(on_disk.get(name, ())).union(*(in_memory[rank] for rank in ranks))
         for name, ranks in ranks_by_name.items()
-    ]
+    }
     groups = place_on_machines(layout, present, options.count_replicas(len(machines), len(members)))
     # An owner that computes saves sending the sums to a holder-only machine and back.
     is_holder_only = [not any(members[rank].computes for rank in ranks) for ranks in machines]

@@ -51,6 +51,11 @@ class Recovery:
         self._are_listings_outdated = False  # a generation may have changed the machines' disks
         self._may_adopt = publisher.latest is not None
 
+    @property
+    def is_paused_for_long(self) -> bool:
+        """Training is paused, and the missing machines are not just restarting one by one."""
+        return self.pause_reason is not None and self._timers.have_machines_stopped_returning
+
     def receive(self, worker: Worker, message: protocol.GenerationMessage) -> None:
         generation = self.generation
         if isinstance(message, GenerationFailed):

@@ -8,7 +8,7 @@ from exactring.cluster.control.roster import Roster
 RESTART_WAIT = 0.1  # for more joiners, or for a killed worker that the others cannot do without
 RECONNECT_WAIT = 0.5  # the same before a term's first generation, or to keep unsaved steps
 MAX_SETTLE_WAIT = 12
-MISSING_CHUNK_WAIT = 2  # before recomputing
+MISSING_CHUNK_WAIT = 2  # before recomputing, or repairing checkpoints during a pause
 FIRST_RETRY_DELAY = 0.01
 
 
@@ -29,6 +29,11 @@ class RecoveryTimers:
         waited = (self._context.now_s - self._idle_since_s) / self._context.timeout_s
         retry_delay = min(1, FIRST_RETRY_DELAY * 2 ** min(self._failed_start_count, 9))
         return self._failed_start_count > 1 and waited < retry_delay
+
+    @property
+    def have_machines_stopped_returning(self) -> bool:
+        quiet_s = self._context.now_s - self._roster.changed_at_s
+        return quiet_s >= MISSING_CHUNK_WAIT * self._context.timeout_s
 
     def is_settled(self, worker_count: int, has_started: bool) -> bool:
         """Return whether to start with worker_count workers instead of waiting for more."""

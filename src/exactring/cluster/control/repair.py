@@ -80,7 +80,7 @@ class Repair:
         deficits = {c: replica_count - n for c, n in enumerate(counts) if 0 < n < replica_count}
         if not deficits:
             return []
-        groups = place_on_machines(layout, present, replica_count)
+        groups = place_on_machines(layout, dict(zip(on_disk, present, strict=True)), replica_count)
         missing: list[list[int]] = [[] for _ in machines]
         for chunk, deficit in deficits.items():
             candidates = [index for index in groups[chunk] if chunk not in present[index]]
