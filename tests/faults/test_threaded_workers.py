@@ -54,7 +54,9 @@ def list_step_failpoints(shape):
     """Return failpoints that each step reaches. The only computing worker receives no sums."""
     names = ["reduce", "update", "sparse"] + ["replicate", "gather"] * (shape != "one-trainer")
     failpoints = [f"ring.{name}@machine-0" for name in names] + ["step.before_commit@machine-0"]
-    holder_names = ["ring.replicate", "ring.update", "ring.summary", "step.before_commit"]
+    # Which computing machines receive a total is up to the placement and the tiling.
+    failpoints.append("ring.replicate@machine-1" if shape == "one-trainer" else "ring.replicate")
+    holder_names = ["ring.update", "ring.summary", "step.before_commit"]
     return failpoints + [f"{name}@machine-1" for name in holder_names]
 
 
