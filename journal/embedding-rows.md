@@ -37,8 +37,8 @@ Fetching was chosen for everything else:
 | Checksummed at each save | 300 MB | 20 MB |
 
 The broadcast stays for three cases. One computing worker needs every row anyway. A slice above 32,768 samples would have to be read whole and
-two steps early. And with four workers on the small-step workload, fetching took 6.7 to 7.7 ms of processor time against 6.0 (busy host), so
-few workers copy small tables.
+two steps early. And with four workers on the small-step workload, fetching took 6.7 to 7.7 ms of processor time against 6.0 (busy host), and with 16
+workers 9.6 and 9.0 ms against 9.0 and 8.3. So small tables are copied if the workers or a step's keys are few.
 
 ## Renumbering
 

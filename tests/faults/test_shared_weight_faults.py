@@ -9,7 +9,10 @@ from tests.faults.workloads import Workload
 
 pytestmark = pytest.mark.slow
 # A high rate changes compute weights in every step, so a stale one changes the ledger.
-WORKLOAD = Workload(optimizer="learning_rate = 0.01")
+# With more than MAX_BROADCAST_KEY_COUNT keys a step, five or six workers fetch their rows.
+WORKLOAD = Workload(
+    batch_size=420, cardinalities=(50,) * 8 + (4200,) * 2, optimizer="learning_rate = 0.01"
+)
 
 
 @pytest.mark.parametrize("action", ["kill", "pause"])

@@ -22,9 +22,10 @@ from exactring.job.layout import Layout
 MAX_PART_COUNT = 3
 # A worker reads the whole slice whose rows it requests, and keeps three slices in memory.
 MAX_FETCHING_SLICE_SIZE = 32_768
-# Up to both of these, keeping copies of the tables costs less than the requests do.
-MAX_COPY_COUNT = 4
+# Copies of small tables cost less than requests do, if the workers or a step's keys are few.
 MAX_COPIED_VALUE_COUNT = 1 << 24
+MAX_COPY_COUNT = 4
+MAX_BROADCAST_KEY_COUNT = 4096
 
 Mask = NDArray[np.bool_]  # one flag per embedding chunk
 
@@ -61,7 +62,11 @@ def choose_row_delivery(plan: RingPlan, layout: Layout) -> RowDelivery:
     thread_counts = [member.thread_count for member in plan.members if member.computes]
     slice_size = layout.global_batch_size * max(thread_counts) // sum(thread_counts)
     value_count = layout.parameter_count - layout.dense_parameter_count
-    max_value_count = MAX_COPIED_VALUE_COUNT if len(thread_counts) <= MAX_COPY_COUNT else 0
+    key_count = layout.global_batch_size * len(layout.embedding_widths)
+    is_broadcast_cheap = (
+        len(thread_counts) <= MAX_COPY_COUNT or key_count <= MAX_BROADCAST_KEY_COUNT
+    )
+    max_value_count = MAX_COPIED_VALUE_COUNT if is_broadcast_cheap else 0
     if (
         value_count > max_value_count
         and len(thread_counts) > 1
