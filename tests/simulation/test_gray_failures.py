@@ -103,6 +103,17 @@ def test_machines_with_stolen_time_are_evicted_together_or_not_at_all(worst_shar
     assert count_events(world, "generation_ended") == min(1, evicted_count)
 
 
+def test_some_stolen_time_on_one_machine_does_not_hide_a_slow_link_of_another():
+    world, sick = create_training_world()
+    usages = {
+        sick: replace(WAITING, transit_s=0.8),
+        max(world.workers): replace(WAITING, suspended_s=0.22),
+    }
+    world.create_heartbeat = lambda name: Heartbeat(0.0, usage=usages.get(name, WAITING))
+    run_until_event(world, "quarantined")
+    assert sick in list_quarantined(world)
+
+
 def test_eviction_ends_when_the_job_needs_the_machine():
     world, sick = create_training_world(min_workers=15)
     report_usage(world, sick, replace(WAITING, suspended_s=0.9), WAITING)

@@ -159,8 +159,9 @@ class StragglerDetector:
             return []
         suspects = _find_slow_processors(usages, computing)
         # A process that does not run also delays its frames, in both directions.
-        if not (suspects or has_transfers) and (suspect := _find_slow_link(usages)):
-            suspects = [suspect]
+        running = _exclude_machines(usages, {suspect.name for suspect in suspects})
+        if not has_transfers and (suspect := _find_slow_link(running)):
+            suspects.append(suspect)
         # No machine costs more time than the others spend waiting.
         waiting = median(usage.waiting for usage in computing)
         return [s._replace(lost_share=min(s.lost_share, waiting, 1.0)) for s in suspects]
@@ -200,6 +201,19 @@ def _find_slow_processors(usages: dict[Worker, Usage], computing: list[Usage]) -
     return list(suspects.values())
 
 
+def _exclude_machines(usages: dict[Worker, Usage], names: set[str]) -> dict[Worker, Usage]:
+    """Return the usages of the other machines, without their transit time from names."""
+    kept = {}
+    for worker, usage in usages.items():
+        if worker.hello.machine.name not in names:
+            by_machine = {m: t for m, t in usage.transit_by_machine.items() if m not in names}
+            excluded = sum(usage.transit_by_machine.values()) - sum(by_machine.values())
+            kept[worker] = usage._replace(
+                transit=usage.transit - excluded, transit_by_machine=by_machine
+            )
+    return kept
+
+
 def _find_slow_link(usages: dict[Worker, Usage]) -> Suspect | None:
     """Find the machine at one end of most of the transit time that workers wait for."""
     incoming: defaultdict[str, list[Usage]] = defaultdict(list)
@@ -208,6 +222,8 @@ def _find_slow_link(usages: dict[Worker, Usage]) -> Suspect | None:
         incoming[worker.hello.machine.name].append(usage)
         for name, transit in usage.transit_by_machine.items():
             outgoing[name].append(transit)
+    if len(incoming) < 3:
+        return None
     name = max(incoming, key=lambda m: sum(u.transit for u in incoming[m]) + sum(outgoing[m]))
     lost_share = max([*(usage.transit for usage in incoming[name]), *outgoing[name]])
     others = [usage for worker, usage in usages.items() if worker.hello.machine.name != name]

@@ -1,0 +1,72 @@
+# Gray failures
+
+## Problem
+
+The released failure detector knew two things: closed or silent connections, and disk operations that hang. With one sick machine:
+
+| Fault | Result |
+|---|---|
+| Training thread blocked, or the dataset blocks on open | No step for 330 s; `running` with a stale rate; `stop` did not return |
+| Runs 10% of the time | 6% of the rate; `slow_machines` empty |
+| No file descriptors, or a port that refuses | Healthy machines quarantined 6 of 6 and 4 of 7 times |
+| Link capped at 40 Mbit/s | Half the goodput; a healthy machine blamed first; the slow one readmitted twice |
+| Disk capped at 5 MiB/s | No publication for 113 s |
+| 3% packet loss | About 10% of the goodput |
+
+The opposite error existed too: on 128 healthy machines, `slow_machines` named 49, because it listed every processor below 75% of the median.
+
+## Hangs
+
+| Option | Verdict |
+|---|---|
+| A deadline for each step, from recent steps | The first step has no history, and takes over 20 s at batch 2,097,152. It does not say who is late. |
+| The process's CPU time | Heartbeats and readers' confirmations use CPU in a blocked process, and one of 1,000 workers on 32 cores gets only 3%. |
+| **The CPU clocks of the threads that train, progress counters, and declared waits** | Chosen. A thread is blocked if it has work, declares no wait, finishes nothing and runs under 1% of the time. |
+
+The deadline from recent steps remains for a thread that spins. When all workers wait, the graph of waits is a cycle, since the
+culprit waits for the step's result. So each worker reports its earliest missing frames, and the suspect is the sender that lacks only later ones.
+That order is a heuristic, so the first stall only starts a new generation.
+
+## Slow machines
+
+These were rejected by reasoning, without a measurement:
+
+- **Busy time against the median.** Rank 0 and the holders work longer by design.
+- **Time per sample.** A slice that has shrunk to an eighth is dominated by fixed costs, so it confirms its own suspicion.
+- **TCP's busy time or round trip.** Delayed acknowledgements and a receiver that computes both look like a slow link.
+- **Evicting on trial and comparing.** Every trial costs two generations.
+
+Chosen: a send time in each frame header (8 bytes), so that a wait splits into "not sent yet" and "in transit", and a timer
+that shows suspensions. The timer is needed because a process that is stopped while it waits sees transit time, and accuses its sender.
+
+The gain of an eviction is computed against the next slowest machine, not the median. Steal time has a continuous tail on
+real virtual machines, and evicting its top one by one would cost a generation each and gain little.
+
+Wrong guess: a blocked thread was first evicted as "runs only 4% of the time", before its own deadline. The machine was right and the
+reason misleading, so blocked workers are left out of that measure.
+
+No false eviction on a host with a load of 200 to 390 on 32 cores, in 70 fault tests; nor with 96 machines on 4 cores (T = 2 s), or with batch
+2,097,152 on 5 machines and 3 cores (T = 1 s), each observed for about 40 s.
+
+## Broken links
+
+The first link timeout aborts everyone, so the leader usually saw one link, and chose an end by name. Tie-breaks (the
+accused end, earlier suspicion) only change which case is wrong. A detour makes the tie harmless: a healthy pair trains on, and a sick machine produces a
+second broken link. Workers also report links that are about to time out, which identifies an isolated machine at the first timeout.
+
+## Packet loss
+
+Four machines in network namespaces on one busy host, 3% of one machine's packets dropped, no eviction allowed; one run each:
+
+| Smallest retransmission timeout | Mean step without loss | With loss | Longest step |
+|---|---|---|---|
+| 200 ms (the kernel's default) | 54 ms | 94 ms | 1,182 ms |
+| **20 ms** | 49 ms | 46 ms | 102 ms |
+| 5 ms | 48 ms | 45 ms | 122 ms |
+
+## Found by the new tests
+
+- A voter in a crash loop stored each commit and died before its publication, so manifests accumulated on its disk. A commit now deletes
+  the lone manifests of the record that it supersedes.
+- Under `ulimit -v`, `Thread.start` never returns if the new thread cannot allocate, and it holds the lock of all executors. The event loop then
+  blocks too, so only a signal handler can end the process.
