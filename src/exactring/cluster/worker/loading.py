@@ -47,7 +47,9 @@ class ChunkLoader:
 
         A chunk that prefetch has needs only its latest changes. This closes prefetch.
         """
-        fetches, streams = self._start.fetches, prefetch.list_streams()
+        # A quarantined holder keeps its connections, but never reaches this generation.
+        fetches, addresses = self._start.fetches, {(m.host, m.port) for m in self._plan.members}
+        streams = [stream for stream in prefetch.list_streams() if stream.address in addresses]
         in_memory = {
             c for fetch in fetches if fetch.source == "memory" for c in fetch.chunk_indices
         }

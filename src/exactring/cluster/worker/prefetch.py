@@ -53,7 +53,7 @@ class ChunkStream:
 
     def __init__(self, layout: Layout, fetch: Fetch) -> None:
         assert fetch.address is not None
-        self._address = fetch.address
+        self.address = fetch.address
         self._decoders = {
             chunk: DeltaDecoder(STATE_BYTES_PER_VALUE * int(layout.chunk_value_counts[chunk]))
             for chunk in fetch.chunk_indices
@@ -71,7 +71,7 @@ class ChunkStream:
                 return 0
             try:
                 if self._connection is None:
-                    connection = open_request_connection(*self._address, resources.tls, timeout_s)
+                    connection = open_request_connection(*self.address, resources.tls, timeout_s)
                     self._connection = connection
                     cancellation.add_callback(connection.close)
                 byte_count = sum(size for _, size in self._run_round(None, list(self._decoders)))
