@@ -1,4 +1,5 @@
 import threading
+from concurrent.futures import wait
 
 import numpy as np
 import pytest
@@ -41,11 +42,16 @@ def test_each_worker_gets_the_shared_table_and_its_own_row(monkeypatch):
             assert np.array_equal(outcome.assignment, [10 * rank, 10])
 
 
-def test_the_summaries_do_not_wait_for_the_differences():
+def test_the_summaries_do_not_wait_for_the_differences_but_leaving_does():
     held_frames = []
 
+    def run_last_step(worker):
+        outcome = worker.run_step(1)
+        worker.ring.wait_for_peers(1)
+        return outcome
+
     def hold_differences(send, header, payload):
-        if header.key.kind == Kind.DENSE_DIFFERENCES:
+        if header.key.kind == Kind.DENSE_DIFFERENCES and header.key.peer == 4:
             held_frames.append((send, header, payload))
         else:
             send(header, payload)
@@ -55,9 +61,9 @@ def test_the_summaries_do_not_wait_for_the_differences():
         cluster.workers[0].ring.review_reports = lambda reports: reviewed.set() or (reports,) * 2
         for worker in cluster.workers:
             intercept_frames(worker, hold_differences)
-        futures = cluster.submit_all(lambda worker: worker.run_step(1))
+        futures = cluster.submit_all(run_last_step)
         assert reviewed.wait(120)
-        assert not all(future.done() for future in futures)
+        assert not wait(futures, timeout=1.0).done
 
         def release_frames():
             while held_frames:
