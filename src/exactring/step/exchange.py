@@ -106,7 +106,7 @@ class Ring:
         self._synchronizer = Synchronizer(context, self._tree)
         self._sparse, self._shared_weights = SparseFlow(context), SharedWeights(context)
         self._ready_sources, self._ready_targets = _pair_holder_only_workers(plan, rank)
-        self.review_reports: Review = share_member_values  # runs on rank 0, on all workers' notes
+        self.review_reports: Review = share_member_values  # runs on rank 0, on all workers' reports
         computing_count = sum(member.computes for member in plan.members)
         self._overlaps_summary = computing_count > _MAX_SERIAL_SUMMARY_WORKER_COUNT
         self._previous_deliveries: tuple[list[int], ...] = ([], [], [])
@@ -116,7 +116,7 @@ class Ring:
             **self._synchronizer.payload_limits,
         }
         self._call_lock = threading.Lock()
-        self._note: Callable[[], Int64Array] = lambda: np.empty(0, np.int64)
+        self._create_report: Callable[[], Int64Array] = lambda: np.empty(0, np.int64)
         self._updated_step: int | None = None
 
     @property
@@ -198,20 +198,20 @@ class Ring:
     def run_step(
         self,
         step: int,
-        note: Callable[[], Int64Array],
+        create_report: Callable[[], Int64Array],
         start_next: Callable[[], None] | None = None,
         next_request: RowRequest | None = None,
     ) -> StepOutcome:
         """Finish the step after trainer.start_slice. The update stays pending in held_state.
 
-        note is called once, on any thread, when this worker's share is done. After that, and
+        create_report is called once, on any thread, when this worker has updated. After that, and
         while the other workers finish, this thread calls start_next, which may use the trainer.
         next_request has the embedding rows of this worker's next slice, if fetches_rows.
         """
         context = self._context
         backward_pass = self._list_backward_tasks() if context.computes else []
         with self._call_lock:
-            context.records, self._note = StepRecords(), note
+            context.records, self._create_report = StepRecords(), create_report
             self._sparse.start_collective(next_request)
             self._dataflow.run(step, self._step_graph, backward_pass, start_next)
         self._previous_deliveries = self._list_delivery_checksums()
@@ -325,7 +325,9 @@ class Ring:
             context.held_state.get_pending_counts(context.reported_chunks).ravel(),
         ]
         return Summary(
-            np.concatenate(sums), self._note(), np.zeros(context.layout.chunk_count, np.int64)
+            np.concatenate(sums),
+            self._create_report(),
+            np.zeros(context.layout.chunk_count, np.int64),
         )
 
     def _verify_checksums(self, step: int, checksums: list[int]) -> None:

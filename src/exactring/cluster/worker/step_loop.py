@@ -189,20 +189,20 @@ class StepLoop:
     def _exchange_step(self, step: int, slice_pass: SlicePass) -> StepOutcome:
         started_at_s = time.monotonic()
 
-        def write_note() -> Int64Array:
+        def create_report() -> Int64Array:
             times_s = (
                 self._ring.busy_seconds,
                 time.monotonic() - started_at_s - self._ring.idle_seconds,
             )
             times_us = [max(0, int((slice_pass.forward_time_s + t) * 1e6)) for t in times_s]
-            note = [*slice_pass.summarize_reads(), *times_us, self._cast_vote()]
-            return np.array(note, np.uint64).view(np.int64)
+            report = [*slice_pass.summarize_reads(), *times_us, self._cast_vote()]
+            return np.array(report, np.uint64).view(np.int64)
 
         def get_next_slice() -> SlicePass:
             return self._slices.get_slice(step + 1, slice_pass.samples.next_cursor)
 
         if not self._computes or step == self._plan.last_step:
-            return self._ring.run_step(step, write_note)
+            return self._ring.run_step(step, create_report)
         next_request = None
         if self._ring.fetches_rows:  # the request leaves with this step's first frames
             next_slice = get_next_slice()
@@ -212,4 +212,4 @@ class StepLoop:
         elif self._runs_ahead:
             self._slices.prefetch_slice(step + 1, slice_pass.samples.next_cursor)
         start_next = (lambda: get_next_slice().start_slice()) if self._runs_ahead else None
-        return self._ring.run_step(step, write_note, start_next, next_request)
+        return self._ring.run_step(step, create_report, start_next, next_request)
