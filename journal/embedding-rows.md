@@ -56,7 +56,9 @@ map back with one lookup. It costs 24 microseconds at 128 samples, and 0.6 ms at
 | 8, as before | 42 | 6 |
 
 A remote frame cost a one-core machine about 0.85 ms, so few frames won; and three members with both arcs are a ring. On 128 one-core machines the
-rows were back after 123 ms and the dense differences after 178 ms, so the added hops were not on the critical path. The other sizes were not timed.
+rows were back after 123 ms and the dense differences after 178 ms, so the added hops were not on the critical path. On 64 machines of 8 workers the two were tied: the
+last worker had its rows at 152 ms and its differences at 151 ms, and spent 7 ms in the row tasks. So any further gain of the dense path needs fewer
+levels here too; groups of 4 would have three between 64 machines instead of four. The other sizes were not timed.
 
 ## Not built
 

@@ -22,6 +22,9 @@ result arrived at 217 ms. The summary waited for the gather only to report the c
 that delivered it, so that checksum now goes into the next summary. A generation that ends without a save needs one more barrier: closing a link drops its queued
 frames, and a result no longer says that they have arrived. Up to four computing workers keep the old order, which finds a bad frame a step earlier.
 
+In a later trace of 64 machines of 8 workers, the last summary was ready at 134 ms, and the last result arrived at 174 ms, just as the last forward pass
+ended. In the old order that round trip would have started at about 168 ms. The old order was not run there.
+
 Slices are now cut up to three steps ahead. The split therefore scales the sample count that was measured, not the current share, which would overshoot.
 
 ## Not built
@@ -44,7 +47,8 @@ versions of the compute weights in every checkpoint and recovery, and a job key.
 
 ## Version 1 against 2dec89c
 
-Median step in ms of three alternating runs of `train` on an idle 32-core host, with equal hashes. It includes the other changes of that day, but not the last one above.
+Median step in ms of three alternating runs of `train` on an idle 32-core host, with equal hashes. It includes the other changes of that day, but not the last one above,
+nor the broadcast of small tables to 16 workers. The small steps are 4 to 13% slower in the median, with overlapping ranges.
 
 | Job | Workers x threads | 2dec89c | After |
 |---|---|---|---|
