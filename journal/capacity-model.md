@@ -53,3 +53,25 @@ Times are in ms, with the measured bandwidth and a latency of 1 ms.
 The share of inactive units cannot be known before training. So traffic stays an upper estimate (40 MB against 7 for dense at
 batch 4,096), and the printed roofline, which uses it, can exceed the measured step: 191 against 182 ms there. The one-host rows
 above were not checked again.
+
+## With sampling, factors and rings
+
+The model now takes its dense traffic from the same function that chooses the factor groups, and scales the backward GEMMs by the
+expected share of kept samples. A hop costs seven mean latencies, because it waits for the slowest machine
+([striped-rings.md](striped-rings.md)). That factor was fitted to the rows below, so they do not validate it. All jobs have numerics version 2. The
+latency is 1 ms, and the bandwidths are assumed: 120, 200 and 270 MB/s for machines of 1, 2 and 8 cores.
+
+| Workload, batch, machines x (workers x threads) | Predicted ms | Measured | Ratio |
+|---|---|---|---|
+| weekly, 65,536, 16 x (1 x 2) | 359 | 450 | 0.80 |
+| dense, 4,096, 16 x (1 x 2) | 253 | 208 | 1.22 |
+| weekly, 16,384, 128 x (1 x 1) | 197 | 218 | 0.90 |
+| weekly, 65,536, 116 x (1 x 1) | 260 | 262 | 0.99 |
+| 5m, 4,096, 116 x (1 x 1) | 135 | 125 | 1.08 |
+| weekly, 65,536, 64 x (8 x 1) | 154 | 155 | 0.99 |
+| weekly, 65,536, 64 x (1 x 8) | 174 | 155 | 1.12 |
+
+With two disturbed machines the third row took 380 to 400 ms, which the model cannot know. Predictions made before any run:
+212 ms for the weekly job on 512 one-core machines, 195 ms on 16 x (8 x 1), 162 ms for the 5m model on 1,000 machines, and 606 ms for dense at batch 65,536 on 16 x (1 x 2).
+
+`--deadline` evaluates this model on 19 machine counts and up to four machine sizes, which takes about 2 s.

@@ -136,3 +136,5 @@ Not built:
 Seven variants ran on that cluster, among them the rings and the old placement. The results were on one machine, whose
 copy failed, and the cluster was released before that was noticed. Only the trace above survived, so group sizes and waves
 were compared on 16 machines only.
+
+Since [striped-rings.md](striped-rings.md), rings are the default again, and this is `--collective direct`.

@@ -34,8 +34,8 @@ _EMBEDDING_UPDATE_S = 25e-9
 _WORKER_STEP_S = 3e-3  # the interpreter's share of a step
 _SENT_BYTE_S = 4e-9  # TLS and sockets, to send one byte and receive one, on one thread a worker
 _LOCAL_SENT_BYTE_S = 0.6e-9
-# A hop ends when its slowest machine has sent and handled its frames.
-_HOP_WAIT_S = 2.5e-3
+# A hop ends when its slowest machine has handled its frames: after this many mean latencies.
+_LATENCIES_PER_HOP = 7
 # A step waits for its slowest machine. This share is added for each doubling of real machines.
 _STRAGGLER_SHARE = 0.1
 
@@ -111,7 +111,7 @@ def estimate_capacity(job: Job, layout: Layout, hardware: Hardware) -> Capacity:
     latency_s = hop_count * hardware.latency_s
     # Transfers overlap only with the GEMMs that follow the forward pass.
     step_s = (other_s + max(gemm_s, forward_s + transfer_s)) * _estimate_slowdown(hardware)
-    step_s += latency_s + (0 if is_one_host else hop_count * _HOP_WAIT_S)
+    step_s += latency_s * _LATENCIES_PER_HOP
     held_share = hardware.copy_count / max(hardware.worker_count, hardware.machine_count)
     archive_bytes = round(held_share * layout.parameter_count * STATE_BYTES_PER_VALUE)
     return Capacity(
