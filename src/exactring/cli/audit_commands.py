@@ -166,6 +166,10 @@ def run_predict(
         list[str] | None,
         Option("--key", metavar="COLUMN", help="Copy this column to the output; repeatable."),
     ] = None,
+    reason_count: Annotated[
+        int,
+        Option("--reasons", metavar="K", min=0, help="Name the K columns that raise risk most."),
+    ] = 0,
     step: options.StepOption = None,
     thread_count: ScoringThreadsOption = None,
     separator: SeparatorOption = None,
@@ -189,6 +193,7 @@ def run_predict(
             inputs,
             output_path,
             key_names=key_names or (),
+            reason_count=reason_count,
             dialect=dialect,
             allow_unknown=allow_unknown or (),
         )

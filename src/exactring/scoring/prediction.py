@@ -1,24 +1,31 @@
 """`evaluate` and `predict`: a saved model applied to raw rows, in bounded memory."""
 
+import functools
 from collections.abc import Iterator, Sequence
 from typing import Any, Self
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 
+from exactring.data.manifest import read_manifest
 from exactring.errors import InputError
 from exactring.ingest.encoding import EncodedRows, InputEncoder
 from exactring.ingest.options import Dialect
 from exactring.ingest.parallel import OrderedPool
+from exactring.ingest.tables.chunk import Column
 from exactring.ingest.tables.sources import Inputs
 from exactring.job.spec import Job
 from exactring.kernels.threads import ThreadPool
-from exactring.numerics.model.inference import compute_logits, compute_probabilities
+from exactring.numerics.model.inference import Predictor, compute_probabilities
 from exactring.resources import count_available_cores
 from exactring.saved_state.sources import Source
+from exactring.scoring.attribution import NO_REASON, Explainer, build_baseline, select_reasons
 from exactring.scoring.metrics import Evaluation, Float64Array, ScoreHistogram
 from exactring.scoring.saved_model import SavedModel, load_model
 from exactring.scoring.segments import SegmentHistograms
+
+PROBABILITY_COLUMN = "probability"
 
 
 def require_dataset_hash(job: Job) -> str:
@@ -42,6 +49,8 @@ class Model:
         self._table_pool = OrderedPool()
         with source.open_preprocessing(self._saved.job) as directory:
             self._encoder = InputEncoder(directory, dataset_hash, self._table_pool)
+            self.preprocessing = read_manifest(directory, dataset_hash).preprocessing
+        self._predictor = Predictor(self._saved.job, self._saved.layout, self._saved.weights)
         self._pool = ThreadPool(thread_count or count_available_cores())
 
     def __enter__(self) -> Self:
@@ -59,6 +68,55 @@ class Model:
             inputs, with_labels=False, dialect=dialect, allow_unknown=allow_unknown
         )
         return np.concatenate([np.empty(0), *(probabilities for _, probabilities in parts)])
+
+    def predict_reasons(
+        self,
+        inputs: Inputs,
+        reason_count: int,
+        *,
+        dialect: Dialect | None = None,
+        allow_unknown: Sequence[str] = (),
+    ) -> pa.Table:
+        """Return the columns probability and reason_1 to reason_K for each row. Thread-safe."""
+        if reason_count < 1:
+            raise InputError(f"reason_count = {reason_count} must be at least 1")
+        parts = self.tabulate_rows(
+            inputs, reason_count, dialect=dialect, allow_unknown=allow_unknown
+        )
+        return pa.concat_tables(
+            [self.describe_output(reason_count).empty_table(), *(table for _, table in parts)]
+        )
+
+    def describe_output(self, reason_count: int) -> pa.Schema:
+        """Return the schema of the tables of tabulate_rows."""
+        feature_count = len(self.preprocessing.list_feature_names())
+        if reason_count > feature_count:
+            raise InputError(
+                f"--reasons {reason_count} exceeds the model's {feature_count} input columns"
+            )
+        reasons = [(f"reason_{index + 1}", pa.string()) for index in range(reason_count)]
+        return pa.schema([(PROBABILITY_COLUMN, pa.float64()), *reasons])
+
+    def tabulate_rows(
+        self, inputs: Inputs, reason_count: int, key_names: Sequence[str] = (), **options: Any
+    ) -> Iterator[tuple[list[Column], pa.Table]]:
+        """Yield the columns key_names, and the table of probabilities and reason_count reasons."""
+        schema = self.describe_output(reason_count)
+        feature_names = self.preprocessing.list_feature_names() if reason_count else []
+        for (batch, columns), probabilities in self.score_rows(
+            inputs, with_labels=False, copied_names=[*key_names, *feature_names], **options
+        ):
+            reasons = []
+            if reason_count:
+                spellings = pa.array([column.spelling for column in columns[len(key_names) :]])
+                attributions = self._explainer.compute_attributions(batch, self._pool)
+                for indices in select_reasons(attributions, reason_count).T:
+                    reasons.append(spellings.take(pa.array(indices, mask=indices == NO_REASON)))
+            yield columns[: len(key_names)], pa.table([probabilities, *reasons], schema=schema)
+
+    @functools.cached_property
+    def _explainer(self) -> Explainer:
+        return Explainer(self._predictor, build_baseline(self.preprocessing))
 
     def evaluate(
         self,
@@ -93,7 +151,6 @@ class Model:
         self, inputs: Inputs, **options: Any
     ) -> Iterator[tuple[EncodedRows, Float64Array]]:
         """Yield the rows with their probabilities. options are those of encode_rows."""
-        job, layout, _, weights = self._saved
         for rows in self._encoder.encode_rows(inputs, **options):
-            logits = compute_logits(job, layout, weights, rows.batch, self._pool)
+            logits = self._predictor.compute_logits(rows.batch, self._pool)
             yield rows, compute_probabilities(logits)

@@ -16,7 +16,6 @@ from exactring.ingest.tables.chunk import Column
 from exactring.saved_state.outputs import check_output_file, write_output_file
 from exactring.scoring.prediction import Model
 
-PROBABILITY_COLUMN = "probability"
 _FORMULA_PATTERN = r"^[\s]*[=+\-@]"
 _NUMBER_PATTERN = r"^[+-]?[0-9][0-9.,]*$"
 
@@ -33,42 +32,49 @@ def write_predictions(
     output_path: Path,
     *,
     key_names: Sequence[str] = (),
+    reason_count: int = 0,
     dialect: Dialect | None = None,
     allow_unknown: Sequence[str] = (),
 ) -> Prediction:
-    """Write the columns key_names and the probabilities, as the suffix of output_path says."""
+    """Write key_names, the probability and reason_count reasons, in the format of the suffix."""
     check_output_file(output_path, (".parquet", ".csv"), input_paths)
-    names = [*key_names, PROBABILITY_COLUMN]
+    score_schema = model.describe_output(reason_count)
+    names = [*key_names, *score_schema.names]
     if len(set(map(normalize_name, names))) < len(names):
         raise InputError(f"--key would give the output a column twice: {names}")
     is_csv, row_count = output_path.suffix.lower() == ".csv", 0
     open_writer = pyarrow.csv.CSVWriter if is_csv else pyarrow.parquet.ParquetWriter
     metadata = {"step": str(model.step), "weights_hash": model.weights_hash}
-    options = {"copied_names": key_names, "dialect": dialect, "allow_unknown": allow_unknown}
+    options = {"dialect": dialect, "allow_unknown": allow_unknown}
     with write_output_file(output_path) as file, ExitStack() as stack:
         schema = None
-        for rows, probabilities in model.score_rows(input_paths, with_labels=False, **options):
-            keys = [_escape_formulas(c) if is_csv else c.cells for c in rows.copied_columns]
-            table = pa.table([*keys, probabilities], names, metadata=metadata)
+        for columns, scores in model.tabulate_rows(input_paths, reason_count, key_names, **options):
+            keys = [_escape_formulas(_cast_key(c)) if is_csv else c.cells for c in columns]
+            probabilities, *reasons = scores.columns
+            reasons = list(map(_escape_formulas, reasons)) if is_csv else reasons
+            table = pa.table([*keys, probabilities, *reasons], names, metadata=metadata)
             if schema is None:
                 schema = table.schema
                 writer = stack.enter_context(open_writer(file, schema))
-            writer.write_table(_match_types(table, schema, rows.copied_columns))
+            writer.write_table(_match_types(table, schema, columns))
             row_count += len(probabilities)
         if schema is None:
-            types = [*[pa.string()] * len(key_names), pa.float64()]
+            types = [*[pa.string()] * len(key_names), *score_schema.types]
             stack.enter_context(
                 open_writer(file, pa.schema(zip(names, types, strict=True), metadata))
             )
     return Prediction(row_count, model.step, model.weights_hash)
 
 
-def _escape_formulas(column: Column) -> pa.Array:
-    """Return the cells as text, with an apostrophe before those that a spreadsheet would run."""
+def _cast_key(column: Column) -> pa.Array:
     try:
-        texts = column.cells.cast(pa.string())
+        return column.cells.cast(pa.string())
     except pa.ArrowException as error:
         raise InputError(f"--key {column.spelling} cannot be written as CSV: {error}") from error
+
+
+def _escape_formulas(texts: pa.Array) -> pa.Array:
+    """Put an apostrophe before the texts that a spreadsheet would run."""
     is_formula = pc.and_not(
         pc.match_substring_regex(texts, _FORMULA_PATTERN),
         pc.match_substring_regex(texts, _NUMBER_PATTERN),
@@ -86,7 +92,8 @@ def _match_types(table: pa.Table, schema: pa.Schema, columns: list[Column]) -> p
             return converted
     except pa.ArrowException:
         pass
+    actual, expected = table.schema.types[: len(columns)], schema.types[: len(columns)]
     raise InputError(
-        f"{columns[0].describe_row(0)}: the --key columns have types {table.schema.types[:-1]}, "
-        f"but {schema.types[:-1]} in the first file"
+        f"{columns[0].describe_row(0)}: the --key columns have types {actual}, "
+        f"but {expected} in the first file"
     )

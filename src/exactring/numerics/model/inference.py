@@ -21,31 +21,51 @@ from exactring.numerics.model.loss import compute_probabilities
 from exactring.numerics.model.network import describe_network, find_block_starts
 from exactring.numerics.model.statistics import get_statistic_count
 
-__all__ = ["compute_logits", "compute_probabilities"]
+__all__ = ["Predictor", "compute_logits", "compute_probabilities"]
+
+
+class Predictor:
+    """The forward pass without dropout. weights must not change while it is used. Thread-safe."""
+
+    def __init__(self, job: Job, layout: Layout, weights: ComputeWeights) -> None:
+        self._layout = layout
+        self._network = describe_network(job, layout, weights, NO_DROPOUT)
+        build_entries(self._network.level_tables)
+
+    def compute_logits(self, batch: Batch, pool: ThreadPool | None) -> Int32Array:
+        """Return one unclipped logit per record at formats.LOGIT_FRACTION.
+
+        Without a pool, only the calling thread computes.
+        """
+        layout, network = self._layout, self._network
+        thread_count = pool.thread_count if pool else 1
+        logits = np.empty(len(batch.levels), np.int32)
+        check_batch_shapes(network, batch, len(logits))
+        starts = find_block_starts(network, len(logits), thread_count).tolist()
+        blocks = list(map(range, starts, starts[1:]))
+        block_rows = round_up(max(map(len, blocks), default=0), TILE_ROWS)
+
+        def run_thread(thread_index: int) -> None:
+            shape = layout.layer_count, block_rows, network.row_stride
+            activations, counts = allocate_arrays(
+                [(shape, np.uint8), ((get_statistic_count(layout),), np.int64)]
+            )
+            for rows in blocks[thread_index::thread_count]:
+                block = slice(rows.start, rows.stop)
+                inputs = batch.levels[block], batch.categories[block], np.uint64(0), rows.start
+                outputs = activations, logits[block], counts
+                if not run_forward_block(NO_THREAD_STATE, network, *inputs, *outputs):
+                    raise build_category_error(network)
+
+        if pool is None or len(blocks) == 1:
+            run_thread(0)
+        else:
+            pool.run_tasks(run_thread, min(thread_count, len(blocks)))
+        return logits
 
 
 def compute_logits(
     job: Job, layout: Layout, weights: ComputeWeights, batch: Batch, pool: ThreadPool
 ) -> Int32Array:
-    """Return one unclipped logit per record at formats.LOGIT_FRACTION, without dropout."""
-    network = describe_network(job, layout, weights, NO_DROPOUT)
-    build_entries(network.level_tables)
-    logits = np.empty(len(batch.levels), np.int32)
-    check_batch_shapes(network, batch, len(logits))
-    starts = find_block_starts(network, len(logits), pool.thread_count).tolist()
-    blocks = list(map(range, starts, starts[1:]))
-
-    def run_thread(thread_index: int) -> None:
-        shape = layout.layer_count, round_up(max(map(len, blocks)), TILE_ROWS), network.row_stride
-        activations, counts = allocate_arrays(
-            [(shape, np.uint8), ((get_statistic_count(layout),), np.int64)]
-        )
-        for rows in blocks[thread_index :: pool.thread_count]:
-            block = slice(rows.start, rows.stop)
-            inputs = batch.levels[block], batch.categories[block], np.uint64(0), rows.start
-            outputs = activations, logits[block], counts
-            if not run_forward_block(NO_THREAD_STATE, network, *inputs, *outputs):
-                raise build_category_error(network)
-
-    pool.run_tasks(run_thread, min(pool.thread_count, len(blocks)))
-    return logits
+    """Return the logits of batch, for weights that may change between calls."""
+    return Predictor(job, layout, weights).compute_logits(batch, pool)

@@ -1,0 +1,149 @@
+"""Shapley values of a row's logit against a baseline row (journal/reason-codes.md).
+
+All arithmetic is on integers, so the values depend only on the weights and the row.
+"""
+
+import hashlib
+import itertools
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from exactring.data.batches import allocate_batch
+from exactring.data.manifest import OTHER_CATEGORY, RESERVED_CATEGORY_COUNT, Preprocessing
+from exactring.job.arrays import Batch, Int64Array
+from exactring.job.layout import INT8_LIMIT
+from exactring.kernels.threads import ThreadPool
+from exactring.numerics.model.inference import Predictor
+
+MAX_EXACT_COLUMN_COUNT = 7  # up to here, all coalitions cost at most twice the sampled ones
+PERMUTATION_PAIR_COUNT = 4
+NO_REASON = -1
+_TASK_CELL_COUNT = 1 << 18  # of the hybrid rows that a thread builds at once
+
+
+class _Coalitions(NamedTuple):
+    """Column c's value is the weighted mean over t of logit[after[t, c]] - logit[before[t, c]]."""
+
+    masks: NDArray[np.bool_]  # by coalition and column: true keeps the row's own value
+    before: Int64Array  # indices into masks, without column c
+    after: Int64Array  # the same coalitions with column c
+    weights: Int64Array  # each column has the same sum
+
+
+class Explainer:
+    """Attributes logits to the numeric and then the categorical columns. Thread-safe.
+
+    baseline has the one row whose values stand in for the columns outside a coalition.
+    """
+
+    def __init__(self, predictor: Predictor, baseline: Batch) -> None:
+        self._predictor, self._baseline = predictor, baseline
+        column_count = baseline.levels.shape[1] + baseline.categories.shape[1]
+        is_exact = column_count <= MAX_EXACT_COLUMN_COUNT
+        self._coalitions = (_list_coalitions if is_exact else _sample_coalitions)(column_count)
+        self.denominator = int(self._coalitions.weights[:, 0].sum())
+
+    def compute_attributions(self, batch: Batch, pool: ThreadPool) -> Int64Array:
+        """Return the values by row and column, in logit units times denominator."""
+        masks, before, after, weights = self._coalitions
+        attributions = np.empty((len(batch.levels), masks.shape[1]), np.int64)
+        task_row_count = max(1, _TASK_CELL_COUNT // masks.size)
+        task_count = -(-len(attributions) // task_row_count)
+
+        def run_task(task_index: int) -> None:
+            rows = slice(task_index * task_row_count, (task_index + 1) * task_row_count)
+            logits = self._score_coalitions(batch, rows, pool if task_count == 1 else None)
+            attributions[rows] = ((logits[:, after] - logits[:, before]) * weights).sum(axis=1)
+
+        pool.run_tasks(run_task, task_count)
+        return attributions
+
+    def _score_coalitions(self, batch: Batch, rows: slice, pool: ThreadPool | None) -> Int64Array:
+        """Return the logits by row and coalition."""
+        all_masks, numeric_count = self._coalitions.masks, batch.levels.shape[1]
+        levels, categories = batch.levels[rows, None], batch.categories[rows, None]
+        baseline, parts = self._baseline, []
+        for masks in np.array_split(all_masks, -(-all_masks.size // _TASK_CELL_COUNT)):
+            hybrids = allocate_batch(len(levels) * len(masks), numeric_count, categories.shape[2])
+            for target, values, mask, default in (
+                (hybrids.levels, levels, masks[:, :numeric_count], baseline.levels),
+                (hybrids.categories, categories, masks[:, numeric_count:], baseline.categories),
+            ):
+                # Unlike np.where, this is vectorized. A difference that wraps around wraps back.
+                target[:] = ((values - default) * mask + default).reshape(target.shape)
+            parts.append(self._predictor.compute_logits(hybrids, pool).reshape(len(levels), -1))
+        return np.concatenate(parts, axis=1, dtype=np.int64)
+
+
+def select_reasons(attributions: Int64Array, reason_count: int) -> Int64Array:
+    """Return each row's columns with the largest positive values, padded with NO_REASON."""
+    columns = np.argsort(-attributions, axis=1, kind="stable")[:, :reason_count]
+    return np.where(np.take_along_axis(attributions, columns, axis=1) > 0, columns, NO_REASON)
+
+
+def build_baseline(preprocessing: Preprocessing) -> Batch:
+    """Return the row with each numeric column's median and each other's most frequent key."""
+    numeric, categorical = preprocessing.numeric_columns, preprocessing.categorical_columns
+    baseline = allocate_batch(1, len(numeric), len(categorical))
+    baseline.levels[0] = [find_median_level(column.levels) for column in numeric]
+    baseline.categories[0] = [
+        RESERVED_CATEGORY_COUNT if item.cardinality > RESERVED_CATEGORY_COUNT else OTHER_CATEGORY
+        for item in categorical
+    ]
+    return baseline
+
+
+def find_median_level(levels: Sequence[int]) -> int:
+    """Estimate which of a column's increasing levels has the median of training.
+
+    A level is the middle of its values' ranks, and 0 is the middle of all ranks. The level nearest
+    to 0 would be wrong for a count that is 60% zero, so the boundary between the two levels around
+    0 is rebuilt from the nearer end of the range.
+    """
+    lower, upper = [x for x in levels if x < 0], [x for x in reversed(levels) if x >= 0]
+    if not lower or not upper or upper[-1] == 0:
+        return min(levels, key=abs)
+    from_below = _find_inner_boundary([*lower, upper[-1]]) if len(lower) <= len(upper) else 0
+    mirrored = [-level for level in (*upper, lower[-1])]
+    from_above = -_find_inner_boundary(mirrored) if len(upper) <= len(lower) else 0
+    return lower[-1] if from_below + from_above > 0 else upper[-1]
+
+
+def _find_inner_boundary(levels: Sequence[int]) -> int:
+    """Return the boundary between the last two levels, if each is the middle of its interval."""
+    boundary = -INT8_LIMIT
+    for level, next_level in itertools.pairwise(levels):
+        boundary = min(2 * level - boundary, next_level)
+    return boundary
+
+
+def _list_coalitions(column_count: int) -> _Coalitions:
+    """Return all coalitions, with the weights of Shapley's formula."""
+    subsets, bits = np.arange(1 << column_count), 1 << np.arange(column_count)
+    masks = subsets[:, None] & bits != 0
+    before = np.stack([subsets[subsets & bit == 0] for bit in bits], axis=1)
+    counts = [math.factorial(n) * math.factorial(column_count - 1 - n) for n in range(column_count)]
+    return _Coalitions(masks, before, before | bits, np.array(counts)[masks.sum(axis=1)[before]])
+
+
+def _sample_coalitions(column_count: int) -> _Coalitions:
+    """Return the prefixes of fixed permutations and of their reverses.
+
+    One such pair is already exact if no more than two columns interact at a time.
+    """
+    forward = np.array([_draw_ranks(pair, column_count) for pair in range(PERMUTATION_PAIR_COUNT)])
+    ranks = np.concatenate([forward, column_count - 1 - forward])
+    masks = ranks[:, None] < np.arange(column_count + 1)[:, None]
+    before = ranks + (column_count + 1) * np.arange(len(ranks))[:, None]
+    return _Coalitions(masks.reshape(-1, column_count), before, before + 1, np.ones_like(before))
+
+
+def _draw_ranks(pair_index: int, column_count: int) -> list[int]:
+    """Return a permutation that, unlike NumPy's, is the same in every library version."""
+    return sorted(
+        range(column_count), key=lambda i: hashlib.sha256(f"{pair_index} {i}".encode()).digest()
+    )
