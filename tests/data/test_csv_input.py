@@ -95,7 +95,7 @@ def test_variant_gives_the_clean_dataset(preparer, name):
         (respell(rate=lambda value: f"{value * 100:.0f} %"), {"percent": "fraction"}),
         (respell_missing("-999.0"), {"missing_values": ["-999"]}),
         (respell_missing("unknown"), {"missing_values": ["RATE=unknown", "grade=unknown"]}),
-        (respell(opened="{:%m/%d/%y}".format), {"date_format": "%m/%d/%y"}),
+        (respell(opened="{:%m/%d/%y}".format), {"date_format": "%m/%d/%y", "earliest_year": 1969}),
         (respell(default=["good", "bad"].__getitem__), {"positive_labels": ["bad"]}),
         (f"{HEADER}\nEUR,%,,,,,\n{BODY}", {"dialect": Dialect(header_rows=2)}),
         (format_csv(COLUMNS, "^"), {"dialect": Dialect(separator="^")}),

@@ -269,5 +269,8 @@ def test_century_is_not_assumed(preparer):
     births = ["01/01/55", "01/01/70"]
     with pytest.raises(InputError, match=r"'01/01/55'.*--earliest-year"):
         prepare_column(preparer, births, date_format="%m/%d/%y")
+    for text in ("01/01/25", "12/31/99"):
+        with pytest.raises(InputError, match="--earliest-year"):
+            prepare_column(preparer, [text], date_format="%m/%d/%y")
     column = prepare_column(preparer, births, date_format="%m/%d/%y", earliest_year=1920)
     assert column.value_range == (-5479, 0)

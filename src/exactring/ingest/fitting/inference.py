@@ -49,6 +49,7 @@ _QUANTITIES = (
     rf"{_NUMBER}(?P<unit>[^\d]{{1,12}})",
     # Before a plain integer, a word makes a code, like "Branch 12".
     r'(?P<unit>[^\d]{1,8})\d+(?:(?:[.,]\d{3})+(?:[.,]\d\d)?|[.,]\d\d)"?',
+    r"-?\d+ (?P<unit>days?),? \+?\d\d?:\d\d:[\d.]+",  # a duration, as pandas and DuckDB print it
 )
 _ANY_PATTERN = "|".join(("true|false", DATE_LIKE_PATTERN, _NUMBER, *_QUANTITIES)).replace(
     "P<unit>", ":"
@@ -116,7 +117,8 @@ class KindProfiles:
         with self._lock:
             for column, unit in zip(columns, units, strict=True):
                 if len(self._units[column]) <= len(_MAGNITUDES):  # more are no units at all
-                    self._units[column][unit.strip(" -").lower()] += 1
+                    # "1 day" and "2 days" have one unit.
+                    self._units[column][re.sub(r"(?<=\w{3})s$", "", unit.strip(" -").lower())] += 1
 
     def _add_counts(self, count_name: str, columns: Int32Array) -> None:
         with self._lock:

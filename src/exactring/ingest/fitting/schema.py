@@ -7,6 +7,7 @@ kind is always that of the whole column, and ordinary input is still read once.
 
 import contextlib
 import itertools
+import re
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
@@ -27,6 +28,8 @@ from exactring.ingest.tables.text import build_text_array, encode_texts, get_tex
 INFERENCE_ROW_COUNT = 1024
 # What reset_index() and its like call a row index. Only distinct integers make it one.
 _ROW_NUMBER_NAMES = "index", "level_0", "row_nr"
+# What DuckDB and Spark call an unnamed column. In a file without a header, all have such names.
+_GENERATED_NAME = re.compile(r"column\d+|_c\d+")
 _MIN_ROW_NUMBER_COUNT = 16
 
 
@@ -126,10 +129,14 @@ class Schema:
         features: dict[str, ColumnKind] = {normalize_name(n): "text" for n in options.categorical}
         for name in map(normalize_name, options.numeric):
             features[name] = "date" if profiles[name].infer_kind(name) == "date" else "number"
+        index_names = _list_row_number_names(self.spellings)
         self._inferred_names = {
             name
             for name, sample in self._samples.items()
-            if name not in features and name not in self.keys and _is_feature(name, sample)
+            if name not in features
+            and name not in self.keys
+            and sample.texts
+            and not (name in index_names and _has_row_numbers(sample))
         }
         features |= {name: profiles[name].infer_kind(name) for name in self._inferred_names}
         if self._stored_kinds is not None:
@@ -173,10 +180,15 @@ class Schema:
         self._assign_kinds()
 
 
-def _is_feature(name: str, sample: _Sample) -> bool:
+def _list_row_number_names(column_names: Collection[str]) -> set[str]:
+    generated = list(filter(_GENERATED_NAME.fullmatch, column_names))
+    is_first_only = len(generated) == 1 and not re.search("[1-9]", generated[0])
+    return {*_ROW_NUMBER_NAMES, *(generated if is_first_only else ())}
+
+
+def _has_row_numbers(sample: _Sample) -> bool:
     is_unique = len(sample.texts) == sample.row_count >= _MIN_ROW_NUMBER_COUNT
-    is_index = name in _ROW_NUMBER_NAMES and is_unique and all(map(str.isdecimal, sample.texts))
-    return bool(sample.texts) and not is_index
+    return is_unique and all(map(str.isdecimal, sample.texts))
 
 
 def _find_first_value(column: Column) -> list[str]:

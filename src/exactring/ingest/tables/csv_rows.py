@@ -13,7 +13,8 @@ from exactring.kernels.jit import compile_kernel
 
 _TOTAL_PATTERN = re.compile(
     r"(.{1,40} )?(sub-?|grand ?)?totals?( \w+)?:?"
-    r"|(sum|summe|gesamt\w*|totaal|totale|trailer|end of \w+|合计|合計|総計|итого):?",
+    r"|(sum|summe|somme|suma|gesamt\w*|totaal|totale|mean|avg"
+    r"|trailer|end of \w+|合计|合計|総計|итого):?",
     re.IGNORECASE,
 )
 _NOTE_PATTERN = re.compile(r"\S+( \S+){3,}|.*\d (rows|records)\b.*|\w[\w ]*: .+")
@@ -116,14 +117,20 @@ def find_footer(block: Block, separator: str, table: pa.Table) -> str | None:
     tail = block.content[-_FOOTER_BYTES:].tobytes().decode(errors="replace")
     *others, last = tail.rstrip(f'\r\n\t "{separator}').splitlines() or [""]
     cells = [cell for text in last.split(separator) if (cell := text.strip('" \t'))]
-    if not cells or table.num_rows < 2 or any(map(_has_word, cells[1:])):
+    words = list(filter(_has_word, cells))
+    if not cells or table.num_rows < 2 or len(words) > 1:
         return None
-    is_note = len(cells) == 1 and table.num_columns > 1 and _NOTE_PATTERN.fullmatch(cells[0])
-    if is_note or _TOTAL_PATTERN.fullmatch(cells[0]):
-        is_repeated = any(cells[0] in line.replace('"', "").split(separator) for line in others)
-        return None if is_repeated else f"starts with {cells[0][:80]!r}"
-    is_sparse = 3 * len(cells) <= 2 * (others[-1].count(separator) + 1 if others else 0)
-    if is_sparse and not _has_word(cells[0]):
+    if words:
+        word = words[0]
+        if any(word in line and word in line.replace('"', "").split(separator) for line in others):
+            return None
+        is_note = len(cells) == 1 and table.num_columns > 1 and _NOTE_PATTERN.fullmatch(word)
+        if word == cells[0] and (is_note or _TOTAL_PATTERN.fullmatch(word)):
+            return f"starts with {word[:80]!r}"
+        may_be_total = not re.search(r"\d", word)  # a caption in any language, but no identifier
+    else:
+        may_be_total = 3 * len(cells) <= 2 * (others[-1].count(separator) + 1 if others else 0)
+    if may_be_total:
         for name, texts in zip(table.column_names, table.columns, strict=True):
             if _ends_with_sum(texts):
                 return f"has the sum of column {name!r}"

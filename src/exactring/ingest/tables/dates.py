@@ -24,8 +24,6 @@ from exactring.ingest.tables.text import (
 )
 
 STRPTIME_EARLIEST_YEAR = 1969
-# Without --earliest-year: a birth in 1955 is as plausible as a maturity in 2055.
-_AMBIGUOUS_YEARS = range(2040, 2069)
 _MONTH_NAMES = (
     *("january", "february", "march", "april", "may", "june", "july", "august"),
     *("september", "october", "november", "december"),
@@ -69,7 +67,7 @@ _OTHER_SPELLINGS = (
     r"\d\d?/\d\d?/\d\d|\d\d[-.]\d\d[-.]\d\d|(?:0[1-9]|1[0-2])\.(?:19|20)\d\d",
     r"(?:0[1-9]|1[0-2])/\d\d|(?:19|20)\d\d(?:_0[1-9]|_1[0-2]|-\d\d-\d\d[ T]\d\d)",
     r"\d\d?[-/. ] ?\d\d?[-/. ] ?(?:19|20)\d\d\.?|(?:19|20)\d\d[-/. _] ?\d\d?[-/. _] ?\d\d?\.?",
-    r"(?:19|20)\d\d(?:-?w\d\d|\d{4}t\d{4,6}z?|\d{4} \d\d:\d\d| ?[年년].*[月日월일])",
+    r"(?:19|20)\d\d(?:-?w\d\d(?:-?[1-7])?|\d{4}t\d{4,6}z?|\d{4} \d\d:\d\d| ?[年년].*[月日월일])",
     rf"(?:{_ANY_DAY}[-/ ]?(?:de )?)?{_MONTH}[-/ ']?\d\d|\d\d-{_MONTH}",
     rf"{_ANY_DAY}[-/ ]?(?:de )?{_ANY_MONTH},?[-/ ]?(?:de )?\d\d(?:\d\d)?",
     rf"{_ANY_MONTH}[- ](?:{_ANY_DAY},? (?:[\d:]+ (?:\S+ )?)?)?(?:19|20)\d\d",
@@ -149,10 +147,10 @@ def _apply_format(text: str, date_format: str, earliest_year: int | None) -> flo
             # strptime lets fields be short, so it would read the amount 200011 as %Y%m%d.
             if text.isdecimal() and moment.strftime(date_format) != spelling:
                 return None
-            if "%y" in date_format and earliest_year is not None:
+            if "%y" in date_format:
+                if earliest_year is None:  # 12/31/99 may be in 1999, 2099 or 9999
+                    return math.nan
                 moment = moment.replace(year=earliest_year + (moment.year - earliest_year) % 100)
-            elif "%y" in date_format and moment.year in _AMBIGUOUS_YEARS:
-                return math.nan
             return _convert_to_seconds(moment)
     return None
 

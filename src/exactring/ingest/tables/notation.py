@@ -150,6 +150,7 @@ class FileNotation(Notation):
         self._finder, self._source_index, self._head = finder, source_index, head
         self._may_group_with_points = separator not in (None, ",")
         self._checked_names: set[tuple[str, ...]] = set()
+        self._grouping: dict[tuple[str, ...], bool] = {}
 
     def find_number_format(self, name: str) -> NumberFormat:
         finder, names = self._finder, self._finder.names["number"]
@@ -162,7 +163,10 @@ class FileNotation(Notation):
         if mark := _get_only(marks):
             # Unless a file needs another separator, 1.234 usually is a fraction.
             return NumberFormat(mark, "" if mark == "." or self._may_group_with_points else ".")
-        return NumberFormat(".", ".," if self._may_group_with_points or "," in marks else ",")
+        if names not in self._grouping:
+            self._grouping[names] = self._search_for_grouping(names)
+        may_group = self._may_group_with_points or "," in marks or self._grouping[names]
+        return NumberFormat(".", ".," if may_group else ",")
 
     def find_date_order(self, name: str) -> str | None:
         finder, stored = self._finder, self._finder.stored.date_orders
@@ -177,6 +181,14 @@ class FileNotation(Notation):
         if order is not None and name in finder.names["date"]:
             finder.record_order(name, order)
         return order
+
+    def _search_for_grouping(self, names: tuple[str, ...]) -> bool:
+        """Return whether a column has both 850 and 1.200: fixed decimals would give 850.000."""
+        head = self._head[:_HEAD_ROW_COUNT]
+        columns = (_join_texts(head, [name]) for name in names)
+        # Without -999 and 999, which may be sentinels.
+        patterns = r"^\D*[1-9]\d{0,2}\.\d\d0\D*$", r"^[^\d-]*[1-8]\d\d\D*$"
+        return any(all(_has_match(texts, item) for item in patterns) for texts in columns)
 
     def _find_evidence(self, kind: str, names: tuple[str, ...]) -> str | None:
         return self._finder.find_evidence(self._source_index, kind, names, self._head)
