@@ -19,6 +19,7 @@ from exactring.job.spec import DataSummary, Job
 LARGE_RECORD_COUNT = 500_000
 
 _MAX_BATCH_SIZE = 65_536
+_LARGE_BLOCK_SIZE = 16  # a single record costs the hash of its whole page, more than its training
 _MAX_WIDE_TABLE_COLUMN_COUNT = 64  # more numeric columns get two inputs each instead of four
 
 
@@ -35,12 +36,13 @@ class Settings(NamedTuple):
     embedding_rate_factor: Decimal = Decimal(1)  # times the default rate
     input_epsilon: Decimal = Decimal(0)
     backward_sampling: bool = False
+    block_size: int = 1
 
 
 def choose_settings(data: DataSummary) -> Settings:
     """Return settings from the size of the data alone. journal/init.md has the experiments."""
     count = data.included_count
-    batch_size = min(16 * math.ceil(math.isqrt(count) / 8), _MAX_BATCH_SIZE)
+    batch_size = 16 * math.ceil(math.isqrt(count) / 8)
     is_narrow = data.numeric_column_count <= _MAX_WIDE_TABLE_COLUMN_COUNT
     if count < LARGE_RECORD_COUNT:
         return Settings(
@@ -56,6 +58,7 @@ def choose_settings(data: DataSummary) -> Settings:
         )
     # More records need fewer epochs: 3 for a million, and one from 85 million on.
     sample_count = max(count, 96 * math.isqrt(count) * math.isqrt(math.isqrt(count)))
+    batch_size = min(4 * batch_size, _MAX_BATCH_SIZE)  # a step has a fixed cost of milliseconds
     width = 256 if count < 50_000_000 else 512
     steps = min(math.ceil(sample_count / batch_size), MAX_STEPS)
     return Settings(
@@ -64,12 +67,13 @@ def choose_settings(data: DataSummary) -> Settings:
         hidden_sizes=(width, width // 2),
         embedding_size=width // 64,
         level_table_width=2,
-        learning_rate=Decimal("0.008") / min(2 ** (steps // 4000).bit_length(), 8),
+        learning_rate=Decimal("0.016") / min(2 ** (steps // 1000).bit_length(), 16),
         weight_decay=Decimal("0.25"),
         dropout=Decimal(0),
         column_dropout=Decimal(0),
         embedding_rate_factor=Decimal("0.25"),
         backward_sampling=True,
+        block_size=_LARGE_BLOCK_SIZE,
     )
 
 
@@ -80,7 +84,7 @@ def build_job(settings: Settings, data: DataSummary) -> Job:
         numerics_version=2,
         steps=settings.steps,
         global_batch_size=settings.batch_size,
-        data=DataSection(),
+        data=DataSection(block_size=settings.block_size),
         model=ModelSection(
             hidden_sizes=settings.hidden_sizes,
             embedding_size=settings.embedding_size,
