@@ -182,13 +182,16 @@ def time_steps(workload: Workload, options: argparse.Namespace) -> dict[str, flo
     warmup_seconds = [time_step() for _ in range(WARMUP_STEP_COUNT)]
     step_count = torch.tensor(max(MIN_STEP_COUNT, int(options.seconds / min(warmup_seconds))))
     dist.broadcast(step_count, 0)
+    start_processor_s = time.process_time()
     step_seconds = [time_step() for _ in range(int(step_count))]
+    processor_s = (time.process_time() - start_processor_s) * dist.get_world_size()
     return {
         "samples_per_second": workload.batch_size / np.mean(step_seconds),
         "median_step_s": np.median(step_seconds),
         "p99_step_s": np.percentile(step_seconds, 99),
         "step_count": len(step_seconds),
         "memory_bytes": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
+        "processor_s_per_step": processor_s / len(step_seconds),
         "active_share": measure_active_share(model, *generate_batches(workload, 4096, 1)),
         "final_loss": np.mean(losses[-max(1, len(losses) // 4) :]),
     }
