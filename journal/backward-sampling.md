@@ -35,6 +35,29 @@ The loss rises about linearly with the threshold, and more slowly with many samp
 the count over 16, up to 3/8. It aims at half of the allowed 0.1%. The last row overfits its rare keys; there sampling
 acts as a regularizer.
 
+## Result
+
+`python -m benchmarks.backward_sampling`, with the final defaults and seeds 1 to 3, which chose nothing. Speed is the ratio of
+processor times on one thread of a busy host, for a network so small that reading and embeddings count.
+
+| Default rate, batch, steps | Log loss, mean (each seed) | Kept | Speed |
+|---|---|---|---|
+| 3%, 100, 10,000 | -0.010% (+0.02, -0.03, -0.02) | 35% | 1.09x |
+| 3%, 4,096, 3,000 | +0.040% (+0.03, +0.02, +0.07) | 18% | 1.96x |
+| 3%, 65,536, 600 | +0.030% (+0.02, +0.04, +0.03) | 12% | 2.51x |
+| 3%, 2,097,152, 60 | **+0.227%** (+0.13, +0.17, +0.38) | 13% | 2.54x |
+| 0.1%, 4,096, 3,000 | +0.012% (0.00, +0.02, +0.02) | 1.6% | 2.62x |
+| 0.1%, 65,536, 600 | +0.064% (+0.05, +0.03, +0.11) | 0.9% | 3.09x |
+| 20%, 4,096, 3,000 | +0.026% (+0.03, +0.03, +0.02) | 60% | 1.22x |
+| 50%, 4,096, 3,000 | +0.013% (0.00, +0.02, +0.02) | 82% | 1.04x |
+| 20%, 512, ten epochs | -3.4% (-3.0, -4.5, -2.7) | 64% | 0.99x |
+| Weights of 1/16 | -0.003% (-0.02, 0.00, +0.01) | 18% | 1.84x |
+| Negatives 12 times as heavy | 0.000% (0.00, +0.01, 0.00) | 73% | 1.14x |
+| Positives 10 times as heavy | -0.010% (-0.02, +0.02, -0.03) | 38% | 1.48x |
+
+The run of 60 steps misses the 0.1%. It is far from converged, and any change moves it: between the thresholds 3/16 and 3/32,
+its seeds moved by -0.57%, +0.27% and +0.05%. At 3/16 the mean was +0.005%.
+
 ## Sample weights
 
 | Option | Verdict |

@@ -74,7 +74,7 @@ class MicroBatch:
             errors, kept_activations = np.empty(len(positions), np.int32), _NO_ACTIVATIONS
             self._batch = rows.batch
         block_starts = find_block_starts(self._network, len(positions), self._pool.thread_count)
-        self._reserve_buffers(np.diff(block_starts).tolist(), is_layered)
+        self._reserve_buffers((block_starts[1:] - block_starts[:-1]).tolist(), is_layered)
         self._embeddings, self.lowest_layer = embeddings, self._layout.layer_count
         self._run = LayerRun(
             positions=positions,

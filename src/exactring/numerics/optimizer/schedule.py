@@ -1,7 +1,6 @@
 """The learning rate and AdamW's bias correction of each step, in integers."""
 
 import math
-from fractions import Fraction
 
 from exactring.job.spec import Job
 
@@ -17,12 +16,14 @@ def compute_learning_rate(job: Job, step: int) -> int:
     if not 1 <= step <= job.steps:
         raise ValueError(f"step = {step} must be between 1 and {job.steps}")
     optimizer = job.optimizer
-    rate = Fraction(optimizer.learning_rate)
+    # Plain integers: every worker runs this in every step, where Fraction is measurably slow.
+    numerator, denominator = optimizer.learning_rate.as_integer_ratio()
     if step <= optimizer.warmup_steps:
-        rate *= Fraction(step, optimizer.warmup_steps)
+        numerator, denominator = numerator * step, denominator * optimizer.warmup_steps
     elif optimizer.decay == "linear":
-        rate *= Fraction(job.steps - step + 1, job.steps - optimizer.warmup_steps)
-    return math.floor(rate * (1 << RATE_FRACTION))
+        numerator *= job.steps - step + 1
+        denominator *= job.steps - optimizer.warmup_steps
+    return (numerator << RATE_FRACTION) // denominator
 
 
 def compute_step_size(learning_rate: int, step: int) -> int:
