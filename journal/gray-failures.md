@@ -70,3 +70,24 @@ Four machines in network namespaces on one busy host, 3% of one machine's packet
   the lone manifests of the record that it supersedes.
 - Under `ulimit -v`, `Thread.start` never returns if the new thread cannot allocate, and it holds the lock of all executors. The event loop then
   blocks too, so only a signal handler can end the process.
+
+## On real machines
+
+Five weekly jobs at once, each on 16 virtual machines of 2 cores (round trip 2 ms, tunnelled traffic, processors that differ by up to 2x),
+with default settings and `--min-workers 14`. One run of each fault, by `python -m benchmarks.gray_failures observe URL --seconds 80` (62 for the last two).
+
+| One machine, from mid-run | Blamed | Training resumed | Mean step before | After | After it was killed | Longest gap between publications |
+|---|---|---|---|---|---|---|
+| None | Nobody | | 417 ms | 413 ms | | 31 s |
+| Runs 10% of the time | 9.2 s | 10.8 s | 381 ms | 475 ms | not measured | 29 s |
+| Link capped at 40 Mbit/s | 14.6 s | 16.1 s | 393 ms | 453 ms | 437 ms | 30 s |
+| Disk capped at 5 MiB/s | 45.7 s | 47.1 s | 393 ms | 467 ms | 465 ms | 31 s |
+| 3% packet loss | Nobody | | 385 ms | 381 ms | | 31 s |
+| Training thread blocked | 16.3 s | 17.5 s | 467 ms | not measured | | 36 s |
+| One link cut (with the 3% loss still on) | Rerouted at 5.6 s | 7.7 s | 369 ms | 362 ms | | 30 s |
+
+Each blame was right, and each evicted machine failed its probations while it was sick. The throttled one returned after it recovered. All ledgers
+equal the fault-free job's (448 to 547 entries). One healthy machine retransmitted 635 of 6.9 million segments with the 20 ms timeout.
+
+The capped disk is found only during a save, and steps did not wait for it meanwhile. Its eviction is a loss between archives, and larger than
+assumed: steps on 15 machines took 11 to 25% longer than on 16, not 7%. The cause of that was not examined.
