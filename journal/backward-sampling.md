@@ -46,6 +46,7 @@ processor times on one thread of a busy host, for a network so small that readin
 | 3%, 4,096, 3,000 | +0.040% (+0.03, +0.02, +0.07) | 18% | 1.96x |
 | 3%, 65,536, 600 | +0.030% (+0.02, +0.04, +0.03) | 12% | 2.51x |
 | 3%, 2,097,152, 60 | **+0.227%** (+0.13, +0.17, +0.38) | 13% | 2.54x |
+| 3%, 2,097,152, 200 | +0.046% (+0.03, +0.04, +0.07) | 12% | 2.63x |
 | 0.1%, 4,096, 3,000 | +0.012% (0.00, +0.02, +0.02) | 1.6% | 2.62x |
 | 0.1%, 65,536, 600 | +0.064% (+0.05, +0.03, +0.11) | 0.9% | 3.09x |
 | 20%, 4,096, 3,000 | +0.026% (+0.03, +0.03, +0.02) | 60% | 1.22x |
@@ -56,7 +57,7 @@ processor times on one thread of a busy host, for a network so small that readin
 | Positives 10 times as heavy | -0.010% (-0.02, +0.02, -0.03) | 38% | 1.48x |
 
 The run of 60 steps misses the 0.1%. It is far from converged, and any change moves it: between the thresholds 3/16 and 3/32,
-its seeds moved by -0.57%, +0.27% and +0.05%. At 3/16 the mean was +0.005%.
+its seeds moved by -0.57%, +0.27% and +0.05%. At 3/16 the mean was +0.005%. The run of 200 steps was added after that miss, with the rule unchanged.
 
 ## Sample weights
 
