@@ -83,7 +83,7 @@ with default settings and `--min-workers 14`. One run of each fault, by `python 
 | Link capped at 40 Mbit/s | 14.6 s | 16.1 s | 393 ms | 453 ms | 437 ms | 30 s |
 | Disk capped at 5 MiB/s | 45.7 s | 47.1 s | 393 ms | 467 ms | 465 ms | 31 s |
 | 3% packet loss | Nobody | | 385 ms | 381 ms | | 31 s |
-| Training thread blocked | 16.3 s | 17.5 s | 467 ms | not measured | | 36 s |
+| Training thread blocked | 16.3 s | 17.5 s | 467 ms (15 machines) | 465 ms (14) | not measured | 36 s |
 | One link cut (with the 3% loss still on) | Rerouted at 5.6 s | 7.7 s | 369 ms | 362 ms | | 30 s |
 
 Each blame was right, and each evicted machine failed its probations while it was sick. The throttled one returned after it recovered. All ledgers
