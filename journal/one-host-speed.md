@@ -39,6 +39,37 @@ whole step should take at batch 100.
 
 It repeats the gradient GEMM, so a cost model decides for each layer. Large batches and single threads with many kept rows send totals.
 
+## Measured
+
+**The three targets are not measured.** The idle hosts that were available were Zen 3, which lacks the peer's bfloat16
+instructions. The Zen 5 host had two or three times as many runnable threads as cores, which slows a threaded peer more than
+the product. What can be compared there is processor time, which for the product sums both holders, saves and TLS. Milliseconds a
+step from `python -m benchmarks.goodput compare dense --layouts 1x1 --peer-layouts 1x1`:
+
+| Batch | Product | Product without sampling | Peer | Peer with sampling | Runs |
+|---|---|---|---|---|---|
+| 100 | 149 to 171 | | 93 to 107 | | 3, alternating |
+| 4,096 | 908 | 1,410 to 2,104 | 2,241 | 1,398 to 1,787 | The median run of 3; ranges of 3 |
+| 65,536, four threads | 8,779 | 19,292 | | | 1, at the same time |
+
+The product had 94 to 98% active units. At batch 65,536 it trained 25,500 samples/s with sampling and 12,500 without: 2.05x, over
+steps in which the model had not yet learned much. At batch 100 it still needs 1.6x the peer's processor time, so it reaches 1x only if it uses
+16 cores that much better than the peer does.
+
+On 16 idle Zen 3 cores (AVX2 kernels, learning rate 0.0002, one run each), with the same kernels without hashes, replica and saves:
+
+| Batch | Product, samples/s | Kernels alone | Active units |
+|---|---|---|---|
+| 100 | 2,226 | 4,774 | 94% |
+| 4,096 | 15,879 | 22,478 | 92% |
+| 65,536 | 23,191 | 23,401 | 98% |
+
+## Small version 1 steps
+
+With four workers at batch 100, a profile of 400 steps shows 3% more processor time on the task threads than the last release, and 45
+frames a step instead of 41; four of the added frames are embedding rows. Unprofiled runs on the overloaded host took 20 ms against 15.
+Computing the learning rate on integers removed about 1%. The rest is open.
+
 ## Threads by default
 
 `train` took one core. It now takes all that its affinity and cgroup allow, but at most one for each millisecond of a step's
