@@ -1,0 +1,123 @@
+"""The latency of one prediction, and the speed and accuracy of reason codes.
+
+    python benchmarks/model_use.py latency DIRECTORY
+    python benchmarks/model_use.py reasons DIRECTORY    # needs torch and captum, the reference
+
+DIRECTORY keeps the data and the trained models for the next call.
+"""
+
+import argparse
+import logging
+import time
+from pathlib import Path
+
+import numpy as np
+import pyarrow.parquet as pq
+
+from exactring import api
+from exactring.data.batches import allocate_batch
+from exactring.ingest.synthetic_files import write_synthetic_loans
+from exactring.job.arrays import Batch
+from exactring.job.spec import SyntheticSpec
+from exactring.kernels.threads import ThreadPool
+from exactring.numerics.model.inference import Predictor
+from exactring.saved_state.sources import open_saved_run
+from exactring.scoring.attribution import Explainer, build_baseline, select_reasons
+from exactring.scoring.saved_model import load_model
+
+THREAD_COUNT = 2
+REASON_COUNT = 4
+WIDE_TABLE = SyntheticSpec(
+    record_count=100_000, categorical_cardinalities=(50, 200, 1000, 5000, 20000, *[50] * 6)
+)
+
+
+def train_model(directory: Path, table: SyntheticSpec, hidden_sizes: list[int], steps: int) -> Path:
+    """Return the run directory, beside which loans.parquet has the rows."""
+    if not (directory / "run").exists():
+        directory.mkdir(parents=True, exist_ok=True)
+        write_synthetic_loans(directory / "loans.parquet", table)
+        api.prepare(directory / "loans.parquet", directory / "dataset", label="default")
+        (directory / "job.toml").write_text(
+            f'steps = {steps}\nglobal_batch_size = 512\ndata.path = "dataset"\n'
+            f"model.hidden_sizes = {hidden_sizes}\n"
+        )
+        api.train(directory / "job.toml", directory / "run", threads=THREAD_COUNT)
+    return directory / "run"
+
+
+def measure_latency(directory: Path) -> None:
+    run = train_model(directory / "large", WIDE_TABLE, [2048, 2048, 2048, 512], 2)
+    table, durations_ms = pq.read_table(run.with_name("loans.parquet")), []
+    with api.load_model(run, threads=THREAD_COUNT) as model:
+        for row in (table.slice(index, 1) for index in range(2000)):
+            started_at_s = time.perf_counter()
+            model.predict(row)
+            durations_ms.append(1e3 * (time.perf_counter() - started_at_s))
+    print(
+        "median {:.2f} ms, 99th percentile {:.2f} ms".format(*np.percentile(durations_ms, [50, 99]))
+    )
+
+
+def compare_with_captum(run: Path, row_count: int) -> None:
+    """Captum enumerates all permutations of few columns, and else samples 1,000."""
+    import torch
+    from captum.attr import ShapleyValues, ShapleyValueSampling
+
+    torch.manual_seed(0)
+    torch.set_num_threads(1)
+    job, layout, _, weights = load_model(open_saved_run(run))
+    predictor, numeric_count = Predictor(job, layout, weights), job.data.numeric_column_count
+    with api.load_model(run) as model:
+        rows = pq.read_table(run.with_name("loans.parquet"))[:row_count]
+        ((encoded, _),) = model.score_rows(rows, with_labels=False)
+        baseline = build_baseline(model.preprocessing)
+
+    def convert_batch(batch: Batch) -> torch.Tensor:
+        return torch.tensor(np.hstack([batch.levels, batch.categories]), dtype=torch.float64)
+
+    def compute_logits(values: torch.Tensor) -> torch.Tensor:
+        batch = allocate_batch(len(values), numeric_count, values.shape[1] - numeric_count)
+        batch.levels[:], batch.categories[:] = np.hsplit(values.numpy(), [numeric_count])
+        return torch.tensor(predictor.compute_logits(batch, None) / 256)
+
+    inputs = convert_batch(encoded.batch), convert_batch(baseline)
+    if (column_count := inputs[0].shape[1]) <= 7:
+        expected = ShapleyValues(compute_logits).attribute(*inputs).numpy()
+    else:
+        expected = ShapleyValueSampling(compute_logits).attribute(*inputs, n_samples=1000).numpy()
+    explainer = Explainer(predictor, baseline)
+    actual = explainer.compute_attributions(encoded.batch, ThreadPool(1))
+    actual_reasons, expected_reasons = (select_reasons(x, REASON_COUNT) for x in (actual, expected))
+    error = np.abs(actual / explainer.denominator / 256 - expected)
+    shared = (actual_reasons[:, :, None] == expected_reasons[:, None]).any(axis=2).mean()
+    print(
+        f"{column_count} columns: error in log odds, mean {error.mean():.2g} and maximum "
+        f"{error.max():.2g}; mean largest value {expected.max(axis=1).mean():.2g}; same first "
+        f"reason {(actual_reasons == expected_reasons)[:, 0].mean():.1%}; shared {shared:.1%}"
+    )
+
+
+def measure_reasons(directory: Path) -> None:
+    narrow_table = SyntheticSpec(
+        record_count=100_000, numeric_column_count=4, categorical_cardinalities=(50, 200)
+    )
+    for name, table in (("narrow", narrow_table), ("wide", WIDE_TABLE)):
+        run = train_model(directory / name, table, [64, 32], 400)
+        compare_with_captum(run, 200)
+        rows = pq.read_table(run.with_name("loans.parquet"))[:20_000]
+        with api.load_model(run, threads=THREAD_COUNT) as model:
+            model.predict_reasons(rows[:1], REASON_COUNT)
+            started_at_s = time.process_time()
+            model.predict_reasons(rows, REASON_COUNT)
+            print(f"  {1e6 * (time.process_time() - started_at_s) / len(rows):.0f} CPU us per row")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("measurement", choices=["latency", "reasons"])
+    parser.add_argument("directory", type=Path)
+    arguments = parser.parse_args()
+    logging.disable(logging.WARNING)
+    is_latency = arguments.measurement == "latency"
+    (measure_latency if is_latency else measure_reasons)(arguments.directory)
