@@ -17,6 +17,7 @@ from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.model_file import write_model_file
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.record import CheckpointId, History
+from exactring.data.stored_lineage import LINEAGE_NAME
 from exactring.errors import InputError
 from exactring.files import create_directory, replace_durably, write_durably
 from exactring.job.layout import Layout
@@ -85,6 +86,8 @@ def _write_bundle(source: ClusterSource, directory: Path) -> None:
     if job.data.dataset_hash is not None:
         source.copy_preprocessing(job, directory / PREPROCESSING_NAME)
         dataset_path = source.read_dataset_path(job.data.dataset_hash)
+    if lineage := source.read_lineage(job):
+        write_durably(directory / LINEAGE_NAME, lineage)
     write_durably(directory / JOB_NAME, _encode_document(job))
     write_durably(directory / LEDGER_NAME, encode_entries(history.entries))
     write_durably(directory / EVENTS_NAME, source.read_events())

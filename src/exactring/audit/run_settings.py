@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 
+from exactring.audit.lineage import collect_lineage
 from exactring.audit.verify import verify_bundle
 from exactring.audit.warm_start import check_warm_start, read_warm_start
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
@@ -50,7 +51,9 @@ def load_run_settings(
         job, paths = load_job_or_bundle(path, dataset)
         if paths.warm_start is not None:
             check_warm_start(job, paths)
-        return RunSettings(job=job, paths=paths, options=options)
+        return RunSettings(
+            job=job, paths=paths, options=options, lineage=collect_lineage(job, paths)
+        )
 
     verify_bundle(path)
     bundle = Bundle(path.resolve())
@@ -65,6 +68,7 @@ def load_run_settings(
         paths=paths,
         options=options,
         expected_ledger=tuple(bundle.read_entries()),
+        lineage=bundle.read_lineage(),
         origin=_find_origin(bundle, from_step),
         replay_id=None
         if replay_from_step is None

@@ -1,6 +1,5 @@
 """Checking a bundle offline, without recomputing any step."""
 
-import hashlib
 from collections import deque
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from exactring.audit.lineage import decode_lineage
 from exactring.audit.signatures import check_signature
 from exactring.checkpoint.model_file import MODEL_FILE_NAME
 from exactring.data.manifest import list_preprocessing_files, read_data_summary, read_manifest
@@ -31,8 +31,8 @@ from exactring.saved_state.weights import (
 )
 
 UNCOVERED_CONTENT_NOTE = (
-    "Exclusion reasons and events are NOT verified: no ledger hash covers them. Only a trusted "
-    "bundle hash or a signature by a known key does."
+    "Exclusion reasons and events are NOT verified, nor is the lineage: no ledger hash covers "
+    "them. Only a trusted bundle hash or a signature by a known key does."
 )
 
 
@@ -79,6 +79,7 @@ def check_contents(bundle: Bundle) -> Verification:
     _check_job(bundle, entries[0])
     _check_weights(bundle, entries, steps)
     require_file(directory / EVENTS_NAME)
+    decode_lineage(bundle.read_lineage(), bundle.job)
     checksums_content, signer = encode_checksums(bundle.checksums), None
     if SIGNER_NAME in bundle.checksums:
         public_key = bundle.read_file(SIGNER_NAME)
@@ -91,7 +92,7 @@ def check_contents(bundle: Bundle) -> Verification:
         job_hash=summary.job_hash,
         dataset_hash=bundle.job.data.dataset_hash,
         model_sha256=bundle.checksums.get(MODEL_FILE_NAME, ""),
-        bundle_hash=hashlib.sha256(checksums_content).hexdigest(),
+        bundle_hash=bundle.compute_hash(),
         checkpoint_steps=steps,
         file_count=len(bundle.checksums) + (2 if signer else 1),
         signer=signer,

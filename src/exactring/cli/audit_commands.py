@@ -1,4 +1,4 @@
-"""The commands that read a saved run: export, verify, replay, evaluate, predict and report."""
+"""The commands that read a saved run: export, verify, replay, evaluate, predict and others."""
 
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -73,6 +73,27 @@ def run_verify(
         print(f"The bundle is {describe_signer(verification.signer, signers)}.")
         if not signers and (expected_hash or "").strip().lower() != verification.bundle_hash:
             print(UNCOVERED_CONTENT_NOTE)
+
+
+def run_rebuild(
+    bundle: BundleArgument,
+    inputs: Annotated[
+        list[Path], Argument(metavar="FILE_OR_DIR...", help="The source files, in any order.")
+    ],
+    output_directory: Annotated[
+        Path, Option("--output", metavar="DATASET", help="The directory to create.")
+    ],
+    worker_count: Annotated[
+        int | None, Option("--workers", metavar="N", help="Threads; default: up to 16.")
+    ] = None,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Prepare a bundle's dataset again from its source files, with the recorded options."""
+    from exactring.audit.rebuild import rebuild_dataset
+
+    result = rebuild_dataset(bundle, inputs, output_directory, worker_count)
+    summary = {"record_count": result.manifest.record_count, "dataset_hash": result.dataset_hash}
+    print_result(summary, as_json)
 
 
 def run_replay(
@@ -252,6 +273,7 @@ def run_export_float(
 COMMANDS = {
     "export": run_export,
     "verify": run_verify,
+    "rebuild": run_rebuild,
     "replay": run_replay,
     "evaluate": run_evaluate,
     "predict": run_predict,

@@ -3,7 +3,9 @@
 It uses http.client because importing httpx would take half of the time that `status` may.
 """
 
+import heapq
 import http.client
+import logging
 import os
 import queue
 import threading
@@ -28,6 +30,11 @@ FAILOVER_TIMEOUT_S = 15.0  # how long a request is repeated while the head is un
 RETRY_INTERVAL_S = 0.1
 
 Body = TypeVar("Body")
+_logger = logging.getLogger(__name__)
+
+
+class _TimedEvent(msgspec.Struct):
+    time: float
 
 
 class UnavailableError(ExactringError):
@@ -63,8 +70,14 @@ class CoordinatorClient:
             raise InputError(f"the server is not an exactring coordinator: {error}") from error
 
     def read_events(self) -> bytes:
-        """Return the leader's event log as JSON Lines."""
-        return self._request_with_retries("GET", "/v1/events")
+        """Return the event logs of the leader and of all urls, merged by time, as JSON Lines."""
+        logs = [self._request_with_retries("GET", "/v1/events")]
+        for url in self.urls:
+            try:
+                logs.append(self._request(url, "GET", "/v1/own-events"))
+            except UnavailableError as error:
+                _logger.warning(f"the events of one coordinator are left out: {error}")
+        return merge_event_logs(logs)
 
     def read_preprocessing_file(self, file_hash: str) -> bytes:
         """Return the dataset's manifest or vocabulary whose SHA-256 is file_hash."""
@@ -73,6 +86,10 @@ class CoordinatorClient:
     def read_notation(self, dataset_hash: str) -> bytes:
         """Return the dataset's notation.json, or no bytes if it has none."""
         return self._request_with_retries("GET", f"/v1/notation/{dataset_hash}")
+
+    def read_lineage(self, settings_hash: str) -> bytes:
+        """Return the lineage of the job with that hash_job_settings, or no bytes if it has none."""
+        return self._request_with_retries("GET", f"/v1/lineage/{settings_hash}")
 
     def read_dataset_path(self, dataset_hash: str) -> str | None:
         """Return where the coordinator last found the dataset."""
@@ -157,6 +174,19 @@ class CoordinatorClient:
             return content
         error_type = UnavailableError if response.status >= 500 else InputError
         raise error_type(f"{url}{path}: {content[:1000].decode(errors='replace').strip()}")
+
+
+def merge_event_logs(logs: Sequence[bytes]) -> bytes:
+    """Return each distinct line once. Each log keeps its order, even if its clock was set back."""
+
+    def decode_time(line: bytes) -> float:
+        try:
+            return msgspec.json.decode(line, type=_TimedEvent).time
+        except DECODE_ERRORS:
+            return 0.0  # a torn line stays after its predecessor
+
+    lines = heapq.merge(*(log.splitlines(keepends=True) for log in logs), key=decode_time)
+    return b"".join(dict.fromkeys(lines))
 
 
 def _decode_json(content: bytes, body_type: type[Body]) -> Body:

@@ -15,6 +15,7 @@ from exactring.cluster.control.quorum import count_required_readers
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.preprocessing_files import (
     find_dataset_path,
+    find_lineage,
     find_notation,
     find_preprocessing_file,
 )
@@ -120,6 +121,9 @@ class DirectoryReader:
 
     def read_notation(self, dataset_hash: str) -> bytes:
         return find_notation(self._coordinator_directory, dataset_hash)
+
+    def read_lineage(self, settings_hash: str) -> bytes:
+        return find_lineage(self._coordinator_directory, settings_hash)
 
     def read_dataset_path(self, dataset_hash: str) -> str | None:
         content = find_dataset_path(self._coordinator_directory, dataset_hash)

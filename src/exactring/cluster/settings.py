@@ -54,6 +54,7 @@ class RunSettings:
     origin: Origin | None = None  # requires expected_ledger to reach origin.step
     expected_machines: tuple[str, ...] = ()  # `train` knows them, so start-up need not guess
     replay_id: str | None = None  # keeps a replay from adopting the run that it should check
+    lineage: bytes = b""  # opaque: the coordinator stores it for `export`
 
     def hash_settings(self) -> str:
         """Return what a coordinator without a history recognizes its run's directories by."""

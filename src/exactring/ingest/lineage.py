@@ -3,19 +3,21 @@
 import dataclasses
 import hashlib
 import json
+import os
 import threading
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from importlib.metadata import version
 from typing import Self
 
+import msgspec
 import numpy as np
 
+from exactring.data.stored_lineage import DatasetLineage, SourceRecord
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
 from exactring.ingest.tables.sources import Source
 
-LINEAGE_NAME = "lineage.json"
 _HASH_THREAD_COUNT = 2
 _READ_BYTES = 8 << 20
 
@@ -26,7 +28,7 @@ class LineageRecorder:
     def __init__(self, sources: Sequence[Source]) -> None:
         self._is_closed = threading.Event()
         self._executor = ThreadPoolExecutor(_HASH_THREAD_COUNT, "lineage")
-        self._descriptions = self._executor.map(self._describe_source, sources)
+        self._records = [self._executor.submit(self._describe_source, item) for item in sources]
 
     def __enter__(self) -> Self:
         return self
@@ -35,21 +37,25 @@ class LineageRecorder:
         self._is_closed.set()
         self._executor.shutdown(cancel_futures=True)
 
+    def list_records(self) -> list[SourceRecord]:
+        """Wait for the hashes, and return one record for each source."""
+        return [future.result() for future in self._records]
+
     def encode_lineage(self, dataset_hash: str, options: PrepareOptions, dialect: Dialect) -> bytes:
         """Wait for the hashes, and return the content of LINEAGE_NAME."""
         filters = list(map(_describe_filter, options.excluded_filters))
-        lineage = {
-            "dataset_hash": dataset_hash,
-            "exactring_version": version("exactring"),
-            "sources": list(self._descriptions),
-            "options": vars(options) | {"excluded_filters": filters},
-            "dialect": dataclasses.asdict(dialect),
-        }
-        return f"{json.dumps(lineage, indent=2, default=str)}\n".encode()
+        lineage = DatasetLineage(
+            dataset_hash=dataset_hash,
+            exactring_version=version("exactring"),
+            sources=self.list_records(),
+            options=vars(options) | {"excluded_filters": filters},
+            dialect=dataclasses.asdict(dialect),
+        )
+        return f"{json.dumps(msgspec.to_builtins(lineage, enc_hook=str), indent=2)}\n".encode()
 
-    def _describe_source(self, source: Source) -> dict[str, object]:
+    def _describe_source(self, source: Source) -> SourceRecord:
         if source.table is not None:
-            return {"name": source.name, "row_count": source.table.num_rows}
+            return SourceRecord(name=source.name, row_count=source.table.num_rows)
         digest, byte_count = hashlib.sha256(), 0
         buffer = np.empty(_READ_BYTES, np.uint8).data  # zeroing it would hold the GIL
         try:
@@ -59,8 +65,8 @@ class LineageRecorder:
                     byte_count += size
         except OSError as error:
             raise InputError(f"cannot read {source.name}: {error}") from error
-        name = str(source.path.absolute())
-        return {"name": name, "byte_count": byte_count, "sha256": digest.hexdigest()}
+        name = os.fsencode(str(source.path.absolute())).decode(errors="backslashreplace")
+        return SourceRecord(name=name, byte_count=byte_count, sha256=digest.hexdigest())
 
 
 def _describe_filter(column_filter: ColumnFilter) -> dict[str, object]:

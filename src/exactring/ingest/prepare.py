@@ -18,6 +18,7 @@ from exactring.data.manifest import (
     encode_manifest,
     hash_manifest,
 )
+from exactring.data.stored_lineage import LINEAGE_NAME
 from exactring.data.stored_notation import NOTATION_NAME, encode_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
@@ -31,7 +32,7 @@ from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.reuse import StoredFeatures
 from exactring.ingest.fitting.schema import Schema
 from exactring.ingest.fitting.writer import DatasetWriter
-from exactring.ingest.lineage import LINEAGE_NAME, LineageRecorder
+from exactring.ingest.lineage import LineageRecorder
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import CellError

@@ -11,6 +11,7 @@ import msgspec
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.record import CheckpointId, Failure, Hash, Natural
 from exactring.cluster.status import State, Status
+from exactring.data.stored_lineage import LINEAGE_NAME
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError
 from exactring.job.job_file import JobFile, resolve_job
@@ -24,6 +25,7 @@ from exactring.ledger.entry import (
 from exactring.saved_state.checksums import (
     CHECKSUMS_NAME,
     check_checksum,
+    encode_checksums,
     read_checksums,
     read_limited_file,
     require_file,
@@ -148,6 +150,14 @@ class Bundle:
         if manifest is None:
             raise MismatchError(f"the checkpoint manifest of step {step} is missing or altered")
         return manifest
+
+    def compute_hash(self) -> str:
+        """Return the bundle hash: the SHA-256 of CHECKSUMS_NAME."""
+        return hashlib.sha256(encode_checksums(self.checksums)).hexdigest()
+
+    def read_lineage(self) -> bytes:
+        """Return the content of LINEAGE_NAME, or no bytes if the bundle has none."""
+        return self.read_file(LINEAGE_NAME) if LINEAGE_NAME in self.checksums else b""
 
     def read_file(self, name: str) -> bytes:
         path = self.directory / name

@@ -19,7 +19,7 @@ from exactring.errors import InputError, MismatchError
 from exactring.files import create_directory, write_durably
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import Layout
-from exactring.job.spec import Job
+from exactring.job.spec import Job, hash_job_settings
 from exactring.ledger.entry import LedgerEntry
 from exactring.object_store import parse_path
 from exactring.saved_state.bundle import EVENTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
@@ -57,6 +57,9 @@ class BundleSource:
     def read_events(self) -> bytes:
         return self.bundle.read_file(EVENTS_NAME)
 
+    def read_lineage(self, job: Job) -> bytes:
+        return self.bundle.read_lineage()
+
     def read_snapshot(self, consume: Callable[[Snapshot], Result]) -> Result:
         entries = list(self.bundle.read_entries())[: self.step + 1]
         layout = Layout(self.bundle.job)
@@ -88,6 +91,9 @@ class ClusterSource:
 
     def read_events(self) -> bytes:
         return self._reader.read_events()
+
+    def read_lineage(self, job: Job) -> bytes:
+        return self._reader.read_lineage(hash_job_settings(job))
 
     def read_snapshot(self, consume: Callable[[Snapshot], Result]) -> Result:
         """Call consume, again with a later step if the save disappears while it reads."""

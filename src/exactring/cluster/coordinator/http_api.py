@@ -20,6 +20,7 @@ from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.disk.preprocessing_files import (
     find_dataset_path,
+    find_lineage,
     find_notation,
     find_preprocessing_file,
 )
@@ -70,6 +71,8 @@ class HttpApi:
                 web.get("/v1/preprocessing/{hash:[0-9a-f]{64}}", self._get_preprocessing_file),
                 web.get("/v1/dataset-path/{hash:[0-9a-f]{64}}", self._get_dataset_path),
                 web.get("/v1/notation/{hash:[0-9a-f]{64}}", self._get_notation),
+                web.get("/v1/lineage/{hash:[0-9a-f]{64}}", self._get_lineage),
+                web.get("/v1/own-events", self._get_own_events),
                 web.post("/v1/stop", route(self._post_stop)),
                 web.post("/v1/retire", route(_post_retire)),
                 web.get(WORKER_PATH, self._serve_worker),
@@ -109,7 +112,10 @@ class HttpApi:
         body = metrics.format_metrics(status, self._event_log.event_counts)
         return web.Response(body=body, headers={hdrs.CONTENT_TYPE: metrics.CONTENT_TYPE})
 
-    async def _get_events(self, _request: web.Request, _driver: LeaderDriver) -> web.Response:
+    async def _get_events(self, request: web.Request, _driver: LeaderDriver) -> web.Response:
+        return await self._get_own_events(request)
+
+    async def _get_own_events(self, _: web.Request) -> web.Response:
         return web.Response(body=await self._event_log.read_lines(), content_type=JSON_LINES_TYPE)
 
     async def _get_preprocessing_file(self, request: web.Request) -> web.Response:
@@ -128,6 +134,10 @@ class HttpApi:
     async def _get_notation(self, request: web.Request) -> web.Response:
         directory, dataset_hash = self._settings.run_directory, request.match_info["hash"]
         return web.Response(body=await asyncio.to_thread(find_notation, directory, dataset_hash))
+
+    async def _get_lineage(self, request: web.Request) -> web.Response:
+        directory, settings_hash = self._settings.run_directory, request.match_info["hash"]
+        return web.Response(body=await asyncio.to_thread(find_lineage, directory, settings_hash))
 
     async def _post_stop(self, _: web.Request, driver: LeaderDriver) -> web.Response:
         record_count = driver.record_count

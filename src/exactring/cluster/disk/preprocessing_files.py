@@ -11,11 +11,13 @@ from exactring.cluster.settings import RunSettings
 from exactring.data.manifest import list_preprocessing_files, read_manifest, read_verified_file
 from exactring.data.stored_notation import encode_notation, read_notation
 from exactring.files import create_directory, write_durably
+from exactring.job.spec import hash_job_settings
 
 PREPROCESSING_DIRECTORY = "preprocessing"
 
 
 def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
+    _store_lineage(run, run_directory)
     dataset = run.paths.dataset
     if dataset is None:
         return
@@ -34,6 +36,20 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
     write_durably(hint_path, os.fsencode(str(dataset.absolute())))
 
 
+def _store_lineage(run: RunSettings, run_directory: Path) -> None:
+    """The first start's lineage stays: a later one may read a copy of the dataset without it."""
+    settings_hash = hash_job_settings(run.job)
+    if run.lineage and not find_lineage(run_directory, settings_hash):
+        directory = run_directory / PREPROCESSING_DIRECTORY
+        create_directory(directory)
+        write_durably(directory / f"{settings_hash}.lineage", run.lineage)
+
+
+def find_lineage(run_directory: Path, settings_hash: str) -> bytes:
+    """Return the lineage of the job with that hash_job_settings; empty if there is none."""
+    return _read_optional_file(run_directory, f"{settings_hash}.lineage")
+
+
 def find_dataset_path(run_directory: Path, dataset_hash: str) -> bytes:
     """Return where the dataset was at the last start, as a hint for a replay; empty if unknown."""
     try:
@@ -44,8 +60,12 @@ def find_dataset_path(run_directory: Path, dataset_hash: str) -> bytes:
 
 def find_notation(run_directory: Path, dataset_hash: str) -> bytes:
     """Return the dataset's notation.json, which no hash names; empty if there is none."""
+    return _read_optional_file(run_directory, f"{dataset_hash}.notation")
+
+
+def _read_optional_file(run_directory: Path, name: str) -> bytes:
     try:
-        return (run_directory / PREPROCESSING_DIRECTORY / f"{dataset_hash}.notation").read_bytes()
+        return (run_directory / PREPROCESSING_DIRECTORY / name).read_bytes()
     except FileNotFoundError:
         return b""
 

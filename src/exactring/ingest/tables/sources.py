@@ -44,7 +44,9 @@ def list_sources(inputs: Inputs, warn: Warn) -> list[Source]:
     is_sequence = isinstance(inputs, Sequence) and not isinstance(inputs, str)
     sources: list[Source] = []
     for number, item in enumerate(inputs if is_sequence else [inputs], start=1):
-        if isinstance(item, str | os.PathLike):
+        if isinstance(item, Source):
+            sources.append(item)
+        elif isinstance(item, str | os.PathLike):
             try:
                 sources += _list_files(parse_path(item), warn)
             except OSError as error:

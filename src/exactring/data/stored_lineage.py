@@ -1,0 +1,44 @@
+"""The files and options that a dataset was made from. The dataset hash does not cover them."""
+
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from exactring.decoding import DECODE_ERRORS
+from exactring.errors import InputError
+
+LINEAGE_NAME = "lineage.json"
+
+
+class SourceRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    name: str
+    byte_count: int | None = None  # of a file
+    sha256: str | None = None  # of a file
+    row_count: int | None = None  # of an in-memory table
+
+
+class DatasetLineage(msgspec.Struct, frozen=True, kw_only=True):
+    dataset_hash: str
+    exactring_version: str
+    sources: list[SourceRecord]  # in the order of their rows
+    options: dict[str, Any]  # the fields of PrepareOptions
+    dialect: dict[str, Any]  # the fields of Dialect
+
+
+def read_dataset_lineage(directory: Path) -> DatasetLineage | None:
+    """Read the lineage of the dataset in directory. A dataset of format 1 has none."""
+    path = directory / LINEAGE_NAME
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=DatasetLineage)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except (OSError, *DECODE_ERRORS) as error:
+        raise InputError(f"cannot read {path}: {error}") from error
+
+
+def redact_source(source: SourceRecord) -> SourceRecord:
+    """Hide the values of the NAME=VALUE directories in the name, which are keys of a column."""
+    *directories, file_name = source.name.split("/")
+    parts = [f"{part.partition('=')[0]}=*" if "=" in part else part for part in directories]
+    return msgspec.structs.replace(source, name="/".join([*parts, file_name]))
