@@ -13,6 +13,7 @@ from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.prepare import prepare_dataset
 from exactring.saved_state.bundle import Bundle
+from exactring.saved_state.checksums import hash_file
 from exactring.scoring.prediction_files import write_predictions
 from tests.support.bundles import train_and_export
 from tests.support.commands import run_command, run_json_command
@@ -102,6 +103,7 @@ def test_validation_is_logged_and_changes_no_hash(loan_run, holdout, tmp_path):
     assert (last["step"], last["auc"]) == (12, api.evaluate(run, holdout).auc)
     run_command("report", run, "--output", tmp_path / "report.html")
     assert "ROC curve" in (tmp_path / "report.html").read_text()
+    assert hash_file(holdout) in (tmp_path / "report.html").read_text()
 
 
 @pytest.mark.slow

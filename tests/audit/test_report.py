@@ -1,12 +1,20 @@
 import json
+import re
 from html.parser import HTMLParser
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
+from exactring import api
 from exactring.audit.replay import RESULT_NAME, replay_bundle
 from exactring.audit.report.page import write_report
+from exactring.data.batches import allocate_batch
 from exactring.errors import InputError, MismatchError
 from exactring.saved_state.bundle import Bundle
+from exactring.saved_state.checksums import hash_file
+from exactring.scoring.stability import ColumnHistograms
 from tests.support.bundles import edit_summary, forge_ledger
 
 
@@ -33,6 +41,40 @@ def test_the_page_is_self_contained_and_shows_user_text_as_text(bundle, holdout,
     assert "<b>region</b>" in page.text
     assert not page.tags & {"script", "b", "link"}
     assert [link[:5] for link in page.links] == ["data:"] * 4
+
+
+def test_the_page_identifies_its_files_and_shows_segments_and_shifts(bundle, holdout, tmp_path):
+    rows, training_file = pq.read_table(holdout), holdout.with_name("loans.parquet")
+    rows = rows.set_column(1, "debt", pa.array(np.abs(rows["debt"]) / 2))
+    pq.write_table(rows, shifted := tmp_path / "shifted.parquet")
+    write_report(bundle, output := tmp_path / "report.html", inputs=shifted)
+    text, segment = Page(output).text, api.evaluate(bundle, rows, by="<b>region</b>").segments[3]
+    assert hash_file(shifted) in text
+    assert hash_file(training_file) in text
+    assert "TRAINING" not in text
+    rates = f"{segment.observed_rate:.5f}{segment.predicted_rate:.5f}"
+    assert f"region 3{segment.row_count}{rates}" in text
+    assert re.search(r"debt[\d.]+large", text)
+    assert re.search(r"income[\d.]+small", text)
+    write_report(bundle, output, inputs=training_file, segment_columns=["default"])
+    assert "are also TRAINING files" in Page(output).text
+    assert "region 3" not in Page(output).text
+    with pytest.raises(InputError, match="is not a dataset"):
+        write_report(bundle, output, inputs=holdout, dataset=tmp_path)
+
+
+def test_the_stability_index_follows_its_formula():
+    histograms, tables = [], ([100] * 11, [5, *range(50, 150, 10)])
+    for counts in tables:
+        batch, bins = allocate_batch(sum(counts), 1, 1), np.repeat(np.arange(11), counts)
+        batch.levels[:, 0] = 20 * bins - 128 + (bins > 0) * (np.arange(len(bins)) % 2)
+        batch.categories[:, 0] = bins
+        histograms.append(ColumnHistograms(1, 1))
+        histograms[-1].add_rows(batch)
+    training, holdout = ((np.array(counts) + 0.5) / (sum(counts) + 5.5) for counts in tables)
+    expected = ((holdout - training) * np.log(holdout / training)).sum()
+    assert histograms[1].compute_stability(histograms[0]) == pytest.approx([expected] * 2)
+    assert histograms[0].compute_stability(histograms[0]) == [0, 0]
 
 
 @pytest.mark.slow

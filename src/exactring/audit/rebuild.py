@@ -43,7 +43,7 @@ def _decode_options(bundle: Bundle, lineage: DatasetLineage) -> tuple[PrepareOpt
     """The bundle has no excluded value, but its manifest has the ranges that they selected."""
     directory = bundle.directory / PREPROCESSING_NAME
     ranges = read_manifest(directory, lineage.dataset_hash).excluded_ranges
-    fields = lineage.options | {"excluded_filters": [], "excluded_rows": []}
+    fields: dict[str, object] = lineage.options | {"excluded_filters": [], "excluded_rows": []}
     try:
         # Features that the dataset reused are also the bundle's own.
         options = msgspec.convert(fields, PrepareOptions, dec_hook=lambda _type, _path: directory)

@@ -13,10 +13,10 @@ from typing import Self
 import msgspec
 import numpy as np
 
-from exactring.data.stored_lineage import DatasetLineage, SourceRecord
+from exactring.data.stored_lineage import DatasetLineage, SourceRecord, redact_source
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
-from exactring.ingest.tables.sources import Source
+from exactring.ingest.tables.sources import Inputs, Source, list_sources
 
 _HASH_THREAD_COUNT = 2
 _READ_BYTES = 8 << 20
@@ -67,6 +67,12 @@ class LineageRecorder:
             raise InputError(f"cannot read {source.name}: {error}") from error
         name = os.fsencode(str(source.path.absolute())).decode(errors="backslashreplace")
         return SourceRecord(name=name, byte_count=byte_count, sha256=digest.hexdigest())
+
+
+def hash_sources(inputs: Inputs) -> list[SourceRecord]:
+    """Return the records of the files and tables of inputs, without partition values."""
+    with LineageRecorder(list_sources(inputs, lambda _: None)) as recorder:
+        return list(map(redact_source, recorder.list_records()))
 
 
 def _describe_filter(column_filter: ColumnFilter) -> dict[str, object]:

@@ -14,9 +14,11 @@ import numpy as np
 
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY, EVENTS_FILE
 from exactring.cluster.settings import RunSettings
+from exactring.data.stored_lineage import SourceRecord
 from exactring.errors import ExactringError, InputError
 from exactring.files import open_output
 from exactring.ingest.encoding import encode_inputs
+from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect
 from exactring.ingest.tables.sources import Inputs
 from exactring.job.arrays import Batch
@@ -26,6 +28,7 @@ from exactring.scoring.prediction import require_dataset_hash
 from exactring.scoring.saved_model import evaluate_batches, load_model
 
 VALIDATION_EVENT = "validation"
+VALIDATION_STARTED_EVENT = "validation_started"
 MIN_INTERVAL_S = 1.0
 IDLE_RATIO = 4  # of waiting to evaluating: validation takes at most a fifth of one core
 # The interval grows with the run, so that a day of training logs hundreds of events.
@@ -48,7 +51,7 @@ def validate_during_training(
     """
     with tempfile.TemporaryFile() as rows_file:
         _store_rows(settings, inputs, dialect or Dialect(), rows_file)
-        validator = _Validator(run_directory, rows_file, on_metrics)
+        validator = _Validator(run_directory, rows_file, hash_sources(inputs), on_metrics)
         thread = threading.Thread(target=validator.validate_periodically, name="validation")
         thread.start()
         try:
@@ -86,9 +89,10 @@ class _Validator:
         self,
         run_directory: Path,
         rows_file: IO[bytes],
+        sources: list[SourceRecord],
         on_metrics: Callable[[Metrics], None] | None,
     ) -> None:
-        self._on_metrics = on_metrics
+        self._sources, self._on_metrics = sources, on_metrics
         self.stop_event = threading.Event()
         self._run_directory = run_directory
         self._rows_file, self._rows_byte_count = rows_file, rows_file.tell()
@@ -113,12 +117,16 @@ class _Validator:
         if source.read_status().saved_step in (None, self._validated_step):
             return
         metrics, curves = evaluate_batches(load_model(source), self._load_rows(), thread_count)
-        event = {"time": time.time(), "event": VALIDATION_EVENT, **msgspec.to_builtins(metrics)}
-        with open_output(self._run_directory / COORDINATOR_DIRECTORY / EVENTS_FILE, "ab") as file:
-            file.write(msgspec.json.encode(event | {"curves": curves}) + b"\n")
+        if self._validated_step is None:  # the log does not exist before the run has started
+            self._append_event(VALIDATION_STARTED_EVENT, {"sources": self._sources})
+        self._append_event(VALIDATION_EVENT, msgspec.to_builtins(metrics) | {"curves": curves})
         self._validated_step = metrics.step
         if self._on_metrics is not None:
             self._on_metrics(metrics)
+
+    def _append_event(self, name: str, fields: dict[str, object]) -> None:
+        with open_output(self._run_directory / COORDINATOR_DIRECTORY / EVENTS_FILE, "ab") as file:
+            file.write(msgspec.json.encode({"time": time.time(), "event": name} | fields) + b"\n")
 
     def _load_rows(self) -> Iterator[Batch]:
         self._rows_file.seek(0)

@@ -1,22 +1,23 @@
 """Collecting what a report states about a run."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
+from exactring.audit.lineage import Lineage, decode_lineage
+from exactring.audit.report.holdout import Holdout, Quality, measure_holdout
 from exactring.audit.report.replay_evidence import ReplayEvidence, read_replay_evidence
 from exactring.audit.verify import Verification, verify_bundle
 from exactring.cluster.status import Status
 from exactring.data.source import open_source
+from exactring.data.stored_lineage import SourceRecord
 from exactring.data.synthetic import SyntheticSource
 from exactring.decoding import DECODE_ERRORS
-from exactring.errors import InputError, MismatchError
-from exactring.ingest.options import Dialect
-from exactring.ingest.tables.sources import Inputs
-from exactring.job.arrays import Int64Array
+from exactring.errors import ExactringError, InputError, MismatchError
+from exactring.job.arrays import Batch, Int64Array
 from exactring.job.spec import Job
 from exactring.ledger.entry import LedgerEntry, find_broken_link
 from exactring.numerics.sampling.ranges import complement_ranges, merge_ranges
@@ -25,7 +26,7 @@ from exactring.saved_state.sources import BundleSource, Source, open_saved_run
 from exactring.scoring.metrics import Curves, Evaluation, Metrics
 from exactring.scoring.prediction import Model, require_dataset_hash
 from exactring.scoring.saved_model import SavedModel, evaluate_batches, load_model
-from exactring.scoring.validation import VALIDATION_EVENT
+from exactring.scoring.validation import VALIDATION_EVENT, VALIDATION_STARTED_EVENT
 
 SAMPLE_ROW_COUNT = 20_000
 
@@ -48,9 +49,8 @@ class _ValidationEvent(Metrics, frozen=True, kw_only=True):
     curves: Curves
 
 
-class Quality(NamedTuple):
-    description: str  # of the evaluated rows
-    evaluation: Evaluation
+class _ValidationStartedEvent(msgspec.Struct, frozen=True):
+    sources: list[SourceRecord]
 
 
 class Facts(NamedTuple):
@@ -59,6 +59,7 @@ class Facts(NamedTuple):
     entries: list[LedgerEntry]
     verification: Verification | None  # None unless the run is a bundle
     versions: dict[str, str]
+    lineage: Lineage
     replays: list[ReplayEvidence]
     events: list[Event]
     quality: Quality | None
@@ -67,12 +68,11 @@ class Facts(NamedTuple):
 
 def collect_facts(
     run: str | Path,
-    inputs: Inputs | None,
+    holdout: Holdout | None,
+    dataset: Path | None,
     replay_directories: list[Path],
-    dialect: Dialect | None,
     credentials: Path | None,
     trusted_signers: frozenset[str],
-    allow_unknown: Sequence[str] = (),
 ) -> Facts:
     """Raises MismatchError if the ledger, the weights or any file of a bundle is altered."""
     source = open_saved_run(run, credentials)
@@ -91,12 +91,13 @@ def collect_facts(
         entries=model.entries,
         verification=verification,
         versions=bundle.summary.versions if bundle else {},
+        lineage=decode_lineage(source.read_lineage(model.job), model.job),
         replays=[
             read_replay_evidence(path, model.job, model.entries, checkpoints)
             for path in replay_directories
         ],
         events=[event for event, _ in _decode_events(event_log)],
-        quality=_measure_quality(source, model, inputs, dialect, allow_unknown, event_log),
+        quality=_measure_quality(source, model, holdout, dataset, event_log),
         trusted_signers=trusted_signers,
     )
 
@@ -110,21 +111,15 @@ def _decode_events(event_log: bytes) -> Iterator[tuple[Event, bytes]]:
 
 
 def _measure_quality(
-    source: Source,
-    model: SavedModel,
-    inputs: Inputs | None,
-    dialect: Dialect | None,
-    allow_unknown: Sequence[str],
-    log: bytes,
+    source: Source, model: SavedModel, holdout: Holdout | None, dataset: Path | None, log: bytes
 ) -> Quality | None:
     """Use the best labelled rows that are available."""
     job = model.job
-    if inputs is not None:
+    if holdout is not None:
         with Model(source, saved_model=model) as scorer:
-            evaluation = scorer.evaluate(inputs, dialect=dialect, allow_unknown=allow_unknown)
-        return Quality("On the rows given to `report`.", evaluation)
+            return measure_holdout(scorer, holdout, _sample_training(source, job, dataset))
     if validation := _find_validation(log, model.entries[-1].step):
-        return Quality("On the rows of `train --validate`, from the event log.", validation)
+        return validation
     if job.synthetic is not None:
         count = job.synthetic.record_count
         extended = msgspec.structs.replace(job.synthetic, record_count=count + SAMPLE_ROW_COUNT)
@@ -134,18 +129,25 @@ def _measure_quality(
         return Quality(
             "On synthetic records not used in training.", evaluate_batches(model, [batch])
         )
-    path = source.read_dataset_path(require_dataset_hash(job))
-    try:
-        batch = open_source(job, parse_path(path) if path else None).read_batch(
-            _sample_indices(job)
-        )
-    except InputError:  # a bundle stands alone, so its dataset may be absent
+    if (sample := _sample_training(source, job, dataset)) is None:
         return None
     return Quality(
         "On TRAINING records, which overstates the quality on new rows; give `report` a holdout "
         "file instead.",
-        evaluate_batches(model, [batch]),
+        evaluate_batches(model, [sample]),
     )
+
+
+def _sample_training(source: Source, job: Job, dataset: Path | None) -> Batch | None:
+    """Read from dataset, or else from the path that the run recorded if that still has it."""
+    path = source.read_dataset_path(require_dataset_hash(job))
+    try:
+        records = open_source(job, dataset or (parse_path(path) if path else None))
+        return records.read_batch(_sample_indices(job))
+    except (ExactringError, OSError):
+        if dataset is not None:
+            raise
+        return None  # a bundle stands alone, so its dataset may be absent
 
 
 def _sample_indices(job: Job) -> Int64Array:
@@ -159,12 +161,17 @@ def _sample_indices(job: Job) -> Int64Array:
     return indices
 
 
-def _find_validation(event_log: bytes, step: int) -> Evaluation | None:
+def _find_validation(event_log: bytes, step: int) -> Quality | None:
+    """Return the last validation of step, with the files that the preceding start named."""
+    quality, sources = None, []
     for event, line in _decode_events(event_log):
-        if (event.event, event.step) == (VALIDATION_EVENT, step):
-            try:
-                validation = msgspec.json.decode(line, type=_ValidationEvent)
-            except DECODE_ERRORS as error:
-                raise InputError(f"the event log has a malformed validation: {error}") from error
-            return Evaluation(validation, validation.curves)
-    return None
+        try:
+            if event.event == VALIDATION_STARTED_EVENT:
+                sources = msgspec.json.decode(line, type=_ValidationStartedEvent).sources
+            elif (event.event, event.step) == (VALIDATION_EVENT, step):
+                metrics = msgspec.json.decode(line, type=_ValidationEvent)
+                description = "On the rows of `train --validate`, from the event log."
+                quality = Quality(description, Evaluation(metrics, metrics.curves), sources)
+        except DECODE_ERRORS as error:
+            raise InputError(f"the event log has a malformed validation: {error}") from error
+    return quality

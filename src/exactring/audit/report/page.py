@@ -1,6 +1,8 @@
 """The report's HTML. It is built as an element tree, so every value is escaped as text."""
 
 import base64
+import itertools
+import json
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
@@ -9,9 +11,12 @@ from xml.etree.ElementTree import Element, tostring
 import msgspec
 
 from exactring.audit.report import plots
-from exactring.audit.report.facts import Event, Facts, collect_facts
+from exactring.audit.report.facts import SAMPLE_ROW_COUNT, Event, Facts, collect_facts
+from exactring.audit.report.holdout import Holdout
 from exactring.audit.report.verdict import decide_verdict
 from exactring.audit.signatures import load_fingerprints
+from exactring.data.stored_lineage import SourceRecord
+from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from exactring.ingest.tables.sources import Inputs
 from exactring.job.layout import Layout
@@ -19,7 +24,11 @@ from exactring.job.spec import hash_job
 from exactring.saved_state.outputs import check_output_file, write_output_file
 
 MAX_TABLE_ROW_COUNT = 200
-_ROUTINE_EVENTS = "saved", "validation", "training_resumed", "term_started", "term_ended"
+_ROUTINE_EVENTS = (
+    *("saved", "validation", "validation_started"),
+    *("training_resumed", "term_started", "term_ended"),
+)
+_SHIFTS = (0.25, "large"), (0.1, "moderate"), (0.0, "small")  # the customary limits of the index
 _ROUTINE_STATES = "starting", "running", "recovering"
 _POLICY = "default-src 'none'; img-src data:; style-src 'unsafe-inline'"
 _STYLE = """
@@ -49,15 +58,22 @@ def write_report(
     replay_directories: Sequence[Path] = (),
     dialect: Dialect | None = None,
     allow_unknown: Sequence[str] = (),
+    segment_columns: Sequence[str] = (),
+    dataset: Path | None = None,
     credentials: Path | None = None,
     public_key_paths: Sequence[Path] = (),
 ) -> str:
-    """Write the page and return its verdict. inputs are labelled rows for ROC and calibration."""
+    """Write the page and return its verdict. inputs are labelled rows for ROC and calibration.
+
+    Calibration is also shown for each value of segment_columns. dataset, by default where the run
+    read it, has the training records for the stability index.
+    """
+    if segment_columns and inputs is None:
+        raise InputError(f"--by {segment_columns[0]} needs a file of labelled rows")
     check_output_file(output_path, (".html", ".htm"))
     signers = load_fingerprints(public_key_paths)
-    facts = collect_facts(
-        run, inputs, list(replay_directories), dialect, credentials, signers, allow_unknown
-    )
+    holdout = None if inputs is None else Holdout(inputs, dialect, allow_unknown, segment_columns)
+    facts = collect_facts(run, holdout, dataset, list(replay_directories), credentials, signers)
     content = render_page(facts)
     with write_output_file(output_path) as file:
         file.write(content)
@@ -81,6 +97,9 @@ def render_page(facts: Facts) -> bytes:
         ("Hashes", _build_hashes),
         ("Loss", _build_loss),
         ("Quality", _build_quality),
+        ("Calibration by segment", _build_segments),
+        ("Population stability", _build_stability),
+        ("Lineage", _build_lineage),
         ("Declared bounds", _build_bounds),
         ("Workers and failures", _build_timeline),
         ("Job", _build_job),
@@ -123,11 +142,70 @@ def _build_quality(facts: Facts) -> Iterator[Element]:
         )
         return
     yield _build_note(facts.quality.description)
+    if sources := facts.quality.sources:
+        yield _build_sources(sources)
+        dataset = facts.lineage.dataset
+        training_hashes = {item.sha256 for item in dataset.sources} if dataset else set()
+        if shared := [item.name for item in sources if item.sha256 in training_hashes - {None}]:
+            warning = f"{len(shared)} of these files, such as {shared[0]}, are also TRAINING files."
+            yield _build("p", _build("strong", warning))
     metrics, curves = facts.quality.evaluation
     names = "auc", "log_loss", "brier_score", "ks_statistic", "row_count", "positive_count"
     yield _build_table(names, [[getattr(metrics, name) for name in names]])
     yield _build_image(plots.plot_roc(curves), "ROC curve", "half")
     yield _build_image(plots.plot_calibration(curves), "Calibration", "half")
+
+
+def _build_segments(facts: Facts) -> Iterator[Element]:
+    if facts.quality is None or not facts.quality.segments:
+        yield _build_note("Give `report` a holdout file and --by COLUMN.")
+        return
+    names = "value", "row_count", "observed_rate", "predicted_rate", "auc", "log_loss"
+    yield _build_note("An empty value is the segment of the missing values.")
+    for column, pairs in itertools.groupby(facts.quality.segments, lambda pair: pair[0]):
+        segments = sorted((segment for _, segment in pairs), key=lambda item: -item.row_count)
+        yield _build("h3", column)
+        yield _build_table(names, [[getattr(item, name) for name in names] for item in segments])
+
+
+def _build_stability(facts: Facts) -> Iterator[Element]:
+    if facts.quality is None or facts.quality.stability is None:
+        yield _build_note("Give `report` a holdout file, and the training records with --data.")
+        return
+    yield _build_note(
+        "The population stability index of each column, between the holdout and an even sample of "
+        f"up to {SAMPLE_ROW_COUNT} training records. From 0.1 a shift is moderate, from 0.25 large."
+    )
+    rows = [
+        [name, index, next(shift for limit, shift in _SHIFTS if index >= limit)]
+        for name, index in sorted(facts.quality.stability, key=lambda item: -item[1])
+    ]
+    yield _build_table(["column", "index", "shift"], rows)
+
+
+def _build_lineage(facts: Facts) -> Iterator[Element]:
+    dataset, parent = facts.lineage.dataset, facts.lineage.parent
+    if dataset is None:
+        yield _build_note("No source files are recorded.")
+    else:
+        yield _build_note("The hash chain does not cover these; `rebuild` checks them.")
+        yield _build_sources(dataset.sources)
+        yield _build("h3", f"Options of `prepare`, in exactring {dataset.exactring_version}")
+        settings = (dataset.options | dataset.dialect).items()
+        yield _build_fields({k: json.dumps(v, ensure_ascii=False) for k, v in settings if v})
+    if parent is not None:
+        yield _build("h3", "Parent bundle of the warm start")
+        yield _build_fields(msgspec.structs.asdict(parent))
+
+
+def _build_sources(sources: Sequence[SourceRecord]) -> Element:
+    rows = [
+        [f"{item.row_count} rows", "none: in memory", item.name]
+        if item.sha256 is None
+        else [f"{item.byte_count} bytes", item.sha256, item.name]
+        for item in sources
+    ]
+    return _build_table(["size", "SHA-256", "file"], rows)
 
 
 def _build_bounds(facts: Facts) -> Iterator[Element]:
