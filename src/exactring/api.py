@@ -25,7 +25,7 @@ from exactring.ingest.options import Dialect, PrepareOptions
 from exactring.ingest.prepare import PrepareResult, prepare_dataset
 from exactring.ingest.tables.sources import Inputs
 from exactring.object_store import parse_path
-from exactring.saved_state.sources import open_saved_run
+from exactring.saved_state.sources import Step, open_saved_run
 from exactring.scoring.metrics import Metrics
 from exactring.scoring.prediction import Model
 from exactring.tuning.job_writer import InitResult, write_job_file
@@ -119,7 +119,7 @@ def export(
     *,
     credentials: PathName | None = None,
     signing_key: PathName | None = None,
-    step: int | None = None,
+    step: Step = None,
 ) -> Verification:
     """Write the audit bundle of the saved step. run is a directory or coordinator URLs."""
     return export_bundle(
@@ -165,13 +165,14 @@ def replay(
 def load_model(
     run: PathName,
     *,
-    step: int | None = None,
+    step: Step = None,
     threads: int | None = None,
     credentials: PathName | None = None,
 ) -> Model:
     """Load the model of a run or bundle, to call its predict many times.
 
-    step selects a retained checkpoint instead of the saved step. threads defaults to all cores.
+    step is that of a retained checkpoint, or "best" for the best validated one; by default the
+    saved step. threads defaults to all cores.
     """
     return Model(open_saved_run(os.fspath(run), _to_path(credentials), step), threads)
 
@@ -185,7 +186,7 @@ def evaluate(
     credentials: PathName | None = None,
     weighted: bool = False,
     by: str | None = None,
-    step: int | None = None,
+    step: Step = None,
 ) -> Metrics:
     """Return the saved model's metrics on labelled rows. run may also be a bundle."""
     with load_model(run, step=step, credentials=credentials) as model:
@@ -201,7 +202,7 @@ def predict(
     dialect: Dialect | None = None,
     allow_unknown: Sequence[str] = (),
     credentials: PathName | None = None,
-    step: int | None = None,
+    step: Step = None,
 ) -> NDArray[np.float64]:
     """Return one probability for each row of inputs, in order. run may also be a bundle."""
     with load_model(run, step=step, credentials=credentials) as model:

@@ -1,6 +1,7 @@
 """Earlier checkpoints, segments, copied keys, and a model that stays in memory."""
 
 import csv
+import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,7 +15,7 @@ from exactring import api
 from exactring.errors import InputError
 from exactring.saved_state.bundle import Bundle
 from exactring.scoring.prediction_files import write_predictions
-from tests.support.commands import run_command
+from tests.support.commands import run_command, run_json_command
 
 
 def test_a_loaded_model_needs_no_files_and_serves_many_threads(bundle, holdout):
@@ -77,3 +78,30 @@ def test_keys_that_another_files_type_would_change_are_refused(bundle, holdout, 
         pq.write_table(rows.append_column("id", pa.array([key])), path)
     with pytest.raises(InputError, match=r"b\.parquet.*--key columns have types"):
         write_predictions(api.load_model(bundle), paths, tmp_path / "out.parquet", key_names=["id"])
+
+
+@pytest.mark.slow
+def test_the_best_validated_checkpoint_outlasts_retention_and_restarts(loan_run, holdout, tmp_path):
+    rows, run = pq.read_table(holdout), tmp_path / "run"
+    inverted = rows.set_column(3, "default", pc.subtract(1, rows["default"]))
+    pq.write_table(inverted, path := tmp_path / "inverted.parquet")  # training makes it worse
+    for step in (3, 5, 7, 9):
+        options = "--run-dir", run, "--validate", path, "--until-step", step
+        run_command("train", loan_run.job_path, *options)
+    events = map(json.loads, (run / "coordinator" / "events.jsonl").read_text().splitlines())
+    best = min((e for e in events if e["event"] == "validation"), key=lambda e: e["log_loss"])
+    assert best["step"] <= 5
+    metrics = run_json_command("evaluate", run, path, "--step", "best")
+    assert (metrics["step"], metrics["log_loss"]) == (best["step"], best["log_loss"])
+    assert api.export(run, tmp_path / "bundle", step="best").weights_hash == best["weights_hash"]
+    assert len(list((run / "best").glob("step-*"))) == 1
+    run_command("train", loan_run.job_path, "--run-dir", run, "--validate", holdout)
+    assert api.load_model(run, step="best").step >= 9
+
+
+def test_the_best_step_needs_a_validated_run(loan_run, holdout):
+    for run, message in ((loan_run.run_directory, "train --validate"), (loan_run.bundle, "export")):
+        with pytest.raises(InputError, match=f"--step best needs .*{message}"):
+            api.load_model(run, step="best")
+    result = run_command("evaluate", loan_run.bundle, holdout, "--step", "last", exit_code=2)
+    assert "--step 'last' is neither" in result.stderr

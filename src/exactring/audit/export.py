@@ -12,7 +12,6 @@ import msgspec
 import exactring
 from exactring.audit.signatures import SigningKey, encode_public_key, load_signing_key, sign_file
 from exactring.audit.verify import Verification, check_contents, verify_bundle
-from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.model_file import write_model_file
 from exactring.checkpoint.store import CheckpointStore
@@ -36,7 +35,13 @@ from exactring.saved_state.bundle import (
 from exactring.saved_state.checksums import CHECKSUMS_NAME, SIGNER_NAME, hash_file, write_checksums
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
 from exactring.saved_state.outputs import write_output_directory
-from exactring.saved_state.sources import BundleSource, ClusterSource, get_manifest, open_saved_run
+from exactring.saved_state.sources import (
+    BundleSource,
+    ClusterSource,
+    Step,
+    get_manifest,
+    open_saved_run,
+)
 from exactring.saved_state.weights import extract_master
 from exactring.version import read_version
 
@@ -50,7 +55,7 @@ def export_bundle(
     output_directory: Path,
     credentials: Path | None = None,
     signing_key_path: Path | None = None,
-    step: int | None = None,
+    step: Step = None,
 ) -> Verification:
     """Write the bundle of step, by default the saved one. It is verified before it is named."""
     signing_key, source = load_signing_key(signing_key_path), open_saved_run(run, credentials, step)
@@ -74,7 +79,7 @@ def _write_bundle(source: ClusterSource, directory: Path) -> None:
 
     def copy_head(history: History) -> History:
         shutil.rmtree(store.directory, ignore_errors=True)  # of an earlier attempt
-        _copy_checkpoint(source, history, history.record.checkpoints[-1], store)
+        source.copy_checkpoint(history, history.record.checkpoints[-1], store)
         return history
 
     # The head comes first, because it is the only part that a live run deletes.
@@ -110,7 +115,7 @@ def _copy_archives(
 
     def copy_archive(archive: CheckpointId) -> CheckpointId | None:
         try:
-            _copy_checkpoint(source, history, archive, store)
+            source.copy_checkpoint(history, archive, store)
         except ChunkUnavailableError as error:
             if archive.step == 0 and history.job.model.warm_start_hash is not None:
                 raise
@@ -123,16 +128,6 @@ def _copy_archives(
         copied = list(filter(None, executor.map(copy_archive, archives)))
     store.delete_steps(history.record.step, {item.step for item in copied})
     return copied
-
-
-def _copy_checkpoint(
-    source: ClusterSource, history: History, checkpoint: CheckpointId, store: CheckpointStore
-) -> None:
-    manifest = get_manifest(history, checkpoint)
-    pairs = zip(split_hashes(manifest), source.read_states(history, checkpoint), strict=True)
-    chunks = (ChunkState(index, *pair) for index, pair in enumerate(pairs))
-    store.write_chunks(checkpoint.step, chunks, name="all")
-    store.write_manifest(checkpoint.step, manifest)
 
 
 def _write_model(history: History, store: CheckpointStore, directory: Path) -> None:

@@ -49,7 +49,10 @@ def run_export(
     """Write the audit bundle of the saved step, also while training goes on."""
     from exactring.audit.export import export_bundle
 
-    print_result(export_bundle(run, output_directory, credentials, signing_key_path, step), as_json)
+    verification = export_bundle(
+        run, output_directory, credentials, signing_key_path, options.parse_step(step)
+    )
+    print_result(verification, as_json)
 
 
 def run_verify(
@@ -165,7 +168,7 @@ def run_evaluate(
     from exactring.scoring.prediction import Model
 
     dialect = build_dialect(separator, decimal_mark, header_rows, encoding, column_names)
-    with Model(open_saved_run(run, credentials, step), thread_count) as model:
+    with Model(open_saved_run(run, credentials, options.parse_step(step)), thread_count) as model:
         metrics, _ = model.evaluate(
             inputs,
             dialect=dialect,
@@ -208,7 +211,7 @@ def run_predict(
     from exactring.scoring.prediction_files import write_predictions
 
     dialect = build_dialect(separator, decimal_mark, header_rows, encoding, column_names)
-    with Model(open_saved_run(run, credentials, step), thread_count) as model:
+    with Model(open_saved_run(run, credentials, options.parse_step(step)), thread_count) as model:
         prediction = write_predictions(
             model,
             inputs,

@@ -1,11 +1,12 @@
 """Arguments and options that several commands share."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 from typer import Argument, Option
 
 from exactring.cluster.launch.local_cluster import MAX_THREAD_COUNT, MAX_WORKER_COUNT
+from exactring.errors import InputError
 
 JobArgument = Annotated[Path, Argument(metavar="JOB", help="The job file.")]
 RunArgument = Annotated[
@@ -20,7 +21,8 @@ CredentialsOption = Annotated[
     Path | None, Option("--credentials", metavar="DIR", help="The output of `credentials`.")
 ]
 StepOption = Annotated[
-    int | None, Option("--step", min=0, help="A retained checkpoint; by default the saved step.")
+    str | None,
+    Option("--step", metavar="S|best", help="A retained checkpoint; by default the saved step."),
 ]
 SigningKeyOption = Annotated[
     Path | None,
@@ -48,3 +50,13 @@ UntilStepOption = Annotated[
 DatasetOption = Annotated[
     Path | None, Option("--data", metavar="DATASET", help="Where the dataset is on this host.")
 ]
+
+
+def parse_step(text: str | None) -> int | Literal["best"] | None:
+    """Return the value of a StepOption."""
+    if text is None:
+        return None
+    try:
+        return "best" if text == "best" else int(text)
+    except ValueError:
+        raise InputError(f"--step {text!r} is neither a step number nor 'best'") from None

@@ -13,6 +13,7 @@ from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.run_reader import DirectoryReader, RunReader, find_client
 from exactring.cluster.status import ChunkHolder
 from exactring.errors import ExactringError, InputError
+from exactring.saved_state.best_checkpoint import BEST_DIRECTORY
 
 WINDOW_CHUNK_COUNT = 64  # at most 32 MiB of chunk states are in memory
 FETCH_THREAD_COUNT = 8
@@ -31,8 +32,11 @@ class ChunkReader:
     def __init__(self, reader: RunReader, step: int, manifest: bytes) -> None:
         self._reader, self._step = reader, step
         self._keys = list(enumerate(split_hashes(manifest)))
-        directories = reader.list_store_directories() if isinstance(reader, DirectoryReader) else []
-        self._store_directories = [HistoryStore(path).checkpoints.directory for path in directories]
+        self._store_directories = []
+        if isinstance(reader, DirectoryReader):
+            stores = map(HistoryStore, reader.list_store_directories())
+            self._store_directories = [store.checkpoints.directory for store in stores]
+            self._store_directories.append(reader.directory / BEST_DIRECTORY)
         self._remote: _RemoteHolders | None = None
 
     def read_states(self) -> Iterator[bytes]:

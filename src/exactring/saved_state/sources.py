@@ -6,12 +6,15 @@ import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
+from exactring.checkpoint.chunk_file import ChunkState
+from exactring.checkpoint.manifest import split_hashes
+from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.record import CheckpointId, History
-from exactring.cluster.run_reader import is_url, open_run
+from exactring.cluster.run_reader import DirectoryReader, is_url, open_run
 from exactring.cluster.status import Status
 from exactring.data.manifest import MANIFEST_NAME, list_preprocessing_files, read_manifest
 from exactring.data.stored_notation import NOTATION_NAME
@@ -22,6 +25,7 @@ from exactring.job.layout import Layout
 from exactring.job.spec import Job, hash_job_settings
 from exactring.ledger.entry import LedgerEntry
 from exactring.object_store import parse_path
+from exactring.saved_state.best_checkpoint import BestCheckpoint
 from exactring.saved_state.bundle import EVENTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
 from exactring.saved_state.chunk_reader import ChunkReader, ChunkUnavailableError
 from exactring.saved_state.weights import (
@@ -33,6 +37,7 @@ from exactring.saved_state.weights import (
 
 HEAD_ATTEMPT_COUNT = 4
 
+Step = int | Literal["best"] | None  # None is the saved step
 Result = TypeVar("Result")
 _logger = logging.getLogger(__name__)
 
@@ -45,7 +50,12 @@ class Snapshot(NamedTuple):
 
 
 class BundleSource:
-    def __init__(self, directory: Path, step: int | None = None) -> None:
+    def __init__(self, directory: Path, step: Step = None) -> None:
+        if step == "best":
+            raise InputError(
+                f"--step best needs a run directory, but {directory} is a bundle; "
+                "`export --step best` writes a bundle that ends at that step"
+            )
         self.bundle = Bundle(directory)
         self.step = self.bundle.summary.step if step is None else step
         if step is not None:
@@ -81,9 +91,7 @@ class BundleSource:
 class ClusterSource:
     """A run that may still be training, and then deletes all but its two newest saves."""
 
-    def __init__(
-        self, run: str | Path, credentials: Path | None = None, step: int | None = None
-    ) -> None:
+    def __init__(self, run: str | Path, credentials: Path | None = None, step: Step = None) -> None:
         self._reader, self._step = open_run(run, credentials), step
 
     def read_status(self) -> Status:
@@ -97,20 +105,25 @@ class ClusterSource:
 
     def read_snapshot(self, consume: Callable[[Snapshot], Result]) -> Result:
         """Call consume, again with a later step if the save disappears while it reads."""
+        return self.read_newest(lambda history: consume(self.open_snapshot(history)))
 
-        def consume_history(history: History) -> Result:
-            layout, head = Layout(history.job), history.entries[-1]
-            masters = map(extract_master, self.read_states(history, history.record.checkpoints[-1]))
-            masters_checked = check_masters(layout, head, masters, "the checkpoint")
-            return consume(Snapshot(history.job, layout, history.entries, masters_checked))
-
-        return self.read_newest(consume_history)
+    def open_snapshot(self, history: History) -> Snapshot:
+        layout, head = Layout(history.job), history.entries[-1]
+        masters = map(extract_master, self.read_states(history, history.record.checkpoints[-1]))
+        masters_checked = check_masters(layout, head, masters, "the checkpoint")
+        return Snapshot(history.job, layout, history.entries, masters_checked)
 
     def read_newest(self, consume: Callable[[History], Result]) -> Result:
         """Call consume, which reads the last checkpoint, until that is not deleted meanwhile."""
-        history = self._reader.read_history()
         if self._step is not None:
-            return consume(_truncate_history(history, self._step))
+            history = self._read_selected_history(self._step)
+            try:
+                return consume(history)
+            except ChunkUnavailableError:
+                if self._step != "best":
+                    raise
+                return consume(self._read_selected_history("best"))  # a better one replaced it
+        history = self._reader.read_history()
         for _ in range(HEAD_ATTEMPT_COUNT):
             try:
                 return consume(history)
@@ -129,6 +142,36 @@ class ClusterSource:
             f"checkpoint of step {archive.step} instead of step {history.record.step}"
         )
         return consume(_truncate_history(history, archive.step))
+
+    def _read_selected_history(self, step: int | Literal["best"]) -> History:
+        """Return the history up to step, which may be retained only as the best checkpoint."""
+        reader = self._reader
+        best = BestCheckpoint(reader.directory) if isinstance(reader, DirectoryReader) else None
+        record = best.read_record() if best else None
+        history = reader.read_history()  # after the record, so that it has the record's step
+        if best is None or record is None or step not in ("best", record.checkpoint.step):
+            if step == "best":
+                raise InputError("--step best needs the run directory of a `train --validate`")
+            return _truncate_history(history, step)
+        step, manifest_hash = record.checkpoint.step, record.checkpoint.manifest_hash
+        if [entry.chain_hash for entry in history.entries[step : step + 1]] != [record.chain_hash]:
+            raise MismatchError(f"{best.store.directory} has a step {step} of another ledger")
+        manifest = best.store.read_manifest(step, manifest_hash)
+        history = replace(
+            history,
+            record=replace(history.record, archives=(*history.record.archives, record.checkpoint)),
+            manifests=history.manifests | ({manifest_hash: manifest} if manifest else {}),
+        )
+        return _truncate_history(history, step)
+
+    def copy_checkpoint(
+        self, history: History, checkpoint: CheckpointId, store: CheckpointStore
+    ) -> None:
+        manifest = get_manifest(history, checkpoint)
+        pairs = zip(split_hashes(manifest), self.read_states(history, checkpoint), strict=True)
+        chunks = (ChunkState(index, *pair) for index, pair in enumerate(pairs))
+        store.write_chunks(checkpoint.step, chunks, name="all")
+        store.write_manifest(checkpoint.step, manifest)
 
     def read_states(self, history: History, checkpoint: CheckpointId) -> Iterator[bytes]:
         manifest = get_manifest(history, checkpoint)
@@ -163,9 +206,7 @@ class ClusterSource:
 Source = BundleSource | ClusterSource
 
 
-def open_saved_run(
-    run: str | Path, credentials: Path | None = None, step: int | None = None
-) -> Source:
+def open_saved_run(run: str | Path, credentials: Path | None = None, step: Step = None) -> Source:
     """step selects a retained checkpoint instead of the saved step."""
     if not is_url(run) and is_bundle(parse_path(run)):
         return BundleSource(parse_path(run), step)

@@ -28,14 +28,14 @@ class SavedModel(NamedTuple):
 
 def load_model(source: Source) -> SavedModel:
     """Return the model of the saved step, checked against the ledger's weights hash."""
-
-    def quantize_snapshot(snapshot: Snapshot) -> SavedModel:
-        weights = ComputeWeights(snapshot.layout)
-        for index, master in enumerate(snapshot.masters):
-            weights.set_chunks(np.array([index]), to_compute_bytes(snapshot.layout, index, master))
-        return SavedModel(snapshot.job, snapshot.layout, snapshot.entries, weights)
-
     return source.read_snapshot(quantize_snapshot)
+
+
+def quantize_snapshot(snapshot: Snapshot) -> SavedModel:
+    weights = ComputeWeights(snapshot.layout)
+    for index, master in enumerate(snapshot.masters):
+        weights.set_chunks(np.array([index]), to_compute_bytes(snapshot.layout, index, master))
+    return SavedModel(snapshot.job, snapshot.layout, snapshot.entries, weights)
 
 
 def score_batches(

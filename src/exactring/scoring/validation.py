@@ -1,5 +1,6 @@
 """Validation metrics of saved steps, computed beside training. They enter no hash."""
 
+import hashlib
 import logging
 import tempfile
 import threading
@@ -13,6 +14,7 @@ import msgspec
 import numpy as np
 
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY, EVENTS_FILE
+from exactring.cluster.record import History
 from exactring.cluster.settings import RunSettings
 from exactring.data.stored_lineage import SourceRecord
 from exactring.errors import ExactringError, InputError
@@ -22,10 +24,11 @@ from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect
 from exactring.ingest.tables.sources import Inputs
 from exactring.job.arrays import Batch
+from exactring.saved_state.best_checkpoint import BestCheckpoint, BestRecord
 from exactring.saved_state.sources import ClusterSource
 from exactring.scoring.metrics import Metrics
 from exactring.scoring.prediction import require_dataset_hash
-from exactring.scoring.saved_model import evaluate_batches, load_model
+from exactring.scoring.saved_model import evaluate_batches, quantize_snapshot
 
 VALIDATION_EVENT = "validation"
 VALIDATION_STARTED_EVENT = "validation_started"
@@ -47,11 +50,14 @@ def validate_during_training(
 ) -> Iterator[None]:
     """Evaluate the run's saved steps on inputs while the block runs, and the last one after it.
 
-    inputs are encoded before the block starts, so that a bad file is reported at once.
+    inputs are encoded before the block starts, so that a bad file is reported at once. The
+    checkpoint with the lowest log loss is kept in run_directory.
     """
     with tempfile.TemporaryFile() as rows_file:
-        _store_rows(settings, inputs, dialect or Dialect(), rows_file)
-        validator = _Validator(run_directory, rows_file, hash_sources(inputs), on_metrics)
+        rows_hash = _store_rows(settings, inputs, dialect or Dialect(), rows_file)
+        validator = _Validator(
+            run_directory, rows_file, rows_hash, hash_sources(inputs), on_metrics
+        )
         thread = threading.Thread(target=validator.validate_periodically, name="validation")
         thread.start()
         try:
@@ -65,8 +71,10 @@ def validate_during_training(
             _logger.warning(f"the last step was not validated: {error}")
 
 
-def _store_rows(settings: RunSettings, inputs: Inputs, dialect: Dialect, file: IO[bytes]) -> None:
+def _store_rows(settings: RunSettings, inputs: Inputs, dialect: Dialect, file: IO[bytes]) -> str:
+    """Write the encoded rows to file, and return their hash, whatever the batch boundaries are."""
     dataset_hash, row_count = require_dataset_hash(settings.job), 0
+    digests = [hashlib.sha256() for _ in Batch._fields]
     assert settings.paths.dataset is not None
     for batch in encode_inputs(
         settings.paths.dataset,
@@ -78,10 +86,12 @@ def _store_rows(settings: RunSettings, inputs: Inputs, dialect: Dialect, file: I
         allow_unknown=None,  # the counts are logged, but do not keep the job from training
     ):
         row_count += len(batch.labels)
-        for array in batch:
+        for index, array in enumerate(map(np.asarray, batch)):
+            digests[index].update(array.tobytes())
             np.save(file, array, allow_pickle=False)
     if row_count == 0:
         raise InputError("--validate: the input has no row")
+    return hashlib.sha256(b"".join(digest.digest() for digest in digests)).hexdigest()
 
 
 class _Validator:
@@ -89,6 +99,7 @@ class _Validator:
         self,
         run_directory: Path,
         rows_file: IO[bytes],
+        rows_hash: str,
         sources: list[SourceRecord],
         on_metrics: Callable[[Metrics], None] | None,
     ) -> None:
@@ -96,6 +107,7 @@ class _Validator:
         self.stop_event = threading.Event()
         self._run_directory = run_directory
         self._rows_file, self._rows_byte_count = rows_file, rows_file.tell()
+        self._rows_hash, self._best = rows_hash, BestCheckpoint(run_directory)
         self._validated_step: int | None = None
 
     def validate_periodically(self) -> None:
@@ -116,7 +128,27 @@ class _Validator:
         source = ClusterSource(self._run_directory)
         if source.read_status().saved_step in (None, self._validated_step):
             return
-        metrics, curves = evaluate_batches(load_model(source), self._load_rows(), thread_count)
+
+        def copy_head(history: History) -> History:
+            # Copied first: by the end of the evaluation, the run may have deleted the checkpoint.
+            self._best.delete_candidates()
+            source.copy_checkpoint(history, history.record.checkpoints[-1], self._best.store)
+            return history
+
+        try:
+            history = source.read_newest(copy_head)
+            model = quantize_snapshot(source.open_snapshot(history))
+            metrics, curves = evaluate_batches(model, self._load_rows(), thread_count)
+            self._best.offer_record(
+                BestRecord(
+                    checkpoint=history.record.checkpoints[-1],
+                    chain_hash=history.entries[-1].chain_hash,
+                    log_loss=metrics.log_loss,
+                    rows_hash=self._rows_hash,
+                )
+            )
+        finally:
+            self._best.delete_candidates()
         if self._validated_step is None:  # the log does not exist before the run has started
             self._append_event(VALIDATION_STARTED_EVENT, {"sources": self._sources})
         self._append_event(VALIDATION_EVENT, msgspec.to_builtins(metrics) | {"curves": curves})

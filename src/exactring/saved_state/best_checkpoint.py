@@ -1,0 +1,50 @@
+"""The validated checkpoint with the lowest log loss, which `train --validate` keeps in a run.
+
+It is a copy beside the machines' directories, so retention and recovery know nothing of it.
+"""
+
+import sys
+from pathlib import Path
+
+import msgspec
+
+from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.record import CheckpointId
+from exactring.decoding import DECODE_ERRORS
+from exactring.errors import InputError
+from exactring.files import write_durably
+
+BEST_DIRECTORY = "best"
+_RECORD_NAME = "best.json"
+
+
+class BestRecord(msgspec.Struct, frozen=True, kw_only=True):
+    checkpoint: CheckpointId
+    chain_hash: str  # of the checkpoint's step
+    log_loss: float
+    rows_hash: str  # of the encoded validation rows; only losses on the same rows are comparable
+
+
+class BestCheckpoint:
+    def __init__(self, run_directory: Path) -> None:
+        self._record_path = run_directory / BEST_DIRECTORY / _RECORD_NAME
+        self.store = CheckpointStore(run_directory / BEST_DIRECTORY)
+
+    def read_record(self) -> BestRecord | None:
+        try:
+            return msgspec.json.decode(self._record_path.read_bytes(), type=BestRecord)
+        except FileNotFoundError:
+            return None
+        except (OSError, *DECODE_ERRORS) as error:
+            raise InputError(f"cannot read {self._record_path}: {error}") from error
+
+    def offer_record(self, record: BestRecord) -> None:
+        """Keep record, whose checkpoint is in store, unless the best is as good on its rows."""
+        best = self.read_record()
+        if best is None or best.rows_hash != record.rows_hash or record.log_loss < best.log_loss:
+            write_durably(self._record_path, msgspec.json.encode(record) + b"\n")
+
+    def delete_candidates(self) -> None:
+        """Delete every checkpoint in store but the best one."""
+        record = self.read_record()
+        self.store.delete_steps(sys.maxsize, [record.checkpoint.step] if record else [])
