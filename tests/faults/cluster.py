@@ -45,6 +45,7 @@ class Cluster(Scenario):
         self.coordinators = [f"coordinator-{index}" for index in range(coordinator_count)]
         self.etcd_members = [f"etcd-{index}" for index in range(3 if coordinator_count > 1 else 0)]
         self.workers_per_machine = workers_per_machine
+        self.worker_counts = {}  # of the machines that do not have workers_per_machine
         self._thread_count = thread_count
         self._holder_only_machines = set(holder_only_machines)
         self._options = options
@@ -91,7 +92,7 @@ class Cluster(Scenario):
     def wait_for_all_machines(self):
         """Wait until every worker of every started machine trains and saves."""
         machines = self.processes.keys() & self.machines
-        worker_count = len(machines - self._holder_only_machines) * self.workers_per_machine
+        worker_count = sum(map(self._get_worker_count, machines - self._holder_only_machines))
         return self.wait_for_progress(
             state="running", worker_count=worker_count, machine_count=len(machines)
         )
@@ -123,6 +124,9 @@ class Cluster(Scenario):
         self.stop()
         self.check_promises()
 
+    def _get_worker_count(self, machine):
+        return self.worker_counts.get(machine, self.workers_per_machine)
+
     def _build_coordinator_command(self, host, address, directory):
         command = [*self.product_command, "coordinator", self.job_path, "--run-dir", directory]
         command += ["--listen", f"{address}:{COORDINATOR_PORT}", "--min-workers", self.min_workers]
@@ -135,7 +139,7 @@ class Cluster(Scenario):
     def _build_worker_command(self, host, address, directory):
         command = [*self.product_command, "worker", "--coordinator", self.urls, "--machine", host]
         command += ["--data-dir", directory, "--listen", f"{address}:{WORKER_PORT}"]
-        command += ["--workers", self.workers_per_machine, "--threads", self._thread_count]
+        command += ["--workers", self._get_worker_count(host), "--threads", self._thread_count]
         command += ["--holder-only"] * (host in self._holder_only_machines)
         return command + self.credential_options
 

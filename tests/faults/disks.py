@@ -33,6 +33,13 @@ def read_event_log(coordinator_directory):
     return [json.loads(line) for line in content[: content.rfind(b"\n") + 1].splitlines()]
 
 
+def assert_no_worker_errors(coordinator_directory):
+    """A recovery hides a wrong checksum or an exception from readers, so read the event log."""
+    events = read_event_log(coordinator_directory)
+    reasons = [event["reason"] for event in events if event["event"] == "generation_ended"]
+    assert not [reason for reason in reasons if reason.endswith((": error", "inconsistent"))]
+
+
 def combine_chunk_digests(tensors, chunk_digests):
     """Return the weights hash of docs/hashes.md from the hexadecimal digests of all chunks."""
     digests, tensor_digests = map(bytes.fromhex, chunk_digests), []

@@ -136,3 +136,40 @@ def find_leader(cluster):
         return (record["epoch"], record["sequence"]) if record else (-1, -1)
 
     return max(cluster.coordinators, key=read_order)
+
+
+def list_voters(cluster):
+    path = cluster.get_directory(find_leader(cluster)) / "history/state.json"
+    members = json.loads(path.read_bytes())["state"]["record"]["members"]
+    return [member["name"] for member in members]
+
+
+@contextlib.contextmanager
+def crash_hosts(cluster, *hosts):
+    cluster.kill_hosts(*hosts)
+    yield
+    cluster.start_hosts(*hosts)
+
+
+@contextlib.contextmanager
+def power_off_hosts(cluster, *hosts):
+    cut_power(cluster, *hosts)
+    yield
+    cluster.start_hosts(*hosts)
+
+
+@contextlib.contextmanager
+def isolate_hosts(cluster, *hosts):
+    partition_network(cluster, list(hosts))
+    yield
+    heal_network(cluster)
+
+
+@contextlib.contextmanager
+def cut_links(cluster, *hosts):
+    partition_network(cluster, hosts, cluster.machines[-2:], is_one_way=True)
+    yield
+    heal_network(cluster)
+
+
+TRANSIENT_FAULTS = [crash_hosts, power_off_hosts, pause_hosts, isolate_hosts, cut_links]

@@ -11,6 +11,7 @@ class Promise(Enum):
     MONOTONIC_HEAD = "no read returns an older step than a read that ended before it began"
     IMMUTABLE_HASHES = "a published hash and the run id never change"
     PAUSE_OR_REFUSE = "below min_workers the job pauses with a reason; only an overflow fails it"
+    BOUNDED_VOTERS = "a commit record has at most 15 members, each with its own name and disk"
     BOUNDED_DISK = "a machine keeps only archive checkpoints and the most recent saves"
     VALID_RESPONSES = "readers get well-formed responses, or 503 while the head is unknown"
 

@@ -12,37 +12,6 @@ from tests.faults.scenario import FAILURE_TIMEOUT_S
 ROUND_COUNT = 10
 
 
-@contextlib.contextmanager
-def crash_hosts(cluster, *hosts):
-    cluster.kill_hosts(*hosts)
-    yield
-    cluster.start_hosts(*hosts)
-
-
-@contextlib.contextmanager
-def power_off_hosts(cluster, *hosts):
-    faults.cut_power(cluster, *hosts)
-    yield
-    cluster.start_hosts(*hosts)
-
-
-@contextlib.contextmanager
-def isolate_hosts(cluster, *hosts):
-    faults.partition_network(cluster, list(hosts))
-    yield
-    faults.heal_network(cluster)
-
-
-@contextlib.contextmanager
-def cut_links(cluster, *hosts):
-    faults.partition_network(cluster, hosts, cluster.machines[-2:], is_one_way=True)
-    yield
-    faults.heal_network(cluster)
-
-
-FAULTS = [crash_hosts, power_off_hosts, faults.pause_hosts, isolate_hosts, cut_links]
-
-
 @pytest.mark.parametrize(
     "seed",
     [
@@ -59,7 +28,7 @@ def test_random_faults(start_cluster, seed):
         hosts = generator.sample(cluster.hosts, 6)
         with contextlib.ExitStack() as stack:
             for targets in (hosts[: generator.randint(1, 3)], hosts[3 : generator.randint(4, 6)]):
-                stack.enter_context(generator.choice(FAULTS)(cluster, *targets))
+                stack.enter_context(generator.choice(faults.TRANSIENT_FAULTS)(cluster, *targets))
                 time.sleep(generator.uniform(0, 2 * FAILURE_TIMEOUT_S))
         if generator.random() < 0.5:
             cluster.wait_for_progress()

@@ -9,7 +9,7 @@ import time
 import pytest
 
 from tests.faults import faults
-from tests.faults.disks import read_event_log
+from tests.faults.disks import assert_no_worker_errors
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 from tests.faults.workloads import Workload
 
@@ -36,13 +36,6 @@ MAX_LOAD_PROCESS_COUNT = 2
 def start_processor_load(scenario):
     for index in range(min(MAX_LOAD_PROCESS_COUNT, len(os.sched_getaffinity(0)) // 2)):
         scenario.start_process(f"load-{index}", "hub", [sys.executable, "-c", "while True: pass"])
-
-
-def assert_no_worker_errors(coordinator_directory):
-    """A recovery hides a wrong checksum or an exception from readers, so read the event log."""
-    events = read_event_log(coordinator_directory)
-    reasons = [event["reason"] for event in events if event["event"] == "generation_ended"]
-    assert not [reason for reason in reasons if reason.endswith((": error", "inconsistent"))]
 
 
 def finish_without_errors(cluster):

@@ -8,7 +8,12 @@ import pytest
 
 from tests.faults.promises import Promise
 from tests.faults.traffic import summarize_response
-from tests.faults.validate import Reference, check_monotonic_head, validate_record
+from tests.faults.validate import (
+    Reference,
+    check_bounded_voters,
+    check_monotonic_head,
+    validate_record,
+)
 
 
 def build_reference(step_count):
@@ -66,6 +71,15 @@ def build_ledger_read(start_s, from_step, steps):
 def test_event_after_a_read_of_step_5(event, expected):
     violations = validate_record([build_status_read(1, 5), event], REFERENCE)
     assert {violation.promise for violation in violations} == expected
+
+
+@pytest.mark.parametrize(
+    ("disk_ids", "is_valid"), [(range(15), True), (range(16), False), ([0, 1, 1], False)]
+)
+def test_members_of_a_record_are_few_and_distinct(disk_ids, is_valid):
+    members = [{"name": index, "disk_id": disk_id} for index, disk_id in enumerate(disk_ids)]
+    audit = {"disks": [{"machine": "machine-0", "record": {"members": members}}]}
+    assert is_valid != bool(list(check_bounded_voters(audit)))
 
 
 def test_empty_record_is_not_a_pass():

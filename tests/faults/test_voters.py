@@ -7,7 +7,7 @@ import pytest
 
 from tests.faults import faults
 from tests.faults.cluster import Cluster
-from tests.faults.disks import inspect_disk, read_event_log
+from tests.faults.disks import read_event_log
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 
 pytestmark = pytest.mark.slow
@@ -16,11 +16,6 @@ pytestmark = pytest.mark.slow
 def list_events(cluster, name):
     events = read_event_log(cluster.get_directory("coordinator-0"))
     return [event for event in events if event["event"] == name]
-
-
-def list_voters(cluster):
-    record = inspect_disk("", cluster.get_directory("coordinator-0"))["record"]
-    return [member["name"] for member in record["members"]]
 
 
 def test_paused_coordinator_beside_a_second_sqlite_store_serves_no_old_head(create_scenario):
@@ -72,7 +67,7 @@ def test_saves_do_not_wait_for_a_blocked_disk(start_cluster):
     cluster.arm_failpoint("disk.fsync@machine-1", "block")
     for _ in range(2):
         cluster.wait_for_progress(machine_count=6)
-    assert "machine-1" not in list_voters(cluster)
+    assert "machine-1" not in faults.list_voters(cluster)
     assert len(list_events(cluster, "generation_started")) == generation_count
     disks = faults.inspect_running_machines(cluster)
     assert any(checkpoint["chunks"] for checkpoint in disks[1]["checkpoints"])
@@ -84,7 +79,7 @@ def test_run_survives_the_loss_of_all_voters_and_of_the_store(start_cluster):
     cluster = start_cluster(machine_count=18, min_workers=2, workers_per_machine=2)
     cluster.run_product("stop", cluster.urls)
     saved_step = cluster.wait_for_status(state="stopped")["step"]
-    lost = list_voters(cluster)
+    lost = faults.list_voters(cluster)
     assert len(lost) == 15
     cluster.kill_hosts("coordinator-0", *lost)
     for host in ("coordinator-0", *lost):

@@ -7,6 +7,7 @@ from tests.faults.disks import combine_chunk_digests
 from tests.faults.promises import Promise, Violation
 
 STATES = {"starting", "running", "recovering", "paused", "stopped", "finished", "failed"}
+MAX_VOTER_COUNT = 15
 MAX_UNPUBLISHED_CHECKPOINTS = 4  # saves in flight or abandoned, beyond the record's checkpoints
 
 
@@ -36,6 +37,7 @@ def validate_record(events, reference, min_workers=1, allows_overflow=False):
     for audit in (event for event in events if event["kind"] == "audit"):
         violations += check_durable_saves(audit, published, reference)
         violations += check_bounded_disk(audit)
+        violations += check_bounded_voters(audit)
     return violations
 
 
@@ -195,3 +197,11 @@ def check_bounded_disk(audit):
         steps = {item["step"] for item in disk["checkpoints"]} - {item["step"] for item in retained}
         if len(steps) > MAX_UNPUBLISHED_CHECKPOINTS:
             yield Violation(Promise.BOUNDED_DISK, f"{disk['machine']} keeps steps {sorted(steps)}")
+
+
+def check_bounded_voters(audit):
+    for disk in (disk for disk in audit["disks"] if disk["record"]):
+        members = disk["record"]["members"]
+        distinct_count = min(len({item[key] for item in members}) for key in ("name", "disk_id"))
+        if not distinct_count == len(members) <= MAX_VOTER_COUNT:
+            yield Violation(Promise.BOUNDED_VOTERS, f"{disk['machine']} has the members {members}")

@@ -8,6 +8,7 @@ from tests.simulation.operator import Operator
 from tests.simulation.world import STEP_COUNT, Scenario, World
 
 FAULT_PHASE_S = 14.0
+HALF_OUTAGE_S = 2
 LIVENESS_LIMIT_S = 200.0
 
 
@@ -34,6 +35,8 @@ class Faults:
         ]
         if world.scenario.has_joint_rollback:
             self._faults += [self.roll_back_store_and_disk] * 4
+        elif world.scenario.has_outdated_half:
+            self._faults += [self.outdate_half] * 4
         elif self._random.random() < 0.5:
             self._faults += [self.roll_back_store] * 2
         else:
@@ -135,13 +138,34 @@ class Faults:
         knows_run = all(disk.state.published for disk in world.disks.values())
         backups = [backup for backup in self._store_backups if backup[0] or knows_run]
         if backups:
-            world.store.record, world.store.epoch = self._random.choice(backups)
-            world.store.holder, world.store.expires_at_s = None, 0.0
-            world.mirrors.clear()
-            if world.is_exclusive:
-                self.restart_coordinator()
-            if world.store.record is None and world.add_machine in self._faults:
-                self._faults.remove(world.add_machine)
+            self._restore_store(self._random.choice(backups))
+
+    def _restore_store(self, backup):
+        world = self._world
+        world.store.record, world.store.epoch = backup
+        world.store.holder, world.store.expires_at_s = None, 0.0
+        world.mirrors.clear()
+        if world.is_exclusive:
+            self.restart_coordinator()
+        if world.store.record is None and world.add_machine in self._faults:
+            self._faults.remove(world.add_machine)
+
+    def outdate_half(self):
+        """Stop half of the machines. Later, swap them for the others and roll the store back."""
+        world, backup = self._world, self._store_backups[-1]
+        names = self._random.sample(sorted(world.workers), len(world.workers))
+        outdated, current = names[: len(names) // 2], names[len(names) // 2 :]
+        if backup[0]:
+            self._stop_machines(outdated)
+            world.clock.call_later(HALF_OUTAGE_S, self._stop_machines, current)
+            world.clock.call_later(HALF_OUTAGE_S, self._restore_store, backup)
+        return outdated
+
+    def _stop_machines(self, names):
+        for name in names:
+            for worker in self._world.workers[name]:
+                worker.kill()
+            self._world.clock.call_later(HALF_OUTAGE_S, self._world.start_workers, name)
 
     def roll_back_disk(self):
         world, name = self._world, self._victim

@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from exactring.cluster.control import reads
+from exactring.cluster.control import quorum, reads
 from tests.simulation.faults import run_history
 from tests.simulation.world import Scenario, World
 
@@ -28,10 +28,17 @@ def test_simulator_catches_unconfirmed_reads(monkeypatch):
     assert any("went back" in describe_violation(seed) for seed in range(1000))
 
 
-def describe_violation(seed):
+@pytest.mark.slow
+def test_random_histories_catch_a_weakened_read_quorum(monkeypatch):
+    monkeypatch.setattr(quorum, "count_read_quorum", lambda _: 0)
+    scenario = Scenario(has_outdated_half=True, min_machine_count=4)
+    assert any("went back" in describe_violation(seed, scenario) for seed in range(1000))
+
+
+def describe_violation(seed, scenario=None):
     """A weakened rule may also cost liveness, which must not end the search for a stale read."""
     try:
-        run_history(seed)
+        run_history(seed, scenario)
     except AssertionError as error:
         return str(error)
     return ""

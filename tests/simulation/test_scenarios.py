@@ -12,6 +12,7 @@ SCENARIOS = {
     "origin": Scenario(origin_step=30),
     "min_workers": Scenario(min_workers=4, min_machine_count=4),
     "joint_rollback": Scenario(has_joint_rollback=True, min_machine_count=7),
+    "outdated_half": Scenario(has_outdated_half=True, min_machine_count=4),
     "non_voters": Scenario(min_machine_count=18),
 }
 

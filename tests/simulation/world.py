@@ -33,6 +33,7 @@ class Scenario(NamedTuple):
     has_stop: bool = False  # likewise followed by a resume
     has_revision: bool = False
     has_joint_rollback: bool = False  # of the store and of one disk
+    has_outdated_half: bool = False  # an old store meets only the machines that are as old
     is_exclusive: bool | None = None  # None: drawn at random
     has_separate_stores: bool = False  # two coordinators, each with an exclusive store
     worker_count: int | None = None  # of each machine; None: drawn at random
@@ -170,10 +171,18 @@ class World:
         if self.published:
             earlier = self.published.record
             assert history.record.head_step >= earlier.head_step, f"the head went back to {step}"
+            assert step >= earlier.step or self._are_all_lost(earlier.members, history.record), (
+                f"the ledger went back to {step}"
+            )
             assert set(history.record.job_hashes) >= set(earlier.job_hashes), "a revision is lost"
         self.published = history
         for chunk in range(self.chunk_count):
             assert len(self._written_disks[step, chunk]) >= 2, f"{step=} {chunk=} has one copy"
+
+    def _are_all_lost(self, members, record):
+        """Return whether each of members has a new disk, or is retired according to record."""
+        disk_ids = {disk.disk_id for disk in self.disks.values()} - set(record.retired_disk_ids)
+        return disk_ids.isdisjoint(member.disk_id for member in members)
 
     def list_unrepaired_chunks(self):
         """Return the retained (step, chunk) pairs that have a copy, but too few."""

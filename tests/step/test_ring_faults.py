@@ -26,7 +26,14 @@ MACHINES = ["cc", "c", "c", "h"]
 
 
 @pytest.fixture
-def cluster(request):
+def row_delivery(request, monkeypatch):
+    """With the parameter "differences", workers copy the tables and do not fetch rows."""
+    if getattr(request, "param", None) == "differences":
+        monkeypatch.setattr(sparse_routes, "MAX_FETCHING_SLICE_SIZE", 0)
+
+
+@pytest.fixture
+def cluster(request, row_delivery):
     """A parameter is the size of the factor groups."""
     group_size = getattr(request, "param", None)
     with start_cluster(JOB, MACHINES, factor_group_size=group_size) as cluster:
@@ -72,7 +79,11 @@ def check_recovery(cluster, expected_digest):
     assert {outcome.digest for outcome in outcomes} == {expected_digest}
 
 
-@pytest.mark.parametrize("cluster", [0, 1, 3], indirect=True)
+@pytest.mark.parametrize(
+    ("cluster", "row_delivery"),
+    [(0, "rows"), (1, "rows"), (3, "rows"), (0, "differences")],
+    indirect=True,
+)
 def test_an_abort_at_every_frame_is_recovered(cluster, expected_digest):
     victim, keys = cluster.workers[2], []
 
@@ -224,6 +235,7 @@ def test_a_peer_that_leaves_on_purpose_is_not_blamed(cluster):
         cluster.workers[0].run_step(1)
 
 
+@pytest.mark.parametrize("row_delivery", ["rows", "differences"], indirect=True)
 def test_no_holder_updates_before_a_holder_only_worker_enters_the_step(cluster, expected_digest):
     futures = [cluster.executor.submit(worker.run_step, 1) for worker in cluster.workers[:-1]]
     wait(futures, timeout=1.0)

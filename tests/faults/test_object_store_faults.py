@@ -1,0 +1,68 @@
+"""Machines that fail while the object store with their dataset is down or throttles."""
+
+import random
+import shutil
+import time
+from dataclasses import replace
+
+import pytest
+
+from exactring import api
+from exactring.ingest.synthetic_files import write_synthetic_loans
+from exactring.job.spec import SyntheticSpec
+from tests.faults import faults
+from tests.faults.disks import assert_no_worker_errors
+from tests.faults.scenario import FAILURE_TIMEOUT_S
+from tests.faults.workloads import Workload
+from tests.support.s3_server import BUCKET, S3Server, requires_s3
+
+pytestmark = [pytest.mark.scale, requires_s3]
+
+ROUND_COUNT = 10
+
+
+def upload_dataset(server, directory):
+    """Return the local copy, from which the reference trains."""
+    spec = SyntheticSpec(record_count=100_000, categorical_cardinalities=(50, 5000))
+    write_synthetic_loans(directory / "loans.parquet", spec)
+    api.prepare(directory / "loans.parquet", directory / "dataset", label="default")
+    for path in (directory / "dataset").iterdir():
+        server.write_object(f"dataset/{path.name}", path.read_bytes())
+    return directory / "dataset"
+
+
+def damage_cache(cluster, machine, generator):
+    shards = cluster.get_directory(machine) / "shards"
+    if generator.random() < 0.5:
+        shutil.rmtree(shards)
+        return
+    for path in shards.glob("*.shard"):
+        faults.flip_bits(path, 5000)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_machines_fail_during_outages_of_the_store(start_cluster, tmp_path, monkeypatch, seed):
+    generator = random.Random(seed)
+    with S3Server(tmp_path / "s3") as server:
+        for name, value in server.environment.items():
+            monkeypatch.setenv(name, value)
+        local = Workload(dataset=upload_dataset(server, tmp_path), batch_size=512)
+        remote = replace(local, dataset=f"s3://{BUCKET}/dataset")
+        cluster = start_cluster(remote, machine_count=5, workers_per_machine=2, min_workers=4)
+        cluster.workload = local
+        for _ in range(ROUND_COUNT):
+            server.is_down = generator.random() < 0.7
+            server.throttle_interval = generator.choice([0, 3])
+            cluster.log_fault(f"object store: {server.is_down=}, {server.throttle_interval=}")
+            machines = generator.sample(cluster.machines, generator.randint(1, 2))
+            fault = generator.choice([faults.crash_hosts, faults.pause_hosts])
+            with fault(cluster, *machines):
+                if fault is faults.crash_hosts:
+                    damage_cache(cluster, machines[0], generator)
+                time.sleep(generator.uniform(0, 2 * FAILURE_TIMEOUT_S))
+            time.sleep(generator.uniform(0, 4 * FAILURE_TIMEOUT_S))
+            server.is_down = False
+            cluster.log_fault("object store: up")
+            cluster.wait_for_progress()
+        cluster.finish()
+    assert_no_worker_errors(cluster.get_directory("coordinator-0"))
