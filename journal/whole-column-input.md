@@ -74,3 +74,23 @@ spreadsheet serial dates give another dataset, as before.
 - The reader was meant to shrink, and grew from 1,611 to about 2,200 lines: the checks of quotes, footers and types are new.
 - Exclusions are still index ranges in the job, limited to 1,000,000. A hundred million scattered records need a
   bitmap that the job names by hash, and that workers, revisions and bundles carry.
+
+## What an independent check found
+
+Files from pandas, DuckDB, Polars, deltalake and PyIceberg, each with a known right value, showed these further misreadings:
+
+| Input | Result | Now |
+|---|---|---|
+| Range `20/01/2020..21/01/2020` | Compared as text: 50 rows instead of 2 | Refused |
+| Range `2020-02..2020-02` on timestamps | 0 rows instead of 29 | Whole months and quarters |
+| Totals named `All` or `Somme`, or `Total` in a later column | One more record | Refused, by the word or by a column's sum |
+| `69.326 €` in a comma-separated file | 69.326 | Refused if a column has both `850` and `1.200`; otherwise still a fraction |
+| `0 days 01:06:40`, `3 days`, `2015-W48-1` | Categories | Refused |
+| An index that DuckDB named `column0` | A feature | Ignored |
+
+Two-digit years first kept the window 1969 to 2039 without an option, so that most old commands ran unchanged. But `12/31/99`
+as a maturity and `01/01/25` as a birth were then misread, and nothing in the column shows it. `%y` now always needs
+`--earliest-year`, at the price of one more option in commands that were right.
+
+Still not detected: subtotals before the last row, a total under an unknown caption in a file of several blocks, and an `index`
+column with repeated values. A pandas `Period` in Parquet is read as its ordinal number, and in CSV as a date.

@@ -7,6 +7,7 @@ import pytest
 
 from exactring import api
 from exactring.errors import InputError
+from exactring.ingest.options import ColumnFilter
 
 ROW_COUNT = 60
 
@@ -80,3 +81,24 @@ def test_fixed_decimals_beside_a_sentinel_are_fractions(tmp_path):
     frame = build_frame(price=["-999", "1.200"] * 30)
     columns = prepare_frame(tmp_path, frame).manifest.preprocessing.numeric_columns
     assert columns[1].value_range == pytest.approx((-999, 1.2))
+
+
+def exclude_dates(directory, pattern, minimum, maximum):
+    dates = pd.date_range("2019-12-20", periods=ROW_COUNT, freq="2D").strftime(pattern)
+    filters = [ColumnFilter(column="opened", minimum=minimum, maximum=maximum)]
+    result = prepare_frame(directory, build_frame(opened=dates), excluded_filters=filters)
+    return [list(item) for item in result.manifest.excluded_ranges]
+
+
+@pytest.mark.parametrize("pattern", ["%Y-%m-%d", "%d/%m/%Y", "%Y-%m"])
+@pytest.mark.parametrize(
+    ("minimum", "maximum", "expected"), [("2020-01", "2020-02", [6, 36]), (None, "2020Q1", [0, 52])]
+)
+def test_a_range_includes_its_last_month_or_quarter(tmp_path, pattern, minimum, maximum, expected):
+    assert exclude_dates(tmp_path, pattern, minimum, maximum) == [expected]
+
+
+@pytest.mark.parametrize("maximum", ["21/01/2020", "01/02/2020", "1/2/20", "21 Jan 2020"])
+def test_date_ends_are_never_compared_as_text(tmp_path, maximum):
+    with pytest.raises(InputError, match="ISO dates"):
+        exclude_dates(tmp_path, "%d/%m/%Y", None, maximum)

@@ -31,6 +31,8 @@ MAX_EXCLUDED_RANGE_COUNT = 1_000_000
 _NUMBER = re.compile(r"[-+]?\d+(\.\d+)?([eE][-+]?\d{1,3})?", re.ASCII)
 _INTEGER = re.compile(r"[-+]?\d+", re.ASCII)
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d([ T].+)?", re.ASCII)
+_MONTH_OR_QUARTER = re.compile(r"(19|20)\d\d(-0[1-9]|-1[0-2]|-?(?P<quarter>Q)[1-4])", re.ASCII)
+_SHORT_DATE = re.compile(r"\d\d?/\d\d?/\d\d(\d\d)?")
 _OPERATORS = {"greater_equal": operator.ge, "less_equal": operator.le}
 
 
@@ -111,11 +113,20 @@ def _build_range_matcher(column_filter: ColumnFilter) -> Callable[[Column], Mask
     bounds = {"greater_equal": column_filter.minimum, "less_equal": column_filter.maximum}
     texts = {name: text.strip() for name, text in bounds.items() if text is not None}
     compare = _compare_texts
-    if all(map(_ISO_DATE.fullmatch, texts.values())):
+    if all(_ISO_DATE.fullmatch(end) or _MONTH_OR_QUARTER.fullmatch(end) for end in texts.values()):
         compare = _compare_dates
     elif all(map(_NUMBER.fullmatch, texts.values())):
         compare = _compare_numbers
+    elif any(map(_is_date, texts.values())):  # as text, 20/02/2020 is before 21/01/2020
+        raise InputError(
+            f"the exclusion on column {column_filter.column!r} has the ends "
+            f"{list(texts.values())}; write both as ISO dates, like 2020-01-31"
+        )
     return lambda column: np.logical_and.reduce([compare(column, *item) for item in texts.items()])
+
+
+def _is_date(text: str) -> bool:
+    return bool(_SHORT_DATE.match(text)) or math.isfinite(parse_date(text, DateRules()))
 
 
 def check_range_count(range_count: int) -> None:
@@ -132,8 +143,13 @@ def _compare_texts(column: Column, name: str, bound: str) -> Mask:
 
 
 def _compare_dates(column: Column, name: str, bound: str) -> Mask:
-    covers_day = name == "less_equal" and ":" not in bound
-    limit = _parse_iso_date(bound) + (SECONDS_PER_DAY - 1 if covers_day else 0)
+    limit = _parse_iso_date(bound)
+    if name == "less_equal" and (period := _MONTH_OR_QUARTER.fullmatch(bound)):
+        month = np.datetime64(int(limit), "s").astype("datetime64[M]")
+        next_month = month + np.timedelta64(3 if period["quarter"] else 1, "M")
+        limit = float(next_month.astype("datetime64[s]").astype(np.int64)) - 1
+    elif name == "less_equal" and ":" not in bound:
+        limit += SECONDS_PER_DAY - 1
     mask: Mask = _OPERATORS[name](parse_dates(column), limit)
     return mask
 

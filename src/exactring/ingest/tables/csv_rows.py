@@ -125,8 +125,8 @@ def find_footer(block: Block, separator: str, table: pa.Table) -> str | None:
         if any(word in line and word in line.replace('"', "").split(separator) for line in others):
             return None
         is_note = len(cells) == 1 and table.num_columns > 1 and _NOTE_PATTERN.fullmatch(word)
-        if word == cells[0] and (is_note or _TOTAL_PATTERN.fullmatch(word)):
-            return f"starts with {word[:80]!r}"
+        if is_note or _TOTAL_PATTERN.fullmatch(word):
+            return f"{'starts with' if word == cells[0] else 'has'} {word[:80]!r}"
         may_be_total = not re.search(r"\d", word)  # a caption in any language, but no identifier
     else:
         may_be_total = 3 * len(cells) <= 2 * (others[-1].count(separator) + 1 if others else 0)
