@@ -154,12 +154,13 @@ class InputEncoder:
         preprocessing = self._preprocessing = manifest.preprocessing
         self._rules = get_reading_rules(preprocessing, manifest.format_version)
         self._pool, self._notation = pool, read_notation(directory)
+        self._unknown_values = UnknownValues(preprocessing, None)
         self._encoder = load_encoder(
             preprocessing,
             manifest.format_version,
             directory,
             pool,
-            UnknownValues(preprocessing, None),
+            self._unknown_values,
         )
         self._parser = FeatureParser(
             {column.name: column.kind for column in preprocessing.numeric_columns},
@@ -186,7 +187,7 @@ class InputEncoder:
         None allows every feature.
         """
         preprocessing, rules = self._preprocessing, self._rules
-        unknown_values = UnknownValues(preprocessing, allow_unknown)
+        unknown_values = UnknownValues(preprocessing, allow_unknown, self._unknown_values)
         encoder = self._encoder.replace_counter(unknown_values)
         label = [preprocessing.label] if with_labels else []
         weight = [preprocessing.weight] if with_weights and preprocessing.weight is not None else []

@@ -101,7 +101,7 @@ class FeatureParser:
         }
 
     def parse_chunk(self, chunk: Chunk) -> Features:
-        types = dict(zip(chunk.table.column_names, chunk.table.schema.types, strict=True))
+        types = dict(zip(chunk.table.schema.names, chunk.table.schema.types, strict=True))
         categorical_fields = self._parse_keys(chunk, types)
         return Features(self._parse_values(chunk, types), *categorical_fields)
 

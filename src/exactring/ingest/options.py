@@ -1,6 +1,7 @@
 """The options of `prepare`. This module imports neither Numba nor PyArrow."""
 
 import codecs
+import functools
 import unicodedata
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ DEFAULT_MAX_CATEGORIES = 1 << 24
 MAX_CATEGORIES = 1 << 26
 
 
+@functools.lru_cache(maxsize=1 << 13)  # each call of Model.predict asks for every column
 def normalize_name(name: str) -> str:
     """Return the form in which column names are compared and stored."""
     return unicodedata.normalize("NFC", name.strip().casefold())

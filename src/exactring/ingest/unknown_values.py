@@ -22,13 +22,22 @@ from exactring.job.arrays import Int32Array
 
 _MIN_DATE_MARGIN_DAYS = 366
 _MIN_REFUSED_COUNT = 10  # a few rows, such as one application, may all have a new key
+_MAX_SUMMED_ROW_COUNT = 256  # above it, a count_nonzero call for each column is faster
 _MAX_CHECKED_SHARE = 0.9  # above it, most values were unknown in training too
 
 
 class UnknownValues:
-    """allowed_names are the columns of --allow-unknown; None allows all. Thread-safe."""
+    """allowed_names are the columns of --allow-unknown; None allows all. Thread-safe.
 
-    def __init__(self, preprocessing: Preprocessing, allowed_names: Sequence[str] | None) -> None:
+    template is an instance for the same preprocessing, whose ranges are reused.
+    """
+
+    def __init__(
+        self,
+        preprocessing: Preprocessing,
+        allowed_names: Sequence[str] | None,
+        template: "UnknownValues | None" = None,
+    ) -> None:
         self._columns: tuple[NumericColumn | CategoricalColumn, ...] = (
             *preprocessing.numeric_columns,
             *preprocessing.categorical_columns,
@@ -46,8 +55,9 @@ class UnknownValues:
         labels = preprocessing.negative_labels
         allows_labels = preprocessing.label in map(normalize_name, allowed_names or ())
         self.negative_labels = labels if isinstance(labels, tuple) and not allows_labels else None
-        ranges = [_get_known_range(column) for column in preprocessing.numeric_columns]
-        self._ranges = np.array(ranges, np.float32).reshape(-1, 2)
+        self._ranges: Float32Array = (
+            _compute_known_ranges(preprocessing) if template is None else template._ranges
+        )
         self._counts = np.zeros((2, len(self._columns)), np.int64)  # unknown, and not missing
         self._row_count = 0
         self._lock = threading.Lock()
@@ -61,7 +71,10 @@ class UnknownValues:
             ~np.isnan(values),
             categories.T != MISSING_CATEGORY,
         )
-        counts = [np.count_nonzero(row) for mask in masks for row in mask]
+        if len(categories) <= _MAX_SUMMED_ROW_COUNT:
+            counts = np.concatenate(masks).sum(axis=1)
+        else:
+            counts = np.array([np.count_nonzero(row) for mask in masks for row in mask])
         with self._lock:
             self._counts += np.reshape(counts, (2, -1))
             self._row_count += len(categories)
@@ -92,6 +105,11 @@ class UnknownValues:
                 f"{'. '.join(problems)}. Check the spelling, type and unit against the training "
                 "files, or pass --allow-unknown COLUMN"
             )
+
+
+def _compute_known_ranges(preprocessing: Preprocessing) -> Float32Array:
+    ranges = [_get_known_range(column) for column in preprocessing.numeric_columns]
+    return np.array(ranges, np.float32).reshape(-1, 2)
 
 
 def _get_known_range(column: NumericColumn) -> tuple[float, float]:

@@ -107,7 +107,7 @@ def _slice_table(source: Source, request: ReadRequest) -> _Tables:
     assert table is not None
     if table.num_rows == 0:
         return
-    selection = request.select_columns(source, table.column_names, _list_index_names(table.schema))
+    selection = request.select_columns(source, table.schema.names, _list_index_names(table.schema))
     table = table.select(list(selection.positions.values()))
     row_bytes = table.get_total_buffer_size() / table.num_rows
     row_count = _choose_row_count(table.num_columns, row_bytes)
@@ -138,15 +138,12 @@ def _list_logical_types(schema: pa.Schema, parquet_columns: Iterable[Any]) -> di
 
 def _check_texts(source_name: str, table: pa.Table) -> None:
     """The Parquet reader does not check that text is UTF-8."""
-    columns = {
-        name: cells
-        for name, cells in zip(table.column_names, table.columns, strict=True)
-        if has_text_type(cells) or pa.types.is_dictionary(cells.type)
-    }
     try:
-        table.select(list(columns)).validate(full=True)
+        table.validate(full=True)  # one call is cheaper than selecting the text columns
     except pa.ArrowInvalid:
-        for name, cells in columns.items():
+        for name, cells in zip(table.column_names, table.columns, strict=True):
+            if not (has_text_type(cells) or pa.types.is_dictionary(cells.type)):
+                continue
             try:
                 cells.validate(full=True)
             except pa.ArrowInvalid as error:

@@ -61,7 +61,7 @@ def list_sources(inputs: Inputs, warn: Warn) -> list[Source]:
 
 def _convert_to_table(item: object, number: int) -> pa.Table:
     try:
-        return pa.table(item)
+        return item if isinstance(item, pa.Table) else pa.table(item)
     except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
         raise InputError(f"input {number} is neither a path nor a table: {error}") from error
 
