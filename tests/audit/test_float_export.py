@@ -3,16 +3,20 @@ import re
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from safetensors import safe_open
 
+from exactring import api
 from exactring.data.source import open_source
 from exactring.ingest.encoding import encode_inputs
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.sources import open_saved_run
 from exactring.scoring.float_export import export_float_model
 from exactring.scoring.saved_model import load_model, score_batches
+from tests.audit.conftest import build_loans
 from tests.support.bundles import train_and_export
+from tests.support.commands import run_command
 
 DOCUMENT = Path(__file__).parents[2] / "docs" / "audit.md"
 TOLERANCE = 1e-6  # of a probability: the float32 sigmoid
@@ -75,3 +79,34 @@ def test_the_documented_pytorch_code_reproduces_the_probabilities(bundle, scored
             path, torch.tensor(batch.levels), torch.tensor(batch.categories)
         )
         np.testing.assert_allclose(actual, expected, rtol=0, atol=TOLERANCE)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("version", [1, 2])
+def test_the_documented_code_scores_raw_columns_like_predict(tmp_path, version):
+    onnx = pytest.importorskip("onnx")
+    pytest.importorskip("onnxruntime")
+    rows, days = build_loans(2000, 0), np.arange(2000, dtype=np.int32) + 17_000
+    rows = rows.append_column("Levels", pa.array([-999, 1, 2, 3] * 500))
+    rows = rows.append_column("opened", pa.array(days, pa.date32()))
+    rows = rows.append_column("constant", pa.array([5] * 2000))
+    options = api.PrepareOptions(label="default", missing_values=["-999"], format_version=version)
+    api.prepare(rows[:1000], tmp_path / "dataset", label=options)
+    (tmp_path / "job.toml").write_text(
+        f'numerics_version = {version}\nsteps = 5\nglobal_batch_size = 64\ndata.path = "dataset"\n'
+        "model.hidden_sizes = [16]\n"
+    )
+    bundle, path = train_and_export(tmp_path / "job.toml", tmp_path).bundle, tmp_path / "raw.onnx"
+    run_command("export-float", bundle, "--output", path, "--raw-columns")
+    onnx.checker.check_model(path, full_check=True)
+    regions = [None, "NA", "-999", "new", *rows["<b>region</b>"].to_pylist()[4:]]
+    rows = rows.set_column(2, "<b>region</b>", pa.array(regions))
+    blocks = re.findall(r"```python\n(.*?)```", DOCUMENT.read_text(), re.DOTALL)
+    exec(next(block for block in blocks if "def score_columns" in block), namespace := {})
+    if version == 1:
+        namespace["hash_key"] = lambda _, key: key or ""
+    numbers = {n.lower(): rows[n].to_numpy() for n in ("income", "debt", "Levels", "constant")}
+    actual = namespace["score_columns"](
+        path, numbers | {"opened": days}, {"<b>region</b>": regions}
+    )
+    np.testing.assert_allclose(actual, api.predict(bundle, rows), rtol=0, atol=TOLERANCE)

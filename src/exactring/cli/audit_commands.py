@@ -271,13 +271,24 @@ def run_report(
 def run_export_float(
     run: options.RunArgument,
     output_path: Annotated[Path, Option("--output", metavar="FILE", help=".safetensors or .onnx")],
+    has_raw_columns: Annotated[
+        bool, Option("--raw-columns", help="Put the preprocessing into the ONNX graph.")
+    ] = False,
+    step: options.StepOption = None,
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Write the saved model in float32, for PyTorch or ONNX Runtime."""
     from exactring.scoring.float_export import export_float_model
 
-    print_result(export_float_model(run, output_path, credentials), as_json)
+    result = export_float_model(
+        run,
+        output_path,
+        credentials,
+        step=options.parse_step(step),
+        has_raw_columns=has_raw_columns,
+    )
+    print_result(result, as_json)
 
 
 COMMANDS = {

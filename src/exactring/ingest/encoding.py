@@ -120,7 +120,7 @@ def load_encoder(
 ) -> Encoder:
     """Return the encoder of preprocessing, whose vocabulary files are in directory."""
     vocabularies = pool.map_items(
-        lambda item: _read_vocabulary(directory / get_vocabulary_name(item[0]), item[1]),
+        lambda item: read_vocabulary(directory / get_vocabulary_name(item[0]), item[1]),
         enumerate(preprocessing.categorical_columns),
     )
     return Encoder(preprocessing, list(vocabularies), format_version > 1, unknown_values)
@@ -234,7 +234,7 @@ def encode_inputs(
             yield rows.batch
 
 
-def _read_vocabulary(path: Path, column: CategoricalColumn) -> pa.Array:
+def read_vocabulary(path: Path, column: CategoricalColumn) -> pa.Array:
     try:
         keys = split_lines(read_verified_file(path, column.vocabulary_hash))
     except pa.ArrowInvalid as error:

@@ -14,8 +14,10 @@ from exactring.numerics.model.formats import describe_hidden_layers
 from exactring.numerics.model.level_tables import compute_level_inputs
 from exactring.saved_state.checksums import hash_file
 from exactring.saved_state.outputs import check_output_file, write_output_file
-from exactring.saved_state.sources import open_saved_run
+from exactring.saved_state.sources import Step, open_saved_run
 from exactring.scoring.metrics import Float64Array
+from exactring.scoring.prediction import require_dataset_hash
+from exactring.scoring.raw_columns import RawColumns, read_raw_columns
 from exactring.scoring.saved_model import SavedModel, load_model
 
 Float32Array = NDArray[np.float32]
@@ -28,14 +30,28 @@ class FloatExport(msgspec.Struct, frozen=True):
 
 
 def export_float_model(
-    run: str | Path, output_path: Path, credentials: Path | None = None
+    run: str | Path,
+    output_path: Path,
+    credentials: Path | None = None,
+    *,
+    step: Step = None,
+    has_raw_columns: bool = False,
 ) -> FloatExport:
-    """Write safetensors or ONNX, by the suffix of output_path."""
-    check_output_file(output_path, (".safetensors", ".onnx"))
-    model = load_model(open_saved_run(run, credentials))
+    """Write safetensors or ONNX, by the suffix of output_path.
+
+    If has_raw_columns, the ONNX graph includes the preprocessing.
+    """
+    check_output_file(output_path, (".onnx",) if has_raw_columns else (".safetensors", ".onnx"))
+    source, raw_columns = open_saved_run(run, credentials, step), None
+    model = load_model(source)
     tensors, metadata = convert_tensors(model), _describe_model(model)
+    if has_raw_columns:
+        dataset_hash = require_dataset_hash(model.job)
+        with source.open_preprocessing(model.job) as directory:
+            raw_columns = read_raw_columns(directory, dataset_hash)
+        metadata["are_keys_hashed"] = raw_columns.are_keys_hashed
     if output_path.suffix.lower() == ".onnx":
-        content = _encode_onnx(model, tensors, metadata)
+        content = _encode_onnx(model, tensors, metadata, raw_columns)
     else:
         # One key, because the library writes several in an order that varies between runs.
         content = safetensors.numpy.save(tensors, {"exactring": json.dumps(metadata)})
@@ -88,10 +104,14 @@ def _describe_model(model: SavedModel) -> dict[str, object]:
 
 
 def _encode_onnx(
-    model: SavedModel, tensors: dict[str, Float32Array], metadata: dict[str, object]
+    model: SavedModel,
+    tensors: dict[str, Float32Array],
+    metadata: dict[str, object],
+    raw_columns: RawColumns | None,
 ) -> bytes:
     try:
         from exactring.scoring.onnx_graph import encode_onnx_model
     except ModuleNotFoundError as error:
         raise InputError(f"ONNX export needs `pip install onnx`: {error}") from error
-    return encode_onnx_model(model.job, model.layout, tensors, {"exactring": json.dumps(metadata)})
+    properties = {"exactring": json.dumps(metadata)}
+    return encode_onnx_model(model.job, model.layout, tensors, properties, raw_columns)

@@ -4,8 +4,9 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
-from onnx import NodeProto, TensorProto, helper, numpy_helper
+from onnx import NodeProto, TensorProto, ValueInfoProto, helper, numpy_helper
 
+from exactring.data.manifest import OTHER_CATEGORY, NumericColumn
 from exactring.errors import InputError
 from exactring.job.arrays import MISSING_LEVEL
 from exactring.job.layout import ACTIVATION_FRACTION, INPUT_FRACTION, LEVEL_COUNT, Layout
@@ -16,10 +17,15 @@ from exactring.numerics.model.formats import (
     LOGIT_LIMIT,
     describe_hidden_layers,
 )
+from exactring.scoring.raw_columns import RawColumns
 
 OPSET_VERSION = 17
+ML_DOMAIN, ML_OPSET_VERSION = "ai.onnx.ml", 3
+RAW_INPUT_PREFIX = "column:"  # keeps a column's name apart from those of the graph's other values
+MAX_FILE_BYTES = (1 << 31) - (1 << 24)
 IR_VERSION = 8
 MAX_PARAMETER_COUNT = 500_000_000  # a protobuf message has at most 2 GiB
+_KEY_OVERHEAD_BYTES = 8  # the tags, the length and the category of a key in a LabelEncoder
 
 
 class _GraphBuilder:
@@ -49,16 +55,22 @@ class _GraphBuilder:
 
 
 def encode_onnx_model(
-    job: Job, layout: Layout, tensors: dict[str, NDArray[np.float32]], metadata: dict[str, str]
+    job: Job,
+    layout: Layout,
+    tensors: dict[str, NDArray[np.float32]],
+    metadata: dict[str, str],
+    raw_columns: RawColumns | None = None,
 ) -> bytes:
-    """Return the file's content. tensors is emptied, so that its memory is released early."""
+    """Return the file's content. tensors is emptied, so that its memory is released early.
+
+    With raw_columns, the graph has one input for each column, and encodes them itself.
+    """
     if layout.parameter_count > MAX_PARAMETER_COUNT:
         raise InputError(
             f"the model has {layout.parameter_count} parameters, but an ONNX file holds at most "
             f"{MAX_PARAMETER_COUNT}; export to .safetensors"
         )
-    builder = _GraphBuilder()
-    _add_layers(builder, job, layout, _add_inputs(builder, job, layout))
+    builder, opsets = _GraphBuilder(), [helper.make_opsetid("", OPSET_VERSION)]
     inputs = [
         helper.make_tensor_value_info(name, element_type, ["rows", width])
         for name, element_type, width in (
@@ -67,10 +79,15 @@ def encode_onnx_model(
         )
         if width
     ]
+    if raw_columns is not None:
+        _check_file_size(layout, raw_columns)
+        inputs = _add_encoders(builder, raw_columns)
+        opsets.append(helper.make_opsetid(ML_DOMAIN, ML_OPSET_VERSION))
+    _add_layers(builder, job, layout, _add_inputs(builder, job, layout))
     output = helper.make_tensor_value_info("probability", TensorProto.FLOAT, ["rows"])
     model = helper.make_model(
         helper.make_graph(builder.nodes, "exactring", inputs, [output], builder.initializers),
-        opset_imports=[helper.make_opsetid("", OPSET_VERSION)],
+        opset_imports=opsets,
         ir_version=IR_VERSION,
         producer_name="exactring",
     )
@@ -83,6 +100,64 @@ def encode_onnx_model(
         )
     helper.set_model_props(model, metadata)
     return bytes(model.SerializeToString())
+
+
+def _check_file_size(layout: Layout, columns: RawColumns) -> None:
+    keys = (key for categories in columns.categorical.values() for key in categories)
+    key_bytes = sum(len(key.encode()) + _KEY_OVERHEAD_BYTES for key in keys)
+    if (byte_count := 4 * layout.parameter_count + key_bytes) > MAX_FILE_BYTES:
+        raise InputError(
+            f"weights and vocabularies take {byte_count} bytes, but an ONNX file holds at most "
+            f"{MAX_FILE_BYTES}; export without --raw-columns"
+        )
+
+
+def _add_encoders(builder: _GraphBuilder, columns: RawColumns) -> list[ValueInfoProto]:
+    """Compute the values "levels" and "categories", and return the inputs that they need."""
+    levels = [_add_quantizer(builder, column, sentinels) for column, sentinels in columns.numeric]
+    categories = [
+        builder.add_node(
+            "LabelEncoder",
+            RAW_INPUT_PREFIX + name,
+            domain=ML_DOMAIN,
+            keys_strings=list(table),
+            values_int64s=list(table.values()),
+            default_int64=OTHER_CATEGORY,
+        )
+        for name, table in columns.categorical.items()
+    ]
+    axes = builder.add_constant([1], np.int64)
+    for output, vectors in (("levels", levels), ("categories", categories)):
+        if parts := [builder.add_node("Unsqueeze", vector, axes) for vector in vectors]:
+            builder.add_node("Concat", *parts, axis=1, output=output)
+    types = {column.name: TensorProto.DOUBLE for column, _ in columns.numeric}
+    types |= dict.fromkeys(columns.categorical, TensorProto.STRING)
+    return [
+        helper.make_tensor_value_info(RAW_INPUT_PREFIX + name, element_type, ["rows"])
+        for name, element_type in types.items()
+    ]
+
+
+def _add_quantizer(
+    builder: _GraphBuilder, column: NumericColumn, sentinels: tuple[float, ...]
+) -> str:
+    """Return the levels of one column: those of the count of edges up to its float32 values."""
+    name, axes = RAW_INPUT_PREFIX + column.name, builder.add_constant([1], np.int64)
+    values = builder.add_node("Cast", name, to=TensorProto.FLOAT)
+    is_missing = builder.add_node("IsNaN", values)
+    for sentinel in sentinels:
+        is_sentinel = builder.add_node("Equal", name, builder.add_constant(sentinel, np.float64))
+        is_missing = builder.add_node("Or", is_missing, is_sentinel)
+    edges = builder.add_constant([*column.edges, np.nan])  # never empty, and NaN is never reached
+    is_reached = builder.add_node(
+        "GreaterOrEqual", builder.add_node("Unsqueeze", values, axes), edges
+    )
+    ones = builder.add_node("Cast", is_reached, to=TensorProto.INT32)
+    counts = builder.add_node("ReduceSum", ones, axes, keepdims=0)
+    levels = builder.add_node("Gather", builder.add_constant(column.levels, np.int64), counts)
+    return builder.add_node(
+        "Where", is_missing, builder.add_constant(MISSING_LEVEL, np.int64), levels
+    )
 
 
 def _add_level_lookup(builder: _GraphBuilder, layout: Layout) -> str:

@@ -60,7 +60,7 @@ def parse_plain_numbers(column: Column) -> FloatArray | None:
 
 
 def _remove_sentinels(column: Column, values: FloatArray) -> FloatArray:
-    for sentinel in _list_sentinels(list_missing_values(column.rules, column.name)):
+    for sentinel in list_sentinels(list_missing_values(column.rules, column.name)):
         with np.errstate(over="ignore"):
             values = np.where(values == sentinel, np.nan, values)
     return values
@@ -72,7 +72,7 @@ def has_number_type(cells: pa.Array) -> bool:
 
 
 @functools.lru_cache(maxsize=1 << 14)
-def _list_sentinels(missing_values: tuple[str, ...]) -> tuple[float, ...]:
+def list_sentinels(missing_values: tuple[str, ...]) -> tuple[float, ...]:
     sentinels = []
     for text in missing_values:
         with contextlib.suppress(ValueError):
