@@ -37,6 +37,17 @@ Median step, single runs, numerics version 2; the machines are those of [striped
 So eight workers now cost about as much as eight threads. The cost model's constants are estimates from these runs. Near its
 choice the step time is flat, and on 16 machines it may choose too small a group.
 
+Version 1 jobs on one idle host of 32 cores, `train --workers W --threads T` at learning rate 0.00001. Median step in ms, and the range of three alternating
+runs. The hashes are equal. The later build has all other changes up to it too.
+
+| Workload, batch, W x T | 2dec89c | 200a65e |
+|---|---|---|
+| dense, 4,096, 16 x 1 | 717 (696-729) | 627 (614-644) |
+| dense, 4,096, 3 x 8 | 320 (304-359) | 326 (315-329) |
+| dense, 16,384, 16 x 1 | 2,162 (1,837-2,218) | 2,050 (1,936-2,156) |
+| 5m, 4,096, 8 x 1 | 198 (194-214) | 121 (115-197) |
+| odd-widths, 4,099, 7 x 2 | 116 (115-119) | 108 (101-109) |
+
 ## A bug that the checksums missed
 
 The first version gave wrong hashes with several threads. A kernel took the address of an unpacked strip and then copied from it. Numba frees an array

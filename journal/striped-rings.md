@@ -85,8 +85,8 @@ In the first run a worker used 40 ms of processor time a step, down from 103, an
 | Differences are added | 139 | 151 |
 | The machine's workers have met, and the next forward pass is done | 168 | 175 |
 
-Each of about 15 dependent hops costs 10 ms, where the network needs 1. One machine lost 40% of its cores' time to other guests of its host, and seven lost
-over 90 ms a step in all. Every machine relays at every stage, so each hop waits for the worst one. The next gain must come from keeping such machines
+Each of about 15 dependent hops costs 10 ms, where the network needs 1. In the second run, one machine lost 40% of its cores' time to other guests of its host, and seven lost
+over 90 ms a step, summed over their cores. Every machine relays at every stage, so each hop waits for the worst one. The next gain must come from keeping such machines
 off the path, or from overlapping whole steps with a delayed gradient. Fewer bytes will not give it.
 
 ## Not built
