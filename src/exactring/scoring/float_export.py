@@ -53,6 +53,11 @@ def export_float_model(
     if output_path.suffix.lower() == ".onnx":
         content = _encode_onnx(model, tensors, metadata, raw_columns)
     else:
+        if model.layout.level_tensors:
+            # The shapes can equal those of format 1, whose readers would then compute wrong
+            # probabilities. Another name makes them fail.
+            for kind in ("weight", "bias"):
+                tensors[f"logit.{kind}"] = tensors.pop(f"output.{kind}")
         # One key, because the library writes several in an order that varies between runs.
         content = safetensors.numpy.save(tensors, {"exactring": json.dumps(metadata)})
     with write_output_file(output_path) as file:
