@@ -8,6 +8,7 @@ from exactring.audit.verify import verify_bundle
 from exactring.cluster.disk.run_directory import read_cluster_info
 from exactring.errors import InputError
 from exactring.saved_state import sources
+from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
 from tests.support.bundles import train_and_export
 from tests.support.commands import (
@@ -112,4 +113,5 @@ def test_a_url_serves_chunks_and_preprocessing_over_tls(loan_run, dataset, holdo
         exported = export_bundle(url, tmp_path / "new", credentials)
         assert api.evaluate(url, holdout, credentials=credentials).row_count == 3000
     assert verify_bundle(tmp_path / "new") == exported
+    assert Bundle(tmp_path / "new").read_lineage() == Bundle(loan_run.bundle).read_lineage() != b""
     assert exported.dataset_hash == verify_bundle(loan_run.bundle).dataset_hash

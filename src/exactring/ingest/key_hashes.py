@@ -13,6 +13,7 @@ from exactring.kernels.sha256 import DIGEST_BYTES, allocate_address_table, hash_
 _DIGIT_COUNT = 32
 _HEX_DIGITS = np.frombuffer(b"0123456789abcdef", np.uint8)
 _GROUP_SIZE = 1024
+_LINE_FEED = pa.scalar("\n", pa.large_string())
 
 
 @compile_kernel(
@@ -45,13 +46,15 @@ def hash_keys(column_names: pa.Array | pa.Scalar, keys: pa.Array) -> pa.Array:
     Both arguments are of type large_string. The empty key, which means missing, stays empty.
     """
     is_present = np.diff(get_text_buffers(keys)[0]) > 0
-    messages = pc.binary_join_element_wise(column_names, keys, pa.scalar("\n", pa.large_string()))
-    offsets, content = get_text_buffers(messages.filter(is_present))
+    messages = pc.binary_join_element_wise(column_names, keys, _LINE_FEED)
+    offsets, content = get_text_buffers(
+        messages if is_present.all() else messages.filter(is_present)
+    )
     digits = np.empty((len(offsets) - 1, _DIGIT_COUNT), np.uint8)
     # NumPy sorts 16-bit values in linear time; a wrapped size only makes the groups smaller.
     _hash_texts(
         offsets, content, np.argsort(np.diff(offsets).astype(np.uint16), kind="stable"), digits
     )
-    hash_offsets = np.r_[0, np.cumsum(is_present) * _DIGIT_COUNT]
+    hash_offsets = np.concatenate([[0], is_present.cumsum() * _DIGIT_COUNT])
     buffers = [None, pa.py_buffer(hash_offsets), pa.py_buffer(digits.reshape(-1))]
     return pa.Array.from_buffers(pa.large_string(), len(keys), buffers)

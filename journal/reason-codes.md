@@ -1,0 +1,39 @@
+# Reason codes
+
+## Problem
+
+A lender who declines an application must state the principal reasons. They have to be the same on every machine and
+for every batch, like the probability, and must come from the bundle alone, which holds no records.
+
+## Method
+
+| Option | Forward passes per row | Verdict |
+|---|---|---|
+| Replace one column at a time (occlusion) | C + 1 | Not built. The values do not add up, and two columns that each suffice both get none |
+| Integrated gradients | 20 to 50, with backward passes | Not built. The integer network has no gradient for a key, and float sums would differ between machines |
+| Shapley values, all coalitions | 2^C | Up to 7 columns |
+| Shapley values, 4 fixed permutations and their reverses | 8 (C + 1) | Above 7 columns |
+
+Shapley values need only the integer forward pass, so one implementation serves both numerics versions and is
+bit-exact. The permutations come from SHA-256, not from a library's generator. Other counts than 4 pairs were not measured.
+
+`python benchmarks/model_use.py reasons DIRECTORY` compares with Captum 0.9.0 on 200 rows of a trained 64 x 32 network,
+with the same forward function and baseline. Times are from a busy host.
+
+| Columns | Captum | Mean and largest error, log odds | Same first reason | Shared among four | CPU per row |
+|---|---|---|---|---|---|
+| 6 | `ShapleyValues` | 5.7e-9, 4.8e-8 | 100% | 100% | 18 us |
+| 51 | `ShapleyValueSampling`, 1,000 permutations | 0.0057, 0.12 | 96% | 97% | 174 us |
+
+A row's largest value averages 0.44 and 0.54. A million rows of 51 columns thus take about three core-minutes.
+
+## Baseline
+
+- Missing values as the baseline would make every present value a reason, and a model may never have seen one.
+- A sample of training records is the usual choice, but a bundle must not hold records.
+- The median and the most frequent key can be read from the manifest and the vocabulary order. Chosen.
+
+The first idea was the level nearest to 0. For a count that is 60% zero and 15% one, that is the level of one, so a
+first delinquency could never be a reason. The manifest has no counts, but each level is the middle of its ranks, so
+the boundaries can be rebuilt from one end. Format 2 spreads the tails, which makes this an estimate; it is the true
+median in the tested distributions. Storing the median would have changed the dataset hash, and left format 1 without one.
