@@ -51,7 +51,8 @@ class LineageRecorder:
             options=vars(options) | {"excluded_filters": filters},
             dialect=dataclasses.asdict(dialect),
         )
-        return f"{json.dumps(msgspec.to_builtins(lineage, enc_hook=str), indent=2)}\n".encode()
+        text = json.dumps(msgspec.to_builtins(lineage, enc_hook=str), indent=2, ensure_ascii=False)
+        return f"{text}\n".encode(errors="replace")  # a path in the options may not be UTF-8
 
     def _describe_source(self, source: Source) -> SourceRecord:
         if source.table is not None:
