@@ -20,13 +20,19 @@ def skip_fsync(name_part):
     os.fsync = fsync
 
 
+def publish_fastest_copy():
+    from exactring.cluster.control import saves
+
+    saves.REQUIRED_COPY_COUNT = 1
+
+
 def keep_one_copy():
-    from exactring.cluster.control import generation, saves
+    from exactring.cluster.control import generation
     from exactring.cluster.control.repair import Repair
 
     real_place = generation.place_on_workers
     generation.place_on_workers = lambda *arguments: real_place(*arguments)[:, :1].copy()
-    saves.REQUIRED_COPY_COUNT = 1
+    publish_fastest_copy()
     Repair._plan_copies = lambda *_: []
 
 
@@ -181,6 +187,7 @@ BUGS = {
     "bit-flip-in-snapshot": flip_bit_in_snapshot,
     "chunks-not-synced": lambda: skip_fsync(".chunks"),
     "commit-record-not-synced": lambda: skip_fsync("state.json"),
+    "fastest-copy-only": publish_fastest_copy,
     "omitted-frame": omit_frames,
     "no-threads": refuse_threads,
     "one-copy-only": keep_one_copy,

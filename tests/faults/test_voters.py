@@ -8,6 +8,8 @@ import pytest
 from tests.faults import faults
 from tests.faults.cluster import Cluster
 from tests.faults.disks import read_event_log
+from tests.faults.planted_bugs import build_command
+from tests.faults.promises import Promise
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 
 pytestmark = pytest.mark.slow
@@ -91,3 +93,30 @@ def test_run_survives_the_loss_of_all_voters_and_of_the_store(start_cluster):
     cluster.run_product("retire", cluster.urls, *lost, "--accept-unknown-saves")
     cluster.wait_for_step(saved_step + 1)
     cluster.finish()
+
+
+@pytest.mark.parametrize(
+    ("bug", "expected"), [(None, set()), ("fastest-copy-only", {Promise.DURABLE_SAVES})]
+)
+def test_power_loss_while_two_holders_of_a_chunk_cannot_sync(create_scenario, bug, expected):
+    """The other disks suffice for a commit record, but one copy of a chunk is not a save."""
+    cluster = create_scenario(
+        Cluster,
+        None,
+        machine_count=7,
+        options=("--failure-timeout", 20),
+        is_isolated=True,
+        mounts_disks=True,
+    )
+    if bug:
+        cluster.product_command = build_command(bug)
+    cluster.start()
+    for machine in max(faults.find_holders(cluster), key=len)[:2]:
+        cluster.arm_failpoint(f"disk.fsync@{machine}", "block")
+    if bug:
+        cluster.wait_for_progress()
+    else:
+        time.sleep(8)  # twice the time after which a slow voter is replaced
+    faults.cut_power(cluster, *cluster.hosts)
+    cluster.audit_machines()
+    assert {violation.promise for violation in cluster.list_violations()} == expected
