@@ -4,7 +4,9 @@ import contextlib
 import json
 import random
 import time
+from collections import Counter
 from dataclasses import replace
+from operator import itemgetter
 
 import pytest
 
@@ -94,6 +96,23 @@ def check_export(cluster):
     assert json.loads(exported.splitlines()[-1])["step"] > 0 and ledger.startswith(exported)
 
 
+def check_retained_copies(cluster):
+    """After a stop, every chunk of the last save and of each archive is on three machines."""
+    *_, audit = (event for event in cluster.read_record() if event["kind"] == "audit")
+    disks = audit["disks"]
+    record = max((disk["record"] for disk in disks if disk["record"]), key=itemgetter("step"))
+    chunk_count = sum(tensor[-1] for tensor in disks[0]["tensors"])
+    for retained in [*record["archives"], record["recent_saves"][-1]]:
+        checkpoints = (item for disk in disks for item in disk["checkpoints"])
+        copy_counts = Counter(
+            key
+            for item in checkpoints
+            if item["step"] == retained["step"]
+            for key in item["chunks"]
+        )
+        assert len(copy_counts) == chunk_count and min(copy_counts.values()) >= 3, retained
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_random_faults_on_voters_and_non_voters(create_scenario, seed):
     generator = random.Random(seed)
@@ -120,6 +139,7 @@ def test_random_faults_on_voters_and_non_voters(create_scenario, seed):
     cluster.wait_for_all_machines()
     check_export(cluster)
     cluster.finish()
+    check_retained_copies(cluster)
     for directory in list_leader_directories(cluster):
         assert_no_worker_errors(directory)
 

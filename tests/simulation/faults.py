@@ -37,6 +37,8 @@ class Faults:
             self._faults += [self.roll_back_store_and_disk] * 4
         elif world.scenario.has_outdated_half:
             self._faults += [self.outdate_half] * 4
+        elif world.scenario.has_lost_voters:
+            self._faults += [self.destroy_voters] * 4
         elif self._random.random() < 0.5:
             self._faults += [self.roll_back_store] * 2
         else:
@@ -183,8 +185,16 @@ class Faults:
             return self.roll_back_disk()
         return "omitted, because a membership had fewer than 5 machines"
 
-    def destroy_machine(self):
-        world, name = self._world, self._victim
+    def destroy_voters(self):
+        world = self._world
+        names = [m.name for m in world.published.record.members] if world.published else []
+        copies = (disk.state.published for name, disk in world.disks.items() if name not in names)
+        if self.destroyed or not any(copies):
+            return "omitted, because no non-voter has the history or voters were already lost"
+        return [self.destroy_machine(name) for name in names]
+
+    def destroy_machine(self, name=None):
+        world, name = self._world, name or self._victim
         if name in world.disks:
             self.restart_machine(name)
             del world.workers[name], world.disks[name]

@@ -51,3 +51,12 @@ def test_small_limits_keep_the_promises(monkeypatch, seeds, has_revision):
         world = run_history(seed, Scenario(min_machine_count=7, has_revision=has_revision))
         assert world.final_status.state == "finished"
         assert max(len(record.members) for record in world.proposals) == 3
+
+
+@pytest.mark.slow
+def test_all_voters_are_destroyed_among_other_faults(monkeypatch):
+    monkeypatch.setattr(voters, "MAX_VOTER_COUNT", 3)
+    scenario = Scenario(min_machine_count=7, has_lost_voters=True)
+    worlds = (run_history(seed, scenario) for seed in range(40))
+    recomputations = [any(record.lost_head for record in world.proposals) for world in worlds]
+    assert any(recomputations)

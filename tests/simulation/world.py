@@ -34,6 +34,7 @@ class Scenario(NamedTuple):
     has_revision: bool = False
     has_joint_rollback: bool = False  # of the store and of one disk
     has_outdated_half: bool = False  # an old store meets only the machines that are as old
+    has_lost_voters: bool = False  # all are destroyed at once, and later retired
     is_exclusive: bool | None = None  # None: drawn at random
     has_separate_stores: bool = False  # two coordinators, each with an exclusive store
     worker_count: int | None = None  # of each machine; None: drawn at random
