@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from tests.faults import faults
+from tests.faults.disks import inspect_disk
 from tests.faults.processes import TIMEOUT_S
 from tests.support.waiting import wait_until
 
@@ -99,6 +100,21 @@ def test_lost_majority_blocks_publishing_until_it_is_retired(start_cluster):
     cluster.wait_for_status(state="paused")
     cluster.assert_no_progress()
     cluster.run_product("retire", cluster.urls, *lost_machines)
+    cluster.finish()
+
+
+@pytest.mark.slow
+def test_retired_data_directory_is_refused_and_left_unchanged(start_cluster):
+    cluster = start_cluster(machine_count=3)
+    cluster.kill_hosts("machine-0")
+    cluster.wait_for_all_machines()
+    cluster.run_product("retire", cluster.urls, "machine-0")
+    cluster.wait_for_all_machines()
+    disk = inspect_disk("machine-0", cluster.get_directory("machine-0"))
+    with faults.crash_hosts(cluster, "coordinator-0"):
+        cluster.start_hosts("machine-0")
+    assert cluster.processes.pop("machine-0").wait_for_exit() == 2
+    assert inspect_disk("machine-0", cluster.get_directory("machine-0")) == disk
     cluster.finish()
 
 
