@@ -190,7 +190,57 @@ The record cannot show an error that a recovery repairs, such as a wrong checksu
 retry. The new scenarios therefore also read the event log. That check fails on the logs of the bit flip and
 of the altered data, as it should.
 
+### Tests changed with voters, striped rings and fetched rows
+
+Each change since `2dec89c` was compared with the old test by a reviewer who wrote none of the product.
+
+| Test | Verdict |
+|---|---|
+| Weakened read quorum, scripted instead of random | **Weaker, restored.** With a read quorum of zero, none of the 1,000 random histories had a stale read any more, so the 3,000 passing ones said nothing about that rule. A new fault swaps half of the machines for the outdated half and rolls the store back. It exposes the weakened rule in 5 of 100 histories, and the real rule passes 200. |
+| Simulator: publication compares `head_step` | **Weaker, restored.** Any record could shorten the ledger by naming a lost head. Now it may only if all previous voters are retired or have new disks. |
+| Abort at every frame; no update before a holder-only worker enters | **Narrower, restored.** A fixture made all tests of a step fetch rows, so the delivery of differences, which small clusters use, had lost both. They now run with each delivery. |
+| Bit flip in one holder | As strict. The old flip had no effect in 4% of the steps (`bit-flip-test.md`). Both new cases require the restart from disk, and the second keeps the smallest difference. |
+| Planted: one copy only | As strict: the product now also counts copies, so the bug must disable that count too. The verdict is the same. That count alone is a new planted bug, which a power loss with two blocked disks exposes. |
+| `ring.replicate` for threaded workers | As strict: the same number of faults, and each must fire. One of the two victims is now whichever machine first receives a total. |
+| A single cut link | Stricter: all six workers must train, and nobody may be quarantined. |
+| Compute weights after three steps | Narrower by design: only the chunks that a worker still copies. The digests of each step cover the others. |
+| Doubled segment, bad frames, random clusters, kills at each hop | Stricter: the same assertions, with factor frames and all three collectives. |
+| Model check | Stricter: the old configurations keep their invariants, and there are 13 more, with 4 more weakened rules. |
+| Fuzzing, packing, transport, the disk inspector | As strict: imports, renames, the listing's encoding and the tensors of version 2. |
+
+## More machines than voters
+
+The scenarios had at most 18 machines, and the only one with non-voters stopped the job before its fault. The default
+workload was also too small for the factor exchange and for fetched rows. The new scenarios ran on a busy host:
+
+| Scenario | Runs | Faults in each | Reads | Audits | Violations | Longest time without a new saved step |
+|---|---|---|---|---|---|---|
+| 20 machines, 28 workers, three coordinators | 4 | 12 rounds of up to two overlapping faults on up to nine hosts, an old disk, an empty disk, three total outages | 95,865 | 16 | 0 | 24 s |
+| All 15 voters lost: in waves; at once with `retire`; at once with empty disks | 3 | As named | 4,599 | 3 | 0 | 13 s |
+| Single workers while large tables move | 4 | 40 kills and pauses, and 12 or 13 deferred moves | 23,634 | 4 | 0 | 3.6 s |
+| The object store down or throttling | 2 | 10 crashes or pauses, with damaged or deleted caches | | 2 | 0 | |
+
+The simulator ran a further 1,873 histories with three or five voters of seven or nine machines. In 1,415 of them, all
+voters could be destroyed among the other faults. None broke a promise. Six ended without finishing: a `stop` during the
+recomputation of a lost ledger gives `stopped` with a null `saved_step`, and the simulated operator resumes only after
+it has seen a step. That response is right, and the fault model now states it.
+
+Wrong guesses in the new tests: an archive interval of 100 with a million steps, which etcd's limit refuses, and an
+event log on a coordinator that has never led.
+
+### Durations
+
+Six machines and three coordinators with etcd on one busy host, T = 2 s, three times each.
+
+| Fault | The documents say | Measured |
+|---|---|---|
+| A machine is killed | Training resumes at once | 0.13 to 0.16 s |
+| A machine is paused | After T | 2.10 to 2.18 s |
+| The leader is killed | A follower takes over after 4 s | Elected after 4.3 to 4.4 s; the next save after 4.4 to 4.6 s |
+| The leader is paused | The same | Elected after 4.9 s; the next save after 5.1 s |
+| All links of one machine are cut for 100 s (once) | Quarantines of 2T that double; no step waits for its probation | 4, 8, 16, 32 and 64 s. Training resumed after 2.6 s, and no further generation started. |
+
 ## Not covered
 
-Clock skew, packet loss and slow links; replacing a destroyed machine on real machines; and failure costs,
+Replacing a destroyed machine on real machines; and failure costs,
 which are a benchmark. Sums of worst-case operands need the kernels' interface and are tested there.
