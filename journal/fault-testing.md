@@ -218,7 +218,7 @@ workload was also too small for the factor exchange and for fetched rows. The ne
 | 20 machines, 28 workers, three coordinators | 4 | 12 rounds of up to two overlapping faults on up to nine hosts, an old disk, an empty disk, three total outages | 95,865 | 16 | 0 | 24 s |
 | All 15 voters lost: in waves; at once with `retire`; at once with empty disks | 3 | As named | 4,599 | 3 | 0 | 13 s |
 | Single workers while large tables move | 4 | 40 kills and pauses, and 12 or 13 deferred moves | 23,634 | 4 | 0 | 3.6 s |
-| The object store down or throttling | 2 | 10 crashes or pauses, with damaged or deleted caches | | 2 | 0 | |
+| The object store down or throttling | 2 | 10 crashes or pauses, with damaged or deleted caches | 11,981 | 2 | 0 | 23 s |
 
 The simulator ran a further 1,873 histories with three or five voters of seven or nine machines. In 1,415 of them, all
 voters could be destroyed among the other faults. None broke a promise. Six ended without finishing: a `stop` during the
