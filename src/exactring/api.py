@@ -18,7 +18,7 @@ from exactring.audit.run_settings import load_run_settings
 from exactring.audit.verify import Verification
 from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import LocalClusterSettings
-from exactring.cluster.settings import RunOptions
+from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION, RunOptions
 from exactring.cluster.status import Status
 from exactring.errors import MismatchError, build_error
 from exactring.ingest.options import Dialect, PrepareOptions
@@ -139,6 +139,7 @@ def replay(
     threads: int | None = None,
     from_step: int = 0,
     until_step: int | None = None,
+    recompute_fraction: float = DEFAULT_RECOMPUTE_FRACTION,
     dataset: PathName | None = None,
     credentials: PathName | None = None,
     signing_key: PathName | None = None,
@@ -151,6 +152,7 @@ def replay(
         dataset=_to_path(dataset),
         from_step=from_step,
         until_step=until_step,
+        recompute_fraction=recompute_fraction,
         worker_count=workers,
         thread_count=threads,
         credentials=_to_path(credentials),

@@ -31,3 +31,7 @@ def build_error(exit_code: int, message: str) -> ExactringError:
         if error_type.exit_code == exit_code:
             return error_type(message)
     return ExactringError(message)
+
+
+class CorruptionError(Exception):
+    """A check of this process's own memory or arithmetic has failed; see docs/integrity.md."""

@@ -38,6 +38,7 @@ def assert_no_worker_errors(coordinator_directory):
     events = read_event_log(coordinator_directory)
     reasons = [event["reason"] for event in events if event["event"] == "generation_ended"]
     assert not [reason for reason in reasons if reason.endswith((": error", "inconsistent"))]
+    assert "check_failed" not in [event["event"] for event in events]
 
 
 def combine_chunk_digests(tensors, chunk_digests):

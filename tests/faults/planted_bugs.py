@@ -72,11 +72,12 @@ def answer_with_stale_head():
 
 
 def double_segment():
-    """Add one worker's sums of one chunk twice, before the product's own checksum covers them."""
+    """Add one worker's sums of one chunk twice, with the product's checksums turned off."""
     import numpy as np
 
     from exactring.numerics.model.weight_gradients import compute_gradients
     from exactring.numerics.slice_trainer import SliceTrainer
+    from exactring.step.exchange import Ring
 
     real_forward, real_describe = SliceTrainer.start_slice, SliceTrainer.describe_gradients
 
@@ -92,6 +93,7 @@ def double_segment():
             return gradients._replace(earlier_sums=sums)
         return gradients
 
+    Ring._verify_checksums = lambda *_: None
     SliceTrainer.start_slice = start_slice
     SliceTrainer.describe_gradients = describe_gradients
 
@@ -150,6 +152,37 @@ def flip_bit_in_snapshot():
     HeldState.commit, HeldState.export_chunk = commit, export_chunk
 
 
+def miscompute_errors():
+    """A faulty core: one elementwise result in 1,000 rows is wrong before any checksum sees it."""
+    import numpy as np
+
+    from exactring.numerics.model.backward_sampler import BackwardSampler
+
+    real_forward, generator = BackwardSampler.run_forward, np.random.default_rng(1)
+
+    def run_forward(self, step, *arguments):
+        real_forward(self, step, *arguments)
+        errors = self.get_rows().errors
+        if step > FAULTY_STEP:
+            errors[generator.random(len(errors)) < 0.001] ^= 64
+
+    BackwardSampler.run_forward = run_forward
+
+
+def miscompute_loss_once():
+    """The first time that FAULTY_STEP runs, its loss is wrong, which no checksum can see."""
+    from exactring.cluster.worker import step_loop
+
+    real_summarize, call_counts = step_loop.summarize_step, itertools.count()
+
+    def summarize_step(job, layout, step, *arguments):
+        summary = real_summarize(job, layout, step, *arguments)
+        is_wrong = step == FAULTY_STEP and next(call_counts) == 0
+        return summary._replace(loss=summary.loss + is_wrong)
+
+    step_loop.summarize_step = summarize_step
+
+
 def omit_frames():
     """From the generation's FAULTY_STEP-th collective on, send no partial sums."""
     from exactring.collective.links import Links
@@ -188,6 +221,8 @@ BUGS = {
     "chunks-not-synced": lambda: skip_fsync(".chunks"),
     "commit-record-not-synced": lambda: skip_fsync("state.json"),
     "fastest-copy-only": publish_fastest_copy,
+    "faulty-core": miscompute_errors,
+    "wrong-loss-once": miscompute_loss_once,
     "omitted-frame": omit_frames,
     "no-threads": refuse_threads,
     "one-copy-only": keep_one_copy,

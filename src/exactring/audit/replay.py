@@ -21,7 +21,7 @@ from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import LocalClusterSettings
 from exactring.cluster.record import CheckpointId
 from exactring.cluster.run_reader import DirectoryReader
-from exactring.cluster.settings import RunOptions, RunSettings
+from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION, RunOptions, RunSettings
 from exactring.cluster.status import State, Status
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError, build_error
@@ -62,13 +62,15 @@ def replay_bundle(
     until_step: int | None = None,
     worker_count: int = 1,
     thread_count: int | None = None,
+    recompute_fraction: float = DEFAULT_RECOMPUTE_FRACTION,
     credentials: Path | None = None,
     signing_key_path: Path | None = None,
     run_cluster: Callable[[LocalClusterSettings], Status] = run_local_cluster,
 ) -> ReplayResult:
     """Recompute the steps after from_step, or resume doing so.
 
-    A step that differs is returned as the verdict "mismatch". A bundle that fails verification
+    A step that differs twice in the same way is returned as
+    the verdict "mismatch". A bundle that fails verification
     and a dataset with another hash raise MismatchError before any step.
     """
     if run_directory.resolve().is_relative_to(bundle_directory.resolve()):
@@ -76,7 +78,7 @@ def replay_bundle(
     signing_key = load_signing_key(signing_key_path)
     run = load_run_settings(
         bundle_directory,
-        RunOptions(until_step=until_step),
+        RunOptions(until_step=until_step, recompute_fraction=recompute_fraction),
         run_directory,
         dataset=dataset,
         replay_from_step=from_step,

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 from msgspec.structs import replace
 from typer import Argument, Option
 
-from exactring.cli import options
+from exactring.cli import options, run_options
 from exactring.cli.data_commands import (
     AllowUnknownOption,
     ColumnNamesOption,
@@ -17,6 +17,7 @@ from exactring.cli.data_commands import (
     build_dialect,
 )
 from exactring.cli.output import print_result, print_table
+from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION
 from exactring.errors import ExactringError, MismatchError
 
 if TYPE_CHECKING:
@@ -109,6 +110,7 @@ def run_replay(
         int, Option("--from-step", min=0, help="Start from this checkpoint of the bundle.")
     ] = 0,
     until_step: options.UntilStepOption = None,
+    recompute_fraction: run_options.RecomputeFractionOption = DEFAULT_RECOMPUTE_FRACTION,
     signing_key_path: options.SigningKeyOption = None,
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,
@@ -123,6 +125,7 @@ def run_replay(
         dataset=dataset,
         from_step=from_step,
         until_step=until_step,
+        recompute_fraction=recompute_fraction,
         worker_count=worker_count,
         thread_count=thread_count,
         credentials=credentials,

@@ -17,6 +17,7 @@ from exactring.cluster.network.addresses import (
     parse_listen_address,
 )
 from exactring.cluster.settings import (
+    DEFAULT_RECOMPUTE_FRACTION,
     CoordinatorSettings,
     RunOptions,
     WorkerSettings,
@@ -40,6 +41,7 @@ def run_train(
     archive_interval: run_options.ArchiveIntervalOption = None,
     collective: run_options.CollectiveOption = None,
     is_flat_ring: run_options.FlatRingOption = False,
+    recompute_fraction: run_options.RecomputeFractionOption = DEFAULT_RECOMPUTE_FRACTION,
     validation_inputs: Annotated[
         list[Path] | None,
         Option("--validate", metavar="FILE", help="Evaluate saved steps on this file; repeatable."),
@@ -60,6 +62,7 @@ def run_train(
         save_interval_s=save_interval_s,
         archive_interval=archive_interval,
         collective=run_options.choose_collective(collective, is_flat_ring),
+        recompute_fraction=recompute_fraction,
     )
     settings = LocalClusterSettings(
         run=load_run_settings(job, execution, run_directory, dataset=dataset),
@@ -104,6 +107,7 @@ def run_coordinator(
     archive_interval: run_options.ArchiveIntervalOption = None,
     collective: run_options.CollectiveOption = None,
     is_flat_ring: run_options.FlatRingOption = False,
+    recompute_fraction: run_options.RecomputeFractionOption = DEFAULT_RECOMPUTE_FRACTION,
     from_step: Annotated[
         int | None, Option("--from-step", min=0, help="Replay a bundle from this archive step.")
     ] = None,
@@ -139,6 +143,7 @@ def run_coordinator(
         save_interval_s=save_interval_s,
         archive_interval=archive_interval,
         collective=run_options.choose_collective(collective, is_flat_ring),
+        recompute_fraction=recompute_fraction,
     )
     replay_from_step = (from_step or 0) if is_replay else None
     settings = CoordinatorSettings(

@@ -42,6 +42,13 @@ ArchiveIntervalOption = Annotated[
     int | None,
     Option("--archive-interval", help="Steps between checkpoints that are never deleted."),
 ]
+RecomputeFractionOption = Annotated[
+    float,
+    Option(
+        "--recompute-fraction",
+        help="The share of the steps whose rows a second machine recomputes; 1 checks all.",
+    ),
+]
 CollectiveOption = Annotated[
     Collective | None,
     Option(

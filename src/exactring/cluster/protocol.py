@@ -169,6 +169,9 @@ class Plan(Struct, frozen=True, kw_only=True):
     save_interval_s: float | None
     failure_timeout_s: float
     detours: tuple[Detour, ...] = ()
+    recompute_fraction: float = 0.0  # of the steps, in which a second machine checks each slice
+    recomputed_steps: tuple[int, ...] = ()  # further such steps
+    failed_check_count: int = 0  # when it changes, workers replace their weights and buffers
 
 
 class Start(Message, frozen=True):
@@ -404,7 +407,8 @@ class Saved(Message, frozen=True, kw_only=True):
 
 
 # "error" is a verdict on the job, its data or a step. "machine" is an unexpected exception.
-FailureCause = Literal["link", "silent_link", "fetch", "state", "error", "machine"]
+# "check" is a failed checksum or recomputation, and "state" a hash that differs from the ledger's.
+FailureCause = Literal["link", "silent_link", "fetch", "state", "check", "error", "machine"]
 
 
 class GenerationFailed(Message, frozen=True):
@@ -413,6 +417,7 @@ class GenerationFailed(Message, frozen=True):
     failure: Failure
     peer_rank: Natural | None = None
     silent_ranks: tuple[Natural, ...] = ()  # some of the peers whose links were silent then
+    suspect_ranks: tuple[Natural, ...] = ()  # those that a failed check has shown to be wrong
 
 
 class DiskFailed(Message, frozen=True):

@@ -9,6 +9,7 @@ from exactring.job.spec import Job, JobPaths, hash_job_settings, hash_json
 from exactring.ledger.entry import LedgerEntry
 
 DEFAULT_FAILURE_TIMEOUT_S = 5.0
+DEFAULT_RECOMPUTE_FRACTION = 0.01
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -27,6 +28,9 @@ class RunOptions:
     # latency is high (journal/striped-rings.md). "flat-ring" is one ring over all workers. It is
     # off because it pays 2(N-1) hop latencies; use it as a baseline (journal/ring-shape.md).
     collective: Collective = "ring"
+    # The share of the steps whose rows a second machine recomputes. 1 is not the default because
+    # it costs about 60% more time; use it on hardware that you distrust (docs/integrity.md).
+    recompute_fraction: float = DEFAULT_RECOMPUTE_FRACTION
 
     def count_replicas(self, machine_count: int, holder_count: int) -> int:
         """Return the copies of a chunk that holder_count workers or disks keep."""

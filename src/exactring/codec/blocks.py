@@ -181,6 +181,14 @@ def extend_checksum(site: CallSite, lanes: Lanes, block: Lanes, multiplier: Valu
     return lanes * lanes.broadcast(multiplier) + folded
 
 
+@define_vector_function()
+def extend_total(site: CallSite, lanes: Lanes, block: Lanes) -> Lanes:
+    """Add the values of block to lanes."""
+    for start in range(0, BLOCK_SIZE, CHECKSUM_LANE_COUNT):
+        lanes = lanes + block.shuffle(block, range(start, start + CHECKSUM_LANE_COUNT))
+    return lanes
+
+
 @define_vector_function(types.uint64)
 def get_lane(site: CallSite, lanes: Lanes, index: Value) -> Value:
     return site.builder.extract_element(lanes.value, index)

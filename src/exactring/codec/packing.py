@@ -262,16 +262,24 @@ def _unpack_values(packed: Bytes, values: NDArray[Any]) -> bool:
     return add_packed(values, packed)
 
 
-@compile_kernel("uint64(int64[::1], int64)")
-def checksum_sums(sums: Int64Array, key: int) -> int:
-    """Return the sum of sums times odd weights that depend on key and position, modulo 2**64."""
-    data, lanes = blocks.get_pointer(sums), blocks.start_checksum()
+@helper_kernel
+def compute_checksum_and_total(sums: Int64Array, key: int) -> tuple[int, int]:
+    """Return checksum_sums(sums, key) and the plain total of sums modulo 2**64, in one pass."""
+    data, lanes, totals = blocks.get_pointer(sums), blocks.start_checksum(), blocks.start_checksum()
     tail = blocks.allocate_block(data)
     whole_count = _split_blocks(data, len(sums), tail)
     for index in range(whole_count + 1):
         block = blocks.load_block(_locate_block(data, index, whole_count, tail), 0)
         lanes = blocks.extend_checksum(lanes, block, _CHECKSUM_MULTIPLIER)
-    checksum = np.uint64(0)
+        totals = blocks.extend_total(totals, block)
+    checksum = total = np.uint64(0)
     for lane in range(CHECKSUM_LANE_COUNT):
         checksum += blocks.get_lane(lanes, lane) * (draw_bits(np.uint64(key), lane) | np.uint64(1))
-    return checksum  # type: ignore[return-value]
+        total += blocks.get_lane(totals, lane)
+    return checksum, total  # type: ignore[return-value]
+
+
+@compile_kernel("uint64(int64[::1], int64)")
+def checksum_sums(sums: Int64Array, key: int) -> int:
+    """Return the sum of sums times odd weights that depend on key and position, modulo 2**64."""
+    return compute_checksum_and_total(sums, key)[0]

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import numpy as np
 
+from exactring.errors import CorruptionError
 from exactring.job.arrays import Batch, Int64Array, SparseRows
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
@@ -17,13 +18,19 @@ from exactring.numerics.model.formats import describe_dropout
 from exactring.numerics.model.level_tables import build_entries
 from exactring.numerics.model.micro_batch import ForwardRows, MicroBatch
 from exactring.numerics.model.network import describe_network
-from exactring.numerics.model.statistics import get_statistic_count
+from exactring.numerics.model.statistics import (
+    BALANCE_INDEX,
+    EMBEDDING_TOTAL_INDEX,
+    get_statistic_count,
+)
 from exactring.numerics.model.weight_gradients import (
     GradientInputs,
     PackedOperands,
     compute_gradients,
     store_all_gradients,
 )
+from exactring.numerics.model.weight_sums import add_up_sums, list_sum_segments
+from exactring.numerics.sealed_arrays import SealedArrays
 
 ReadBatch = Callable[[int, int], Batch]
 
@@ -35,6 +42,7 @@ _EMBEDDING_DELTA_BYTES = 256 << 20
 # A layer with this many products per thread runs for about 15 ms, which repays a barrier.
 _LAYERED_PRODUCT_COUNT = 1 << 32
 _LAYERED_BYTES = 256 << 20  # of workspaces
+_BALANCE_MASK = (1 << 32) - 1
 _NO_SUMS = np.empty(0, np.int64)
 
 
@@ -61,6 +69,12 @@ class SliceTrainer:
         self.keeps_factors = False
         network = describe_network(job, layout, weights, describe_dropout(job))
         self._level_tables = network.level_tables
+        first_sums = np.column_stack([network.layers[f"first_{n}_sum"] for n in ("column", "row")])
+        self._weight_sums = (
+            weights.chunk_sums,
+            list_sum_segments(layout, first_sums),
+            network.weight_sums,
+        )
         self._micro_batch = MicroBatch(job, layout, network, pool)
         self._sampler = None
         if job.optimizer.backward_sampling:
@@ -85,8 +99,11 @@ class SliceTrainer:
     def start_slice(self, step: int, start: int, stop: int, read_batch: ReadBatch) -> None:
         """Start the positions start to stop of a step's batch."""
         self._reset(stop - start)
+        if start < stop:
+            add_up_sums(*self._weight_sums)
         if self._level_tables.width and start < stop:
             build_entries(self._level_tables)
+            self._sealed_entries = SealedArrays("level tables", self._level_tables.entries)
         if self._sampler is not None:
             self._start_sampled_slice(self._sampler, step, range(start, stop), read_batch)
             return
@@ -132,9 +149,22 @@ class SliceTrainer:
         return self._embedding_sums
 
     def get_statistics(self) -> Int64Array:
-        """Return the slice's statistics after run_layers(0); see model.statistics."""
-        self._check_layer_finished(0)
-        return self._statistics + self._micro_batch.get_statistics()
+        """Return the slice's statistics after run_layers(0); see model.statistics.
+
+        Raises CorruptionError if a value of the slice has changed between its production and use.
+        """
+        self.get_embedding_gradients()
+        self._sealed_entries.verify_checksums()
+        self._sealed_rows.verify_checksums()
+        statistics = self._statistics + self._micro_batch.get_statistics()
+        if balance := int(statistics[BALANCE_INDEX]) & _BALANCE_MASK:
+            raise CorruptionError(f"the products, activations and deltas are off by {balance:#x}")
+        statistics[BALANCE_INDEX] = 0
+        if (expected := statistics[EMBEDDING_TOTAL_INDEX]) != self._embedding_total:
+            raise CorruptionError(
+                f"the embedding gradients add up to {self._embedding_total}, expected {expected}"
+            )
+        return statistics
 
     def _reset(self, sample_count: int) -> None:
         self._sample_count, self._micro_batch_size = sample_count, self._max_micro_batch_size
@@ -144,7 +174,8 @@ class SliceTrainer:
             self._micro_batch.clear_gradients()
         self._has_dense_sums = False
         self._statistics = np.zeros(get_statistic_count(self._layout), np.int64)
-        self._embedding_sums = NO_ROWS
+        self._embedding_sums, self._embedding_total = NO_ROWS, 0
+        self._sealed_entries = self._sealed_rows = SealedArrays("arrays of an empty slice")
         self._unsummed_count = 0  # samples whose embedding deltas are not in _embedding_sums
 
     def _start_sampled_slice(
@@ -153,6 +184,8 @@ class SliceTrainer:
         """Run forward until the kept rows fill most of a micro-batch, and then backward."""
         capacity = min(len(positions), self._micro_batch_size)
         while positions:
+            self._sealed_rows.verify_checksums()
+            self._sealed_rows = SealedArrays("kept rows")
             sampler.clear_rows(capacity)
             while positions and sampler.row_count <= capacity * _FULL_MICRO_BATCH_SHARE:
                 part_count = -(-len(positions) // (capacity - sampler.row_count))
@@ -161,7 +194,9 @@ class SliceTrainer:
                 positions = positions[len(part) :]
             self._statistics += sampler.get_statistics()
             if sampler.row_count:
-                self._start_micro_batch(step, sampler.get_rows(), is_last=not positions)
+                rows = sampler.get_rows()
+                self._sealed_rows = SealedArrays("kept rows", *rows[:-1])
+                self._start_micro_batch(step, rows, is_last=not positions)
             else:
                 self._micro_batch.clear_gradients()
 
@@ -216,6 +251,9 @@ class SliceTrainer:
         if self._unsummed_count == 0:
             return
         sums = self._embeddings.sum_deltas(self._unsummed_count)
+        key_checksum, total = self._embeddings.compute_checksums(self._unsummed_count, sums)
+        self._statistics[BALANCE_INDEX:] -= key_checksum
+        self._embedding_total += total
         if not is_last or len(self._embedding_sums.rows):
             sums = merge_row_sums(self._layout, [self._embedding_sums, sums])
         self._embedding_sums, self._unsummed_count = sums, 0

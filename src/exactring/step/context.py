@@ -36,6 +36,7 @@ class StepRecords:
     replica_total_checksums: list[int] = field(default_factory=list)
     reported_difference_checksums: list[int] = field(default_factory=list)
     applied_difference_checksums: list[int] = field(default_factory=list)
+    dense_totals: list[int] = field(default_factory=list)  # plain sums of computed gradients
     factor_checksums: list[int] = field(default_factory=list)  # packed, minus unpacked
     busy_seconds: list[float] = field(default_factory=list)
 
@@ -46,6 +47,7 @@ class StepRecords:
             self.replica_total_checksums,
             self.reported_difference_checksums,
             self.applied_difference_checksums,
+            self.dense_totals,
         )
 
 

@@ -292,7 +292,7 @@ class DenseFlow:
         if totals[Total.MALFORMED_COUNT]:
             raise MalformedFrame(f"a payload of chunks {chunks} is not packed values")
         if task.key.kind == Kind.DENSE_TOTAL:  # the worker that sent the factors has counted it
-            totals[Total.GRADIENT_CHECKSUM] = 0
+            totals[Total.GRADIENT_CHECKSUM] = totals[Total.DENSE_TOTAL] = 0
         *checksums, gradient_time_ns, _ = totals.tolist()
         for values, checksum in zip(context.records.list_checksums(), checksums, strict=True):
             values.append(checksum)

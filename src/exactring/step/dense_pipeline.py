@@ -10,7 +10,12 @@ import numpy as np
 from numba import types
 
 from exactring.codec.checksums import checksum_bytes
-from exactring.codec.packing import add_packed, checksum_sums, pack_with_buffer
+from exactring.codec.packing import (
+    add_packed,
+    checksum_sums,
+    compute_checksum_and_total,
+    pack_with_buffer,
+)
 from exactring.codec.parts import get_part, set_part
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
@@ -53,8 +58,9 @@ class Total(enum.IntEnum):
     REPLICA_TOTAL_CHECKSUM = 2
     REPORTED_DIFFERENCE_CHECKSUM = 3
     APPLIED_DIFFERENCE_CHECKSUM = 4
-    GRADIENT_TIME_NS = 5
-    MALFORMED_COUNT = 6
+    DENSE_TOTAL = 5
+    GRADIENT_TIME_NS = 6
+    MALFORMED_COUNT = 7
 
 
 _TOTAL_COUNT = len(Total)
@@ -94,7 +100,8 @@ def _compute_sums(
     start_ns = read_clock_ns()
     compute_gradients(gradients, chunk, sums)
     _add_total(totals, Total.GRADIENT_TIME_NS, read_clock_ns() - start_ns)
-    checksum = checksum_sums(sums, chunk)
+    checksum, total = compute_checksum_and_total(sums, chunk)
+    _add_total(totals, Total.DENSE_TOTAL, total)
     _add_total(totals, Total.GRADIENT_CHECKSUM, checksum)
     return checksum
 

@@ -31,7 +31,7 @@ from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.keep_probability import estimate_backward_share
-from exactring.numerics.model.statistics import get_statistic_count
+from exactring.numerics.model.statistics import DENSE_TOTAL_INDEX, get_statistic_count
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.numerics.weights_hash import WeightsDigest
 from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
@@ -56,7 +56,7 @@ _PHASES: dict[int, int] = {
     Kind.SUMMARY: 5,
     Kind.RESULT: 6,
 }
-_CHECKSUM_COUNT = 7
+_CHECKSUM_COUNT = 8
 # With more computing workers than this, a step's summary travels beside the frames that deliver the
 # new weights. Their checksums then go into the next step's summary: wrong weights can harm only
 # that step, which is discarded (journal/summary-tree.md).
@@ -191,7 +191,7 @@ class Ring:
             return digest
 
     def fetch_rows(self, step: int, request: RowRequest | None) -> None:
-        """Fetch the rows of a generation's first step. A holder-only worker has no request."""
+        """Fetch rows outside a step's collective. A holder-only worker has no request."""
         with self._call_lock:
             self._sparse.fetch_rows(step, request, self._tree)
 
@@ -227,13 +227,15 @@ class Ring:
     def wait_for_peers(self, step: int) -> None:
         """Call it between a last step and close, which drops the frames that are still queued."""
         if self._overlaps_summary:  # otherwise the step's result says that all have arrived
-            graph, no_values = Graph(), np.empty(0, np.int64)
-            self._tree.add_tasks(
-                graph, lambda: Summary(no_values, no_values, None), shares_chunk_values=False
-            )
-            with self._call_lock:
-                self._dataflow.run(step, graph)
-            self._tree.take_result()
+            self.gather_values(step, np.empty(0, np.int64))
+
+    def gather_values(self, step: int, values: Int64Array) -> Int64Array:
+        """Return the values of all workers, one row per rank. It is a barrier."""
+        graph, summary = Graph(), Summary(np.empty(0, np.int64), values, None)
+        self._tree.add_tasks(graph, lambda: summary, shares_chunk_values=False)
+        with self._call_lock:
+            self._dataflow.run(step, graph)
+        return self._tree.take_result().member_values
 
     def is_update_complete(self, step: int) -> bool:
         return self._updated_step == step
@@ -304,6 +306,10 @@ class Ring:
     def _summarize_step(self) -> Summary:
         context, records = self._context, self._context.records
         self._updated_step = self._dataflow.step
+        if context.computes:
+            statistics = context.trainer.get_statistics()
+        else:
+            statistics = np.zeros(get_statistic_count(context.layout), np.int64)
         checksums = (
             records.gradient_checksums,
             records.reported_total_checksums,
@@ -314,11 +320,8 @@ class Ring:
                 else self._list_delivery_checksums()
             ),
             records.factor_checksums,
+            [*records.dense_totals, -int(statistics[DENSE_TOTAL_INDEX])],
         )
-        if context.computes:
-            statistics = context.trainer.get_statistics()
-        else:
-            statistics = np.zeros(get_statistic_count(context.layout), np.int64)
         sums = [
             np.array([sum(values) & MASK_64 for values in checksums], np.uint64).view(np.int64),
             statistics,
@@ -331,11 +334,12 @@ class Ring:
         )
 
     def _verify_checksums(self, step: int, checksums: list[int]) -> None:
-        gradients, totals, replica_totals, differences, applied, rows, factors = checksums
+        gradients, totals, replica_totals, differences, applied, rows, factors, tiles = checksums
         plan = self._context.plan
         applier_count = self._context.routes.applier_count
         for name, actual, expected in (
             ("exchanged factors", factors, 0),
+            ("dense gradients against their factors", tiles, 0),
             ("owners' totals", totals, gradients),
             ("replicas' totals", replica_totals, gradients * (plan.holders.shape[1] - 1)),
             ("applied differences", applied, differences * applier_count),

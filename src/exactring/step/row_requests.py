@@ -28,6 +28,7 @@ from exactring.numerics.optimizer.update import (
     StateArrays,
     locate_rows,
 )
+from exactring.numerics.sealed_arrays import sum_words
 
 _SAMPLE_BITS = 32  # a sort key is (category << _SAMPLE_BITS) + sample
 _COMPUTE_SHIFT = Coefficients._fields.index("compute_shift")
@@ -67,6 +68,12 @@ def store_fetched_rows(
     """Write values, the compute bytes of request.rows, to the start of their tables."""
     offsets, widths = weights.embedding_offsets, layout.embedding_widths
     _store_tables(weights.storage, offsets, widths, request.table_starts, values)
+
+
+def checksum_stored_rows(layout: Layout, weights: ComputeWeights, request: RowRequest) -> int:
+    """Return the sum of the bytes that store_fetched_rows wrote for request, as they are now."""
+    offsets, widths = weights.embedding_offsets, layout.embedding_widths
+    return _sum_tables(weights.storage, offsets, widths, request.table_starts)
 
 
 def read_compute_rows(layout: Layout, state: StateArrays, rows: Int64Array) -> Bytes:
@@ -137,6 +144,17 @@ def _store_tables(
         assert start + byte_count <= len(values), "values is shorter than the requested rows"
         copy_bytes(get_address(storage, offsets[table]), get_address(values, start), byte_count)
         start += byte_count
+
+
+@compile_kernel("i8(u1[::1], i8[::1], i8[::1], i8[::1])")
+def _sum_tables(
+    storage: Bytes, offsets: Int64Array, widths: Int64Array, table_starts: Int64Array
+) -> int:
+    total = 0
+    for table, width in enumerate(widths):
+        byte_count = (table_starts[table + 1] - table_starts[table]) * width
+        total += sum_words(storage[offsets[table] : offsets[table] + byte_count])
+    return total
 
 
 @compile_kernel(types.void(STATE_ARRAYS_TYPE, types.int64[:, ::1], types.uint8[::1]))

@@ -14,6 +14,7 @@ import numpy as np
 from exactring import failpoints
 from exactring.codec.packing import MalformedFrame
 from exactring.collective.dataflow import Graph
+from exactring.errors import CorruptionError
 from exactring.job.arrays import Bytes, SparseRows
 from exactring.kernels.random import MASK_64
 from exactring.numerics.model.embedding_gradients import NO_ROWS
@@ -59,6 +60,7 @@ class SparseFlow:
         self._fetches = context.fetches_rows
         self._codec, self._request_codec = RowCodec(layout), RowCodec(layout, has_counts=True)
         self._stored_request = self._request = row_requests.create_empty_request(layout)
+        self._stored_checksum = 0
         # By level, and there by peer; this worker's own share is under its rank.
         self._requests_up: list[dict[int, SparseRows]] = [{} for _ in self._levels]
         self._requests_down: list[dict[int, SparseRows]] = [{} for _ in self._levels]
@@ -142,11 +144,17 @@ class SparseFlow:
         if has_gradients:
             sums = context.trainer.get_embedding_gradients()
             if self._fetches:
+                if self._checksum_stored_rows() != self._stored_checksum:
+                    raise CorruptionError("the fetched embedding rows changed before their use")
                 sums = row_requests.restore_row_numbers(context.layout, self._stored_request, sums)
         if self._fetches:
             requests = SparseRows(self._request.rows, np.ones_like(self._request.rows))
         self._pass_up(0, _Partial(sums, requests))
         context.records.gradient_checksums.append(self._codec.compute_checksum(sums))
+
+    def _checksum_stored_rows(self) -> int:
+        layout, weights = self._context.layout, self._context.weights
+        return row_requests.checksum_stored_rows(layout, weights, self._stored_request)
 
     def _pass_up(self, index: int, partial: _Partial) -> None:
         """Send what other parts own at level index, and keep the rest."""
@@ -261,11 +269,12 @@ class SparseFlow:
         """rows has all that this worker requested at level index. Serve the level before."""
         context = self._context
         if index == 0:
-            self.delivery_checksums.append(-self._codec.compute_checksum(rows))
             row_requests.store_fetched_rows(
                 context.layout, context.weights, self._request, rows.values
             )
             self._stored_request = self._request
+            self._stored_checksum = self._checksum_stored_rows()
+            self.delivery_checksums.append(-self._codec.compute_checksum(rows))
             return
         requests = self._requests_down[index - 1]
         for peer in self._levels[index - 1].sources:

@@ -88,9 +88,11 @@ class Synchronizer:
         result = self._tree.take_result()
         if result.sums[0] or len(result.member_values):
             ranks = np.flatnonzero(self._compare_checksums(step)[1]).tolist()
+            ranks = ranks or result.member_values[:, 0].tolist()
             raise ChecksumError(
-                f"after step {step}, the compute weights of ranks "
-                f"{ranks or result.member_values[:, 0].tolist()} differ from the holders' state"
+                f"after step {step}, the compute weights of ranks {ranks} differ from the holders' "
+                "state",
+                ranks if 2 * len(ranks) < copy_count else (),  # otherwise a holder may be wrong
             )
         return result.digest
 

@@ -1,6 +1,7 @@
 """The ways in which a collective ends without a result."""
 
 import errno
+from collections.abc import Sequence
 
 
 def is_resource_error(error: OSError) -> bool:
@@ -30,4 +31,11 @@ class RingAborted(RingError):
 
 
 class ChecksumError(RingError):
-    """Data was lost, doubled or corrupted between its producers and its consumers."""
+    """Data was lost, doubled or corrupted between its producers and its consumers.
+
+    suspect_ranks has the workers whose values are known to be wrong, if any.
+    """
+
+    def __init__(self, message: str, suspect_ranks: Sequence[int] = ()):
+        super().__init__(message)
+        self.suspect_ranks = tuple(suspect_ranks)

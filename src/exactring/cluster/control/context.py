@@ -20,6 +20,8 @@ class Context:
     retired_disk_ids: set[str] = field(default_factory=set)
     failure: Failure | None = None  # ends this term's work; a restart may try again
     relayed_plan: PlanContent | None = None  # the last one, for workers whose source fails
+    failed_check_count: int = 0  # these two go into each plan
+    recomputed_steps: set[int] = field(default_factory=set)
     actions: list[Action] = field(default_factory=list)
 
     @property

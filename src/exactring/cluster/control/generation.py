@@ -105,6 +105,8 @@ class Generation:
         except (msgspec.DecodeError, ValueError):
             return False
         self.detours = plan.detours
+        self._context.recomputed_steps = set(plan.recomputed_steps)
+        self._context.failed_check_count = plan.failed_check_count
         expected = self._build_plan(
             plan.step, last_step, plan.first_save, holders, plan.slice_sizes
         )
@@ -199,6 +201,9 @@ class Generation:
             save_interval_s=run.options.save_interval_s,
             failure_timeout_s=compute_link_timeout_s(self._context, self.members),
             detours=self.detours,
+            recompute_fraction=run.options.recompute_fraction,
+            recomputed_steps=tuple(sorted(self._context.recomputed_steps)),
+            failed_check_count=self._context.failed_check_count,
         )
 
     def _broadcast(self, message: protocol.CoordinatorMessage) -> None:

@@ -12,6 +12,7 @@ class KnownLedger:
     def __init__(self, context: Context, history: History | None) -> None:
         self._context = context
         self.entries: list[LedgerEntry] = []
+        self._differing_entries: list[LedgerEntry] = []
         self.reset(history)
 
     def reset(self, history: History | None) -> None:
@@ -28,7 +29,11 @@ class KnownLedger:
         return memory.first_entry_step <= len(self.entries)
 
     def extend(self, entries: list[LedgerEntry]) -> bool:
-        """Add computed entries. Return False if they do not link; fail the job if one differs."""
+        """Add computed entries. Return False if they do not link, or if one differs.
+
+        The job fails only if the same differing entry comes twice, the second time recomputed on
+        another machine: the first may be this run's own fault.
+        """
         if not entries or not 0 <= entries[0].step <= len(self.entries):
             return False
         first_step, context = entries[0].step, self._context
@@ -42,10 +47,12 @@ class KnownLedger:
                 self.entries if entry.step < len(self.entries) else context.run.expected_ledger
             )
             if entry.step < len(recorded) and recorded[entry.step] != entry:
-                names = [tensor.name for tensor in context.layout.tensors]
-                context.fail(
-                    MismatchError.exit_code, describe_mismatch(recorded[entry.step], entry, names)
-                )
+                if entry in self._differing_entries:
+                    names = [tensor.name for tensor in context.layout.tensors]
+                    message = describe_mismatch(recorded[entry.step], entry, names)
+                    context.fail(MismatchError.exit_code, message)
+                self._differing_entries.append(entry)
+                context.recomputed_steps.add(entry.step)
                 return False
             if entry.step == len(self.entries):
                 self.entries.append(entry)

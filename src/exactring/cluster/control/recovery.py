@@ -6,6 +6,7 @@ from exactring.cluster import protocol
 from exactring.cluster.control.admission import Admission
 from exactring.cluster.control.broken_links import BrokenLinks
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.failed_checks import FailedChecks
 from exactring.cluster.control.failure_policy import FailurePolicy, find_shortage
 from exactring.cluster.control.generation import Generation, describe_members
 from exactring.cluster.control.health_monitor import STOP_TIMEOUT, HealthMonitor
@@ -30,6 +31,7 @@ class Recovery:
     def __init__(self, context: Context, roster: Roster, publisher: Publisher) -> None:
         self._context, self._roster, self._publisher = context, roster, publisher
         self._failure_policy = FailurePolicy(context, roster)
+        self._failed_checks = FailedChecks(context, roster)
         self._broken_links = BrokenLinks(context, roster)
         self.health = HealthMonitor(context, roster)
         self._stop_requested_at_s: float | None = None
@@ -188,18 +190,36 @@ class Recovery:
             self._failure_policy.record_machine_error(worker, message.failure, message.generation)
         elif message.cause == "error":
             self._failure_policy.record_error(worker, message.failure, message.generation)
-        elif message.cause == "state" and not (generation.uses_memory or generation.is_training):
-            self._context.fail(message.failure.exit_code, message.failure.message)
-        elif message.cause == "state" and self._survey.trusts_memory:
-            self._discard_memory(worker, message.failure, generation)
+        elif message.cause in ("state", "check"):
+            self._receive_failed_check(worker, message, generation)
         # The message itself may name an unsaved step, which no reader may see.
         self.end_generation(f"{_describe_worker(worker)} reported a failure: {message.cause}")
 
+    def _receive_failed_check(
+        self, worker: Worker, message: GenerationFailed, generation: Generation
+    ) -> None:
+        checks, failure = self._failed_checks, message.failure
+        is_loaded_state = not (generation.uses_memory or generation.is_training)
+        is_mismatch = message.cause == "state" and is_loaded_state
+        if is_mismatch and checks.is_repeated(generation.number, failure.message):
+            self._context.fail(failure.exit_code, failure.message)
+        elif self._survey.trusts_memory:
+            self._discard_memory(worker, failure, generation)
+        ranks = (rank for rank in message.suspect_ranks if rank < len(generation.workers))
+        suspects = {generation.workers[rank].hello.machine for rank in ranks}
+        checks.blame_machines(generation.number, suspects)
+
     def _discard_memory(self, worker: Worker, failure: Failure, generation: Generation) -> None:
+        if self._context.failure is None:
+            self._failed_checks.record_failure(generation.number, self._get_verified_step())
         self._survey.trusts_memory = False
         self._ledger.reset(self._publisher.latest)
         self._failure_policy.record_error(worker, failure, generation.number)
         self.end_generation("the state in memory is inconsistent")
+
+    def _get_verified_step(self) -> int:
+        latest, origin = self._publisher.latest, self._context.run.origin
+        return max(latest.record.step if latest else 0, origin.step if origin else 0)
 
     def _supervise_generation(self, generation: Generation, workers: list[Worker]) -> None:
         generation.announce_publication()

@@ -257,6 +257,12 @@ class Roster:
         self._usable = None
         context.log("quarantined", machine=machine_id.name, reason=reason, duration_s=duration_s)
 
+    def exclude_machine(self, machine_id: MachineId, reason: str) -> None:
+        """Quarantine a machine without an end."""
+        self._quarantines[machine_id] = Quarantine(reason, math.inf, math.inf, is_optional=False)
+        self._usable = None
+        self._context.log("machine_excluded", machine=machine_id.name, reason=reason)
+
     def prolong_quarantine(self, machine: Machine, reason: str) -> None:
         """Quarantine machine until one failure timeout after the last such call, at least."""
         self.quarantine(machine, reason)

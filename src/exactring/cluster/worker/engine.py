@@ -25,14 +25,23 @@ class Engine(NamedTuple):
     weights: ComputeWeights
     trainer: SliceTrainer
 
-    def open_slice(self, step: int, cursor: int, positions: range) -> RecordSource | None:
+    def open_slice(
+        self, step: int, cursor: int, positions: range, is_own: bool = True
+    ) -> RecordSource | None:
         """Return the source of the records at positions of step, once they are on this machine.
 
-        cursor is the data cursor after the step before.
+        cursor is the data cursor after the step before. Only an own slice starts prefetching.
         """
         if isinstance(self.source, PagePrefetcher):
-            return self.source.wait_for_slice(step, cursor, positions) if positions else None
+            read = self.source.wait_for_slice if is_own else self.source.fetch_slice
+            return read(step, cursor, positions) if positions else None
         return self.source
+
+    def replace_buffers(self, resources: Resources, layout: Layout) -> "Engine":
+        """Return an engine with zero weights and new buffers, in which no wrong bit can remain."""
+        weights = ComputeWeights(layout)
+        trainer = SliceTrainer(self.job, layout, weights, resources.pool)
+        return self._replace(weights=weights, trainer=trainer)
 
 
 def _open_records(

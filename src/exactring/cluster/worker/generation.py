@@ -27,12 +27,12 @@ from exactring.cluster.worker.retained_state import RetainedTrainingState
 from exactring.cluster.worker.saving import Saver, Vote
 from exactring.cluster.worker.step_loop import StepLoop
 from exactring.collective.plan import RingMember, RingPlan
-from exactring.errors import ExactringError, MismatchError
+from exactring.errors import CorruptionError, ExactringError, MismatchError
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_job
 from exactring.step.exchange import Ring
 from exactring.transport.endpoint import Endpoint
-from exactring.transport.errors import LinkError, RingAborted, RingError
+from exactring.transport.errors import ChecksumError, LinkError, RingAborted, RingError
 from exactring.transport.relays import RELAY_TABLE
 
 _MAX_REPORTED_SILENT_RANKS = 16
@@ -86,6 +86,8 @@ class WorkerGeneration:
         except CancelledError:
             pass
         except Exception as error:
+            if isinstance(error, ChecksumError | CorruptionError):
+                memory.drop_state()  # also if no leader receives the report
             self._report_failure(error)
         finally:
             self._prefetch.close()
@@ -175,6 +177,7 @@ class WorkerGeneration:
     def _report_failure(self, error: Exception) -> None:
         cause: FailureCause
         peer_rank = None
+        suspect_ranks: tuple[int, ...] = ()
         match error:
             case LinkError():
                 cause = "silent_link" if error.is_silent else "link"
@@ -185,6 +188,10 @@ class WorkerGeneration:
                 cause = "fetch"
             case MismatchError():
                 cause = "state"
+            case ChecksumError():
+                cause, suspect_ranks = "check", error.suspect_ranks
+            case CorruptionError():
+                cause, suspect_ranks = "check", (self._start.rank,)
             case RingError() | ExactringError():
                 cause = "error"
             case _:
@@ -192,6 +199,8 @@ class WorkerGeneration:
         is_expected = isinstance(error, ExactringError)
         if cause in ("error", "machine") and not is_expected:
             _logger.exception("generation %d failed", self.number)
+        elif cause == "check":
+            _logger.warning("an integrity check failed in generation %d: %s", self.number, error)
         else:
             _logger.debug("generation %d ended: %s", self.number, error)
         exit_code = error.exit_code if isinstance(error, ExactringError) else 1
@@ -204,5 +213,6 @@ class WorkerGeneration:
                 failure,
                 peer_rank,
                 tuple(silent_ranks[:_MAX_REPORTED_SILENT_RANKS]),
+                suspect_ranks,
             )
         )

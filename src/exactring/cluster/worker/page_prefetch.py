@@ -111,6 +111,11 @@ class PagePrefetcher:
                     )
             return window
 
+    def fetch_slice(self, step: int, cursor: int, positions: range) -> Window:
+        """Like wait_for_slice, but keep the current window and the next one."""
+        with self._window_lock:
+            return self._wait_for_window(self._start_window(step, cursor, positions, 1))
+
     def serve_request(self, connection: Connection, request: PageRequest) -> None:
         try:
             self._open_exchange()  # it sets the share that the cache keeps

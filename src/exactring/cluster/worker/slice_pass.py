@@ -1,5 +1,6 @@
 """Reading a worker's slices ahead, running one forward, and accounting for its records."""
 
+import hashlib
 import time
 from concurrent.futures import Future
 
@@ -11,6 +12,7 @@ from exactring.cluster.worker.resources import Resources
 from exactring.job.arrays import Batch, Int64Array
 from exactring.job.layout import Layout
 from exactring.numerics.sampling.schedule import compute_index_digest
+from exactring.numerics.sealed_arrays import SealedArrays
 from exactring.step.row_requests import RowRequest, renumber_categories
 
 # A slow disk is not a stuck one, so the watchdog sees progress at least this often.
@@ -20,16 +22,26 @@ _MAX_PREFETCHED_COUNT = 65_536
 
 class SlicePass:
     def __init__(
-        self, engine: Engine, resources: Resources, step: int, cursor: int, positions: range
+        self,
+        engine: Engine,
+        resources: Resources,
+        step: int,
+        cursor: int,
+        positions: range,
+        is_own: bool = True,
     ) -> None:
-        """Select the batch positions of step. cursor is that of the step before."""
+        """Select the batch positions of step. cursor is that of the step before.
+
+        is_own is false for another worker's slice, after which this worker reads no further.
+        """
         self._engine, self._resources, self._step = engine, resources, step
-        self._positions = positions
+        self.positions = positions
         self.samples = engine.schedule.select_samples(step, cursor)
         with resources.watchdog.declare_wait("pages"):
-            self._source = engine.open_slice(step, cursor, positions)
+            self._source = engine.open_slice(step, cursor, positions, is_own)
         self._indices = self.samples.get_indices(positions.start, positions.stop)
         self._prefetched: Batch | None = None
+        self._sealed_prefetch = self._sealed_batch = SealedArrays("records")
         self._read_indices = [self._indices[:0]]
         self.forward_time_s = 0.0
         self.is_started = False
@@ -37,22 +49,39 @@ class SlicePass:
 
     def prefetch_records(self) -> None:
         """Read the first records, on any thread. It does not use the trainer."""
-        if self._positions:
-            self._prefetched = self._read_records(self._positions[:_MAX_PREFETCHED_COUNT])
+        if self.positions:
+            self._prefetched = self._read_records(self.positions[:_MAX_PREFETCHED_COUNT])
+            self._sealed_prefetch = SealedArrays("records", *self._prefetched)
 
     def build_row_request(self, layout: Layout) -> None:
         """Like prefetch_records, but read all, and set row_request to their embedding rows."""
-        if self._positions:
-            batch = self._read_records(self._positions)
+        if self.positions:
+            batch = self._read_records(self.positions)
             self._prefetched, self.row_request = renumber_categories(layout, batch)
+            self._sealed_prefetch = SealedArrays("records", *self._prefetched, *self.row_request)
 
     def start_slice(self) -> None:
-        started_at_s, positions = time.monotonic(), self._positions
+        started_at_s, positions = time.monotonic(), self.positions
         self.is_started = True
         self._engine.trainer.start_slice(
             self._step, positions.start, positions.stop, self._read_batch
         )
         self.forward_time_s = time.monotonic() - started_at_s
+
+    def compute_digest(self) -> int:
+        """Run the slice through all layers, and return 64 bits that depend on all its results."""
+        started_at_s, trainer = time.monotonic(), self._engine.trainer
+        self.start_slice()
+        trainer.run_layers(0)
+        self.verify_records()
+        digest = hashlib.sha256(trainer.get_statistics().tobytes()).digest()
+        self.forward_time_s = time.monotonic() - started_at_s
+        return int.from_bytes(digest[:8], "little", signed=True)
+
+    def verify_records(self) -> None:
+        """After the backward pass, raise CorruptionError if a record has changed in memory."""
+        self._sealed_prefetch.verify_checksums()
+        self._sealed_batch.verify_checksums()
 
     def summarize_reads(self) -> tuple[int, int]:
         """Return the count and the digest of the indices that the trainer really asked for."""
@@ -61,10 +90,13 @@ class SlicePass:
 
     def _read_batch(self, start: int, stop: int) -> Batch:
         self._read_indices.append(self._get_indices(range(start, stop)))
-        rows = slice(start - self._positions.start, stop - self._positions.start)
+        rows = slice(start - self.positions.start, stop - self.positions.start)
         if self._prefetched is not None and rows.stop <= len(self._prefetched.labels):
             return Batch._make(array[rows] for array in self._prefetched)
-        return self._read_records(range(start, stop))
+        self._sealed_batch.verify_checksums()  # the trainer has finished with the previous one
+        batch = self._read_records(range(start, stop))
+        self._sealed_batch = SealedArrays("records", *batch)
+        return batch
 
     def _read_records(self, positions: range) -> Batch:
         source, pool, indices = (
@@ -90,7 +122,7 @@ class SlicePass:
         )
 
     def _get_indices(self, positions: range) -> Int64Array:
-        start = positions.start - self._positions.start
+        start = positions.start - self.positions.start
         return self._indices[start : start + len(positions)]
 
 
@@ -129,11 +161,17 @@ class SliceQueue:
             lambda: self._read_slice(step, cursor, positions, is_ahead=True)
         )
 
+    def read_other_slice(self, step: int, cursor: int, positions: range) -> SlicePass:
+        """Return another worker's slice, which this queue does not keep."""
+        return self._read_slice(step, cursor, positions, is_ahead=False, is_own=False)
+
     def forget_slice(self, step: int) -> None:
         del self._slices[step]
 
-    def _read_slice(self, step: int, cursor: int, positions: range, is_ahead: bool) -> SlicePass:
-        slice_pass = SlicePass(self._engine, self._resources, step, cursor, positions)
+    def _read_slice(
+        self, step: int, cursor: int, positions: range, is_ahead: bool, is_own: bool = True
+    ) -> SlicePass:
+        slice_pass = SlicePass(self._engine, self._resources, step, cursor, positions, is_own)
         if self._fetches_rows:
             slice_pass.build_row_request(self._layout)
         elif is_ahead:

@@ -1,5 +1,6 @@
 """One worker's steps and saves within a generation."""
 
+import functools
 import time
 from collections.abc import Callable
 
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from exactring import failpoints
 from exactring.cluster.protocol import GenerationEnded, Plan, Ready, Saved, Start, Timings
 from exactring.cluster.worker.engine import Engine
+from exactring.cluster.worker.recomputation import Recomputation, is_recomputed_step
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.retained_state import RetainedTrainingState
 from exactring.cluster.worker.saving import Saver, Vote, combine_votes, is_save_due
@@ -68,10 +70,7 @@ class StepLoop:
     def check_weights(self) -> None:
         """With all other workers, repair the compute weights and check the master weights."""
         job, entries = self._plan.job, self._memory.entries
-        try:
-            digest = self._ring.synchronize_weights(entries[-1].step if entries else 0)
-        except ChecksumError as error:  # the steps since the last check are suspect too
-            raise MismatchError(str(error)) from error
+        digest = self._ring.synchronize_weights(entries[-1].step if entries else 0)
         actual = LedgerEntry(
             step=0, weights_hash=digest.weights_hash, tensor_hashes=digest.tensor_hashes
         )
@@ -144,7 +143,15 @@ class StepLoop:
         """Apply step, or leave the state as it was and return why the step overflows."""
         job, previous = self._plan.job, self._memory.entries[-1]
         slice_pass = self._slices.get_slice(step, previous.data_cursor)
-        if self._ring.fetches_rows and step == self._plan.step + 1:
+        if is_recomputed_step(self._plan, step):
+            read_slice = functools.partial(
+                self._slices.read_other_slice, step, previous.data_cursor
+            )
+            recomputation = Recomputation(
+                self._plan, self._start.rank, self._ring, step, read_slice
+            )
+            recomputation.run_checked_slice(slice_pass)
+        elif self._ring.fetches_rows and step == self._plan.step + 1:
             self._ring.fetch_rows(step, slice_pass.row_request)
         if not slice_pass.is_started:
             slice_pass.start_slice()
@@ -190,6 +197,7 @@ class StepLoop:
         started_at_s = time.monotonic()
 
         def create_report() -> Int64Array:
+            slice_pass.verify_records()
             times_s = (
                 self._ring.busy_seconds,
                 time.monotonic() - started_at_s - self._ring.idle_seconds,
@@ -211,5 +219,6 @@ class StepLoop:
                 self._slices.prefetch_slice(step + 2, next_slice.samples.next_cursor)
         elif self._runs_ahead:
             self._slices.prefetch_slice(step + 1, slice_pass.samples.next_cursor)
-        start_next = (lambda: get_next_slice().start_slice()) if self._runs_ahead else None
+        starts_next = self._runs_ahead and not is_recomputed_step(self._plan, step + 1)
+        start_next = (lambda: get_next_slice().start_slice()) if starts_next else None
         return self._ring.run_step(step, create_report, start_next, next_request)

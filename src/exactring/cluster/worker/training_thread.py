@@ -38,6 +38,7 @@ class TrainingThread:
         self._preparation: WorkerPreparation | None = None
         self._memory = RetainedTrainingState()
         self._engine: Engine | None = None
+        self._failed_check_count = 0  # as of the engine's creation
         self.generation: WorkerGeneration | None = None
         self.plan_relay = PlanRelay(resources)
         settings = resources.settings
@@ -101,6 +102,9 @@ class TrainingThread:
         if self._engine is None or self._engine.job != plan.job:
             self._engine = None  # free the old one before allocating
             self._engine = create_engine(self._resources, plan, layout)
+        elif plan.failed_check_count != self._failed_check_count:
+            self._engine = self._engine.replace_buffers(self._resources, layout)
+        self._failed_check_count = plan.failed_check_count
         return self._engine
 
     def _serve_chunks(self, connection: Connection) -> None:

@@ -10,7 +10,7 @@ from exactring.job.layout import DELTA_FRACTION, ERROR_FRACTION
 from exactring.kernels.gemm import UNSIGNED_OFFSET
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.lanes import LANE_COUNT
-from exactring.kernels.random import draw_bits
+from exactring.kernels.random import draw_bits, mix_bits
 from exactring.kernels.signatures import (
     Bytes3D,
     Int8s3D,
@@ -23,6 +23,7 @@ from exactring.kernels.signatures import (
     describe_tuple,
 )
 from exactring.kernels.vectors import load_lanes, store_lanes
+from exactring.numerics.model.block_checksums import sum_layer_inputs, sum_row, sum_totals
 from exactring.numerics.model.column_dropout import fill_dropped_columns
 from exactring.numerics.model.deltas import (
     Deltas,
@@ -34,10 +35,14 @@ from exactring.numerics.model.deltas import (
 from exactring.numerics.model.embedding_gradients import EmbeddingDeltas, record_keys
 from exactring.numerics.model.formats import OUTPUT_PRODUCT_SHIFT, UNIT_DROPOUT_SCALE
 from exactring.numerics.model.level_tables import add_level_deltas
-from exactring.numerics.model.network import NETWORK_TYPE, Network
+from exactring.numerics.model.network import NETWORK_TYPE, Network, get_input_width
 from exactring.numerics.model.statistics import (
+    BALANCE_INDEX,
+    DENSE_TOTAL_INDEX,
+    EMBEDDING_TOTAL_INDEX,
     FIRST_OVERFLOW_INDEX,
     LAYER_STRIDE,
+    ROW_DIGEST_INDEX,
 )
 from exactring.numerics.model.weight_gradients import PackedOperands, pack_operands
 
@@ -114,9 +119,16 @@ def _round_lower_deltas(
         first_unit,
     )
     upper, column_sums = _select_deltas(workspace, layer_index, row_count), totals[-1]
-    overflow_count = round_deltas(totals, upper, gates, rounding, deltas, column_sums)
-    workspace.statistics[FIRST_OVERFLOW_INDEX + LAYER_STRIDE * (layer_index - 1)] += overflow_count
-    if layer_index:
+    overflow_count, total_sum = round_deltas(totals, upper, gates, rounding, deltas, column_sums)
+    statistics = workspace.statistics
+    statistics[FIRST_OVERFLOW_INDEX + LAYER_STRIDE * (layer_index - 1)] += overflow_count
+    statistics[BALANCE_INDEX] -= total_sum
+    if layer_index == 0:
+        for row in range(row_count):
+            delta_sum = np.int64(deltas.mantissa_sums[row]) << deltas.exponents[row]
+            statistics[EMBEDDING_TOTAL_INDEX] += delta_sum
+    else:
+        statistics[BALANCE_INDEX] += 2 * deltas.mantissa_sums.sum() + deltas.exponents.sum()
         bias_sums = workspace.vector_sums[network.layers[layer_index - 1].first_unit :]
         for unit in range(width):
             bias_sums[unit] += column_sums[unit]
@@ -138,22 +150,56 @@ def _run_input_columns(
     if not width and not has_embeddings:
         return
     first_column = 0 if width else embeddings.first_column
-    multiply_deltas(
-        thread_state_address, network.backend, layer, deltas.mantissas, first_column, totals
-    )
+    statistics, total_width = workspace.statistics, layer.fan_in - first_column
+    operands = layer, deltas.mantissas, first_column
+    multiply_deltas(thread_state_address, network, *operands, totals, statistics)
     if network.column_drop_limit:
+        statistics[BALANCE_INDEX] -= sum_totals(totals, len(levels), total_width)
         for row, position in enumerate(block.positions):
             zero_total = UNSIGNED_OFFSET * deltas.mantissa_sums[row]
             key = np.uint64(block.dropout_key)
             fill_dropped_columns(network, key, position, totals[row], zero_total)
+        statistics[BALANCE_INDEX] += sum_totals(totals, len(levels), total_width)
     if width:
         scales = deltas.exponents, deltas.mantissa_sums, layer.weight_fraction
         add_level_deltas(network.level_tables, levels, totals, *scales, workspace.level_sums)
     distance = embeddings.first_column - first_column
+    # round_deltas accounts for the columns from embeddings.first_column on.
+    numeric_width = distance if has_embeddings else total_width
+    statistics[BALANCE_INDEX] -= sum_totals(totals, len(levels), numeric_width)
     if has_embeddings and distance:
         for row in range(len(levels)):
             for column in range(0, layer.fan_in - distance, LANE_COUNT):
                 store_lanes(totals, (row, column), load_lanes(totals, (row, column + distance)))
+
+
+@helper_kernel
+def _record_used_factors(
+    network: Network, workspace: Workspace, block: Block, layer_index: int
+) -> None:
+    """After the last use of a layer's inputs and deltas, check them and predict its gradients.
+
+    The weight and bias gradients of one sample add up to sum(deltas) * (sum(inputs) + 1).
+    """
+    deltas = _select_deltas(workspace, layer_index, len(block.positions))
+    inputs = workspace.activations[layer_index, block.first_row :]
+    width = get_input_width(network, layer_index)
+    balance = dense_total = digest = np.int64(0)
+    for row, position in enumerate(block.positions):
+        input_sum = sum_layer_inputs(inputs, row, width, layer_index)
+        balance += input_sum
+        delta_sum = np.int64(block.errors[row])
+        if layer_index < len(network.layers):
+            mantissa_sum = sum_row(deltas.mantissas, row, network.layers[layer_index].fan_out)
+            # With these weights, a flip in either of the two sums leaves an odd multiple.
+            balance += 3 * mantissa_sum - deltas.mantissa_sums[row] + deltas.exponents[row]
+            delta_sum = np.int64(mantissa_sum) << deltas.exponents[row]
+        dense_total += delta_sum * (input_sum + 1)
+        row_bits = draw_bits(np.uint64(position), input_sum)
+        digest += np.int64(mix_bits(row_bits + np.uint64(delta_sum)))
+    workspace.statistics[BALANCE_INDEX] -= balance
+    workspace.statistics[DENSE_TOTAL_INDEX] += dense_total
+    workspace.statistics[ROW_DIGEST_INDEX] += digest
 
 
 @compile_kernel(
@@ -184,29 +230,32 @@ def run_backward_block(
 
     totals is scratch memory with one row more than the block's whole tiles.
     """
-    row_count = len(levels)
+    row_count, statistics = len(levels), workspace.statistics
     for index in range(block.top_layer, block.bottom_layer - 1, -1):
         deltas = _select_deltas(workspace, index, row_count)
         inputs = workspace.activations[index, block.first_row :]
         if index == len(network.layers):
             weights = network.output_weights
             sums = workspace.vector_sums[-len(weights) - 1 :]
-            propagate_errors(block.errors, inputs, weights, sums, totals)
+            statistics[BALANCE_INDEX] += propagate_errors(
+                block.errors, inputs, weights, sums, totals
+            )
             deltas.exponents[:] = 0  # errors have no exponent,
             deltas.mantissa_sums[:] = 0  # and output weights no offset
         else:
             layer, mantissas = network.layers[index], workspace.mantissas[index % 2]
             pack_operands(operands, index, layer, mantissas, deltas.exponents, inputs)
             if index:
-                multiply_deltas(
-                    thread_state_address, network.backend, layer, deltas.mantissas, 0, totals
-                )
+                factors = layer, deltas.mantissas, 0
+                multiply_deltas(thread_state_address, network, *factors, totals, statistics)
             else:
                 _run_input_columns(
                     thread_state_address, network, workspace, embeddings, block, levels, totals
                 )
-                if len(embeddings.keys) == 0:
-                    break
-                row_starts = network.table_row_starts
-                record_keys(embeddings.keys, block.first_sample, categories, row_starts)
-        _round_lower_deltas(network, workspace, embeddings, block, index, totals)
+                keys, row_starts = embeddings.keys, network.table_row_starts
+                statistics[BALANCE_INDEX] += record_keys(
+                    keys, block.first_sample, categories, row_starts
+                )
+        if index or len(embeddings.keys):
+            _round_lower_deltas(network, workspace, embeddings, block, index, totals)
+        _record_used_factors(network, workspace, block, index)

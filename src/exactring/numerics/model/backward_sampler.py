@@ -30,6 +30,7 @@ from exactring.kernels.signatures import (
     describe_tuple,
 )
 from exactring.kernels.threads import ThreadPool
+from exactring.numerics.model.block_checksums import sum_layer_inputs
 from exactring.numerics.model.deltas import compute_errors
 from exactring.numerics.model.forward import (
     build_category_error,
@@ -37,10 +38,16 @@ from exactring.numerics.model.forward import (
     run_forward_block,
 )
 from exactring.numerics.model.keep_probability import compute_threshold, sample_error
-from exactring.numerics.model.network import NETWORK_TYPE, Network, find_block_starts
+from exactring.numerics.model.network import (
+    NETWORK_TYPE,
+    Network,
+    find_block_starts,
+    get_input_width,
+)
 from exactring.numerics.model.statistics import (
     BACKWARD_COUNT_INDEX,
     BACKWARD_DIGEST_INDEX,
+    BALANCE_INDEX,
     get_statistic_count,
 )
 from exactring.numerics.sampling.step_samples import compute_index_digest
@@ -155,12 +162,22 @@ def _copy_activations(
     network: Network, source: Bytes, rows: Int64Array, target: Bytes, first_target_row: int
 ) -> None:
     for layer_index in range(len(source)):
-        width = len(network.output_weights)
-        if layer_index < len(network.layers):
-            width = divide_up(network.layers[layer_index].fan_in, PANEL_WIDTH) * PANEL_WIDTH
+        width = divide_up(get_input_width(network, layer_index), PANEL_WIDTH) * PANEL_WIDTH
         for index, row in enumerate(rows):
             address = get_address(target, (layer_index, first_target_row + index, 0))
             copy_bytes(address, get_address(source, (layer_index, row, 0)), width)
+
+
+@helper_kernel
+def _sum_discarded_rows(network: Network, activations: Bytes, errors: Int32Array) -> int:
+    """Return the sum of the activations of the rows that do not run backward."""
+    total = 0
+    for layer_index in range(len(activations)):
+        width, inputs = get_input_width(network, layer_index), activations[layer_index]
+        for row in range(len(errors)):
+            if errors[row] == 0:
+                total += sum_layer_inputs(inputs, row, width, layer_index)
+    return total
 
 
 @parallel_kernel
@@ -206,6 +223,8 @@ def _run_thread(
             for table in range(categories.shape[1]):
                 kept.categories[target, table] = categories[start + row, table]
         _copy_activations(network, activations, kept_rows[:count], kept.activations, first_target)
+        discarded_sum = _sum_discarded_rows(network, activations, errors[: stop - start])
+        statistics[BALANCE_INDEX] -= discarded_sum
 
 
 @compile_kernel(

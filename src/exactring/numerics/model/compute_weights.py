@@ -21,11 +21,15 @@ from exactring.kernels.memory import CACHE_LINE_BYTES, copy_bytes, get_address, 
 from exactring.kernels.vectors import (
     add_bytes,
     add_transposed_bytes,
+    broadcast_lanes,
     count_trailing_zeros,
     find_nonzero_bytes,
     load_lanes,
+    shift_right_logical,
     store_lanes,
+    sum_lanes,
 )
+from exactring.numerics.model.weight_sums import count_chunk_sums
 
 _BLOCK_COLUMNS = 4 * LANE_COUNT  # matrix columns that one transposition covers
 _PREFETCH_ROW_DISTANCE = 16
@@ -34,6 +38,7 @@ _SCATTER_LIMIT = 768  # more changed weights in a chunk touch most of its cache 
 # Columns of the chunk locations. Offsets and panel strides are in bytes, and a chunk with no
 # panel stride is stored as its plain compute bytes at _OFFSET.
 _BYTE_COUNT, _COLUMN_COUNT, _OFFSET, _STRIDE, _BACKWARD_OFFSET, _BACKWARD_STRIDE = range(6)
+_COLUMN_SUMS, _ROW_SUMS = 6, 7  # of a matrix chunk, as offsets in int32
 
 
 class ComputeWeights:
@@ -44,18 +49,21 @@ class ComputeWeights:
         matrices = layout.tensors[: 2 * (layout.layer_count - 1) : 2]
         plain_tensors = [tensor for tensor in layout.tensors if tensor not in matrices]
         vector_count = layout.dense_tensor_count - len(matrices)
+        sum_counts = count_chunk_sums(layout)
         # Matrices lie in the order of their use, so a GEMM's prefetch runs on into the next layer.
         arrays = allocate_arrays(
             [
                 *(_describe_panels(t.row_count, t.column_count) for t in matrices),
                 *(_describe_panels(t.column_count, t.row_count) for t in reversed(matrices)),
                 *(_describe_plain(tensor) for tensor in plain_tensors[:vector_count]),
+                ((int(sum_counts.sum()),), np.int32),
                 ((mmap.PAGESIZE,), np.uint8),  # no page has both dense weights and a table
                 *(_describe_plain(tensor) for tensor in plain_tensors[vector_count:]),
             ],
             is_mapping=True,
         )
         count = len(matrices)
+        self.chunk_sums: Int32Array = arrays.pop(2 * count + vector_count)  # see weight_sums.py
         padding = arrays.pop(2 * count + vector_count)
         self.forward_panels: list[Int32Array] = arrays[:count]
         self.backward_panels: list[Int32Array] = arrays[count : 2 * count][::-1]
@@ -75,6 +83,8 @@ class ComputeWeights:
         # The part that a machine's workers may share.
         self.dense_pages: Bytes = self.storage[: round_up(self.get_offset(padding), mmap.PAGESIZE)]
         self.locations = self._locate_chunks(dict(zip(plain_tensors, plain_arrays, strict=True)))
+        sum_starts = sum_counts.cumsum().reshape(sum_counts.shape) - sum_counts
+        self.locations[:, _COLUMN_SUMS:] = self.get_offset(self.chunk_sums) // 4 + sum_starts
         # Embedding table t is row-major at storage[embedding_offsets[t]].
         table_chunks = layout.tensor_chunk_starts[layout.dense_tensor_count : -1]
         self.embedding_offsets: Int64Array = self.locations[table_chunks, _OFFSET].copy()
@@ -132,7 +142,7 @@ class ComputeWeights:
 
     def _locate_chunks(self, plain_arrays: dict[Tensor, NDArray[Any]]) -> Int64Array:
         layout = self._layout
-        locations = np.zeros((layout.chunk_count, 6), np.int64)
+        locations = np.zeros((layout.chunk_count, _ROW_SUMS + 1), np.int64)
         locations[:, _BYTE_COUNT] = layout.chunk_compute_byte_counts
         for index, tensor in enumerate(layout.tensors):
             chunks = slice(*layout.tensor_chunk_starts[index : index + 2])
@@ -197,11 +207,26 @@ def _add_to_matrix(quads: Int32Array, location: Int64Array, differences: Bytes) 
             source = get_address(differences, (row, column))
             add_transposed_bytes(get_address(quads, offset // 4), QUAD_BYTES, source, column_count)
     backward_offset, backward_stride = location[_BACKWARD_OFFSET], location[_BACKWARD_STRIDE]
+    column_sums = quads[location[_COLUMN_SUMS] : location[_COLUMN_SUMS] + column_count]
+    column_sums.fill(-UNSIGNED_OFFSET * row_count)
     for row in range(0, row_count, 4):
+        sums_0 = sums_1 = sums_2 = sums_3 = broadcast_lanes(0)
         for column in range(0, column_count, LANE_COUNT):
             index = _locate_quad(backward_offset, backward_stride, column, row) // 4
             addends = pack_quads(differences, (row, row + 1, row + 2, row + 3), column)
-            store_lanes(quads, index, add_bytes(load_lanes(quads, index), addends))
+            lanes = add_bytes(load_lanes(quads, index), addends)
+            store_lanes(quads, index, lanes)
+            byte_0, byte_1 = lanes & 0xFF, lanes >> 8 & 0xFF
+            byte_2, byte_3 = lanes >> 16 & 0xFF, shift_right_logical(lanes, 24)
+            sums_0, sums_1 = sums_0 + byte_0, sums_1 + byte_1
+            sums_2, sums_3 = sums_2 + byte_2, sums_3 + byte_3
+            total = load_lanes(column_sums, column) + byte_0 + byte_1 + byte_2 + byte_3
+            store_lanes(column_sums, column, total)
+        first_sum, unsigned_total = location[_ROW_SUMS] + row, UNSIGNED_OFFSET * column_count
+        quads[first_sum] = sum_lanes(sums_0) - unsigned_total
+        quads[first_sum + 1] = sum_lanes(sums_1) - unsigned_total
+        quads[first_sum + 2] = sum_lanes(sums_2) - unsigned_total
+        quads[first_sum + 3] = sum_lanes(sums_3) - unsigned_total
 
 
 @helper_kernel
@@ -223,19 +248,24 @@ def _scatter_to_matrix(storage: Bytes, location: Int64Array, differences: Bytes)
     for index in range(vector_count, len(differences)):
         indices[count] = index
         count += 1
-    _, column_count, offset, stride, backward_offset, backward_stride = location
+    _, column_count, offset, stride, backward_offset, backward_stride = location[:_COLUMN_SUMS]
+    words = storage.view(np.int32)
     for is_prefetch in (True, False):  # prefetches overlap more cache misses than updates do
         for index in indices[:count]:
             row = int(np.int64(index // np.uint32(column_count)))
             column = index - row * column_count
-            for target in (
-                _locate_quad(offset, stride, row, column) + column % 4,
-                _locate_quad(backward_offset, backward_stride, column, row) + row % 4,
-            ):
-                if is_prefetch:
-                    prefetch(get_address(storage, target))
-                else:
-                    storage[target] += differences[index]
+            forward = _locate_quad(offset, stride, row, column) + column % 4
+            backward = _locate_quad(backward_offset, backward_stride, column, row) + row % 4
+            if is_prefetch:
+                prefetch(get_address(storage, forward))
+                prefetch(get_address(storage, backward))
+                continue
+            previous = np.int64(storage[backward])
+            storage[forward] += differences[index]
+            storage[backward] += differences[index]
+            change = np.int64(storage[backward]) - previous
+            words[location[_COLUMN_SUMS] + column] += change
+            words[location[_ROW_SUMS] + row] += change
     return True
 
 

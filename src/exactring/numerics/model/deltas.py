@@ -14,7 +14,7 @@ from exactring.job.layout import ERROR_FRACTION
 from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS, UNSIGNED_OFFSET, multiply_tile
 from exactring.kernels.jit import helper_kernel, inline_kernel
 from exactring.kernels.lanes import LANE_COUNT
-from exactring.kernels.memory import get_address
+from exactring.kernels.memory import fetch_and_add, get_address
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import draw_bits
 from exactring.kernels.vectors import (
@@ -29,6 +29,7 @@ from exactring.kernels.vectors import (
     take_magnitude,
     take_maximum,
 )
+from exactring.numerics.model.block_checksums import predict_product_sum
 from exactring.numerics.model.formats import (
     ACTIVATION_LIMIT,
     DROPOUT_FRACTION,
@@ -41,8 +42,8 @@ from exactring.numerics.model.formats import (
 )
 from exactring.numerics.model.forward import draw_unit_words
 from exactring.numerics.model.loss import SIGMOID_TABLE, SOFTPLUS_TABLE
-from exactring.numerics.model.network import Layer, choose_task_width
-from exactring.numerics.model.statistics import CLIPPED_LOGITS_INDEX, LOSS_INDEX
+from exactring.numerics.model.network import Layer, Network, choose_task_width
+from exactring.numerics.model.statistics import BALANCE_INDEX, CLIPPED_LOGITS_INDEX, LOSS_INDEX
 
 
 class Deltas(NamedTuple):
@@ -86,11 +87,12 @@ def propagate_errors(
     weights: NDArray[np.int16],
     gradient_sums: Int64Array,
     totals: Int32Array,
-) -> None:
-    """Run the output layer backward into totals.
+) -> int:
+    """Run the output layer backward into totals, and return their sum.
 
     Adds to gradient_sums: the sums of the padded weights, and then that of the bias.
     """
+    sums = broadcast_lanes(0)
     for row in range(len(errors)):
         error = errors[row]
         gradient_sums[len(weights)] += error
@@ -99,23 +101,32 @@ def propagate_errors(
         for column in range(0, len(weights), LANE_COUNT):
             products = scale_lanes(load_lanes(weights, column), error, OUTPUT_PRODUCT_SHIFT)
             store_lanes(totals, (row, column), products)
+            sums += products
+    return int(sum_lanes(sums))
 
 
 @inline_kernel
 def multiply_deltas(
     thread_state_address: int,
-    backend: int,
+    network: Network,
     layer: Layer,
     mantissas: Int8Array,
     column_start: int,
     totals: Int32Array,
+    statistics: Int64Array,
 ) -> None:
     """Multiply by the unsigned weights. totals starts at column_start, the start of a panel."""
     width = choose_task_width(len(mantissas), layer.fan_out)
     task_count = divide_up(layer.fan_in - column_start, width)
-    _multiply_columns(
-        thread_state_address, task_count, (width, backend, layer, mantissas, column_start, totals)
-    )
+    if column_start == 0:  # the row sums cover all columns
+        offset = UNSIGNED_OFFSET * LANE_COUNT * divide_up(layer.fan_in, LANE_COUNT)
+        weight_sums, shape = (
+            network.weight_sums[layer.first_row_sum :],
+            (len(mantissas), layer.fan_out),
+        )
+        statistics[BALANCE_INDEX] -= predict_product_sum(mantissas, *shape, weight_sums, offset)
+    arguments = width, network.backend, layer, mantissas, column_start, totals, statistics
+    _multiply_columns(thread_state_address, task_count, arguments)
 
 
 @parallel_kernel
@@ -128,8 +139,10 @@ def _multiply_columns(
     mantissas: Int8Array,
     column_start: int,
     totals: Int32Array,
+    statistics: Int64Array,
 ) -> None:
     row_count, quad_count = len(mantissas), (layer.fan_out + 3) // 4
+    sums = broadcast_lanes(0)
     first_column = column_start + task_index * task_width
     for column in range(first_column, min(first_column + task_width, layer.fan_in), PANEL_WIDTH):
         address = layer.backward_address + column // PANEL_WIDTH * layer.backward_stride
@@ -145,6 +158,11 @@ def _multiply_columns(
                 get_address(totals, (row, column - column_start)),
                 totals.strides[0],
             )
+            for lane in range(column, min(column + PANEL_WIDTH, layer.fan_in), LANE_COUNT):
+                for tile_row in range(row, min(row + TILE_ROWS, row_count)):
+                    sums += load_lanes(totals, (tile_row, lane - column_start))
+    count = 2 if column_start == 0 else 1  # for the use of the totals, and for their prediction
+    fetch_and_add(statistics, len(statistics) + BALANCE_INDEX, count * np.int64(sum_lanes(sums)))
 
 
 class Rounding(NamedTuple):
@@ -167,22 +185,26 @@ def round_deltas(
     rounding: Rounding,
     deltas: Deltas,
     column_sums: Int32Array,
-) -> int:
-    """Gate totals by activations and round them to deltas; return the count of overflowed rows.
+) -> tuple[int, int]:
+    """Gate totals by activations and round them to deltas.
+
+    Return the count of overflowed rows, and the sum of the totals as they were read.
 
     A single row of activations gates every row. column_sums receives the sums of the deltas.
     """
     width, extra_fraction, is_residual, dropout_scale, key, positions, first_unit = rounding
     upper_mantissas, upper_exponents, upper_mantissa_sums = upper
     mantissas, exponents, mantissa_sums = deltas
-    overflow_count = 0
+    overflow_count, total_sums = 0, broadcast_lanes(0)
     column_sums[: width + LANE_COUNT] = 0
     for row in range(len(mantissas)):
         gate_row = min(row, len(activations) - 1)
         offset = UNSIGNED_OFFSET * upper_mantissa_sums[row]
         magnitudes = broadcast_lanes(0)
         for column in range(0, width, LANE_COUNT):
-            values = load_lanes(totals, (row, column)) - offset
+            values = load_lanes(totals, (row, column))
+            total_sums += values
+            values -= offset
             if is_residual:
                 values += load_lanes(upper_mantissas, (row, column)) << extra_fraction
             if dropout_scale != UNIT_DROPOUT_SCALE:
@@ -215,4 +237,4 @@ def round_deltas(
             sums += values
         exponents[row] = exponent
         mantissa_sums[row] = sum_lanes(sums)
-    return overflow_count
+    return overflow_count, sum_lanes(total_sums)

@@ -48,11 +48,25 @@ class EmbeddingDeltas(NamedTuple):
 @helper_kernel
 def record_keys(
     keys: Int64Array, first_sample: int, categories: Int32Array, row_starts: Int64Array
-) -> None:
+) -> int:
+    """Write the sort keys of a block, and return their checksum."""
+    checksum = 0
     for table in range(len(keys)):
         for row in range(len(categories)):
             embedding_row = row_starts[table] + categories[row, table]
-            keys[table, first_sample + row] = (embedding_row << _SAMPLE_BITS) + first_sample + row
+            key = (embedding_row << _SAMPLE_BITS) + first_sample + row
+            keys[table, first_sample + row] = key
+            checksum += key + (key >> 32)
+    return checksum
+
+
+@compile_kernel("UniTuple(i8, 2)(i8[:, ::1], i8, i8[::1])")
+def _compute_checksums(keys: Int64Array, sample_count: int, values: Int64Array) -> tuple[int, int]:
+    checksum = 0
+    for table in range(len(keys)):
+        for sample in range(sample_count):
+            checksum += keys[table, sample] + (keys[table, sample] >> 32)
+    return checksum, values.sum()
 
 
 class EmbeddingGradients:
@@ -98,6 +112,10 @@ class EmbeddingGradients:
         tables = self._columns, widths, starts
         _sum_tables(self._pool.get_thread_state_address(), self.deltas, sample_count, tables, *sums)
         return sums
+
+    def compute_checksums(self, sample_count: int, sums: SparseRows) -> tuple[int, int]:
+        """After sum_deltas, return the checksum of the keys that it used, and the total of sums."""
+        return _compute_checksums(self._keys, sample_count, sums.values)
 
     def _reserve_sums(self, row_count: int, value_count: int) -> SparseRows:
         if row_count > len(self._sums.rows) or value_count > len(self._sums.values):

@@ -34,11 +34,12 @@ from exactring.kernels.vectors import (
     take_minimum,
 )
 from exactring.numerics.model import formats
+from exactring.numerics.model.block_checksums import predict_product_sum
 from exactring.numerics.model.column_dropout import fill_dropped_columns
 from exactring.numerics.model.formats import ACTIVATION_LIMIT, DROPOUT_FRACTION, LOGIT_FRACTION
 from exactring.numerics.model.level_tables import write_level_inputs
 from exactring.numerics.model.network import NETWORK_TYPE, Layer, Network, choose_task_width
-from exactring.numerics.model.statistics import FIRST_SATURATION_INDEX, LAYER_STRIDE
+from exactring.numerics.model.statistics import BALANCE_INDEX, FIRST_SATURATION_INDEX, LAYER_STRIDE
 
 UNIT_INCREMENT = 0x9E3779B9  # consecutive units add this to a sample's 32 random bits
 _HASH_MULTIPLIERS = (0x21F0AAAD, 0x735A2D97)
@@ -120,9 +121,12 @@ def _run_hidden_columns(
     dropout_key: np.uint64,
     first_position: int,
     outputs: Bytes,
-    saturation_count: Int64Array,
+    statistics: Int64Array,
 ) -> None:
-    """Compute some columns of outputs, and count those at ACTIVATION_LIMIT."""
+    """Compute some columns of outputs.
+
+    statistics starts at this layer's count of outputs at ACTIVATION_LIMIT.
+    """
     backend, keep_limit, dropout_scale = network.backend, network.keep_limit, network.dropout_scale
     biases = network.words[layer.bias_index :]
     is_first, is_residual = layer.first_input == 0, layer.is_residual
@@ -132,7 +136,7 @@ def _run_hidden_columns(
     tile = carray(allocate_tile(), (TILE_ROWS, PANEL_WIDTH))
     tile_address, quad_count = get_address(tile, (0, 0)), (layer.fan_in + 3) // 4
     row_count = len(input_sums)
-    saturation_counts = broadcast_lanes(0)
+    saturation_counts = balance = broadcast_lanes(0)
     first_column = task_index * task_width
     stop_column = min(first_column + task_width, layer.fan_out)
     for panel in range(first_column // PANEL_WIDTH, divide_up(stop_column, PANEL_WIDTH)):
@@ -155,7 +159,8 @@ def _run_hidden_columns(
                 column = panel * PANEL_WIDTH + lane
                 bias = ((load_lanes(biases, column) >> MASTER_FRACTION - fraction - 1) + 1) >> 1
                 for row in range(start, min(start + TILE_ROWS, row_count)):
-                    totals = load_lanes(tile, (row - start, lane)) + bias
+                    products = load_lanes(tile, (row - start, lane))
+                    totals = products + bias
                     if is_first:
                         totals = totals - UNSIGNED_OFFSET * input_sums[np.uint64(row)]
                     if is_residual:
@@ -168,9 +173,20 @@ def _run_hidden_columns(
                     values = (totals + (1 << shift - 1)) >> shift
                     values = take_minimum(take_maximum(values, 0), ACTIVATION_LIMIT)
                     saturation_counts += (values + 1) >> 8
+                    balance += products + values
                     store_lanes(outputs, (row, column), values)
                     prefetch(get_address(outputs, (row, column + CACHE_LINE_BYTES)))
-    fetch_and_add(saturation_count, 0, np.int64(sum_lanes(saturation_counts)))
+    fetch_and_add(statistics, 0, np.int64(sum_lanes(saturation_counts)))
+    fetch_and_add(statistics, len(statistics) + BALANCE_INDEX, np.int64(sum_lanes(balance)))
+
+
+@inline_kernel
+def _predict_layer_products(network: Network, layer: Layer, inputs: Bytes, row_count: int) -> int:
+    shape, weight_sums = (row_count, layer.fan_in), network.weight_sums[layer.first_column_sum :]
+    if layer.first_input:
+        return predict_product_sum(inputs, *shape, weight_sums, 0)
+    offset = UNSIGNED_OFFSET * PANEL_WIDTH * divide_up(layer.fan_out, PANEL_WIDTH)
+    return predict_product_sum(inputs.view(np.int8), *shape, weight_sums, offset)
 
 
 @helper_kernel
@@ -220,8 +236,12 @@ def run_forward_block(
     samples = levels, categories, dropout_key, first_position
     if not _encode_inputs(network, *samples, activations[0], input_sums):
         return False
+    statistics[BALANCE_INDEX] += input_sums.sum()
     for index in range(len(network.layers)):
         layer = network.layers[index]
+        statistics[BALANCE_INDEX] -= _predict_layer_products(
+            network, layer, activations[index], len(logits)
+        )
         width = choose_task_width(len(logits), layer.fan_in)
         inputs = activations[index], input_sums, draw_bits(dropout_key, index), first_position
         outputs = (

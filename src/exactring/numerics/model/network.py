@@ -39,6 +39,7 @@ _LAYER_FIELDS = (
     "bias_index",  # into Network.words
     "first_unit",  # the layer's offset in arrays over the padded units of all hidden layers
     "first_input",  # the same for its inputs
+    *("first_column_sum", "first_row_sum"),  # in Network.weight_sums
 )
 _LAYER_DTYPE = np.dtype([(name, np.int64) for name in _LAYER_FIELDS], align=True)
 
@@ -48,6 +49,7 @@ class Network(NamedTuple):
     layers: Annotated[Any, from_dtype(_LAYER_DTYPE)[::1]]  # the hidden layers
     storage: Bytes1D  # all compute weights; this keeps the layers' addresses valid
     words: Int32s1D  # the same memory
+    weight_sums: Int32s1D  # of the hidden matrices; a trainer sets them before each slice
     output_weights: Int16s1D  # padded with zeros to whole panels
     output_bias: Int32s1D
     output_fraction: Integer
@@ -76,7 +78,8 @@ def describe_network(
         forward, backward = weights.forward_panels[index], weights.backward_panels[index]
         panels = forward.ctypes.data, forward.strides[0], backward.ctypes.data, backward.strides[0]
         bias_index = weights.get_offset(weights.biases[index]) // 4
-        records.append((*layer, *panels, bias_index, first_unit, first_input))
+        first_sums = first_unit + first_input + np.array([0, round_up(layer.fan_in, PANEL_WIDTH)])
+        records.append((*layer, *panels, bias_index, first_unit, first_input, *first_sums))
         first_unit += round_up(layer.fan_out, PANEL_WIDTH)
         first_input += round_up(layer.fan_in, PANEL_WIDTH)
     row_stride = compute_row_stride(max(layout.input_size, *job.model.hidden_sizes))
@@ -88,6 +91,7 @@ def describe_network(
         layers=np.array(records, _LAYER_DTYPE),
         storage=weights.storage,
         words=weights.storage.view(np.int32),
+        weight_sums=np.zeros(first_unit + first_input, np.int32),
         output_weights=weights.output_weights,
         output_bias=weights.output_bias,
         output_fraction=formats.get_output_fraction(layout),
@@ -116,6 +120,14 @@ def find_block_starts(network: Network, row_count: int, thread_count: int) -> In
     )
     starts = [tile_count * index // block_count * TILE_ROWS for index in range(block_count)]
     return np.array([*starts, row_count], np.int64)
+
+
+@inline_kernel
+def get_input_width(network: Network, layer_index: int) -> int:
+    """Return the input count of a hidden layer, or the padded one of the output layer."""
+    if layer_index == len(network.layers):
+        return len(network.output_weights)
+    return int(network.layers[layer_index].fan_in)
 
 
 @inline_kernel

@@ -28,6 +28,7 @@ from exactring.numerics.model.embedding_gradients import EmbeddingDeltas
 from exactring.numerics.model.forward import run_forward_block
 from exactring.numerics.model.level_tables import store_level_gradients
 from exactring.numerics.model.network import NETWORK_TYPE, Network
+from exactring.numerics.model.statistics import DENSE_TOTAL_INDEX
 from exactring.numerics.model.weight_gradients import PackedOperands, plan_passes
 
 _NEXT_BLOCK, _FAILURE_COUNT = range(2)
@@ -161,6 +162,7 @@ def run_blocks(
     if run.bottom_layer == 0 and width:
         thread_sums = workspaces.level_sums[:thread_count]
         store_level_gradients(thread_state_address, width, thread_sums, run.level_gradients)
+        workspaces.statistics[0, DENSE_TOTAL_INDEX] += run.level_gradients.sum()
     if counters[_FAILURE_COUNT]:
         return False
     output_start = len(sums) - len(network.output_weights) - 1

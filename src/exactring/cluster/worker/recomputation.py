@@ -1,0 +1,85 @@
+"""Recomputing every slice of a step on a second machine, before the step's gradients leave.
+
+Checksums cannot follow elementwise code, so only this finds a core that computes it wrongly.
+Whole slices in a share of the steps cost just that share; a few rows in every step would each
+need a pass over all weights (journal/integrity-checks.md).
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from exactring.cluster.protocol import Member, Plan
+from exactring.cluster.worker.slice_pass import SlicePass
+from exactring.step.exchange import Ring
+from exactring.transport.errors import ChecksumError
+
+
+def is_recomputed_step(plan: Plan, step: int) -> bool:
+    fraction = plan.recompute_fraction
+    is_due = math.floor(step * fraction) > math.floor((step - 1) * fraction)
+    return is_due or step in plan.recomputed_steps
+
+
+def assign_checkers(members: Sequence[Member]) -> dict[int, int]:
+    """Return, by computing rank, the rank that recomputes its slice. Each rank gets one slice.
+
+    A checker is on another machine, unless one machine has most of the computing workers.
+    """
+    ranks = [rank for rank, member in enumerate(members) if member.computes]
+    ranks.sort(key=lambda rank: members[rank].machine)
+    largest_count = max(Counter(members[rank].machine for rank in ranks).values())
+    distance = min(largest_count, len(ranks) // 2)
+    return dict(zip(ranks, ranks[distance:] + ranks[:distance], strict=True))
+
+
+class Recomputation:
+    """One worker's part in one step. All workers of the generation must take part."""
+
+    def __init__(
+        self, plan: Plan, rank: int, ring: Ring, step: int, read_slice: Callable[[range], SlicePass]
+    ) -> None:
+        """read_slice returns the step's slice with the given batch positions."""
+        self._members, self._rank, self._ring = plan.members, rank, ring
+        self._step, self._read_slice = step, read_slice
+
+    def run_checked_slice(self, own_slice: SlicePass) -> None:
+        """Run own_slice through all layers. Raise ChecksumError if any slice's results differ."""
+        positions, checkers = own_slice.positions, assign_checkers(self._members)
+        slices = [range(*row) for row in self._gather_values(positions.start, positions.stop)]
+        checked = next((slices[r] for r, c in checkers.items() if c == self._rank), range(0))
+        checked_digest = self._compute_digest(self._read_slice(checked))
+        digests = self._gather_values(self._compute_digest(own_slice), checked_digest)
+        for rank, checker in checkers.items():
+            if digests[rank][0] != digests[checker][1]:
+                results = [(rank, digests[rank][0]), (checker, digests[checker][1])]
+                raise ChecksumError(
+                    f"in step {self._step}, ranks {rank} and {checker} computed different results "
+                    f"for positions {slices[rank].start} to {slices[rank].stop}",
+                    self._find_suspects(slices[rank], results),
+                )
+
+    def _find_suspects(self, positions: range, results: list[tuple[int, int]]) -> list[int]:
+        """Let a third machine compute positions. results has two pairs of a rank and its digest."""
+        members = self._members
+        machines = {members[rank].machine for rank, _ in results}
+        if len(machines) == 1:
+            return [rank for rank, _ in results]
+        arbiters = (r for r, m in enumerate(members) if m.computes and m.machine not in machines)
+        if (arbiter := next(arbiters, None)) is None:
+            return []
+        third_slice = self._read_slice(positions if arbiter == self._rank else range(0))
+        [digest] = self._gather_values(self._compute_digest(third_slice))[arbiter]
+        return [rank for rank, rank_digest in results if rank_digest != digest]
+
+    def _compute_digest(self, slice_pass: SlicePass) -> int:
+        if self._ring.fetches_rows:
+            self._ring.fetch_rows(self._step, slice_pass.row_request)
+        return slice_pass.compute_digest()
+
+    def _gather_values(self, *values: int) -> list[list[int]]:
+        table = self._ring.gather_values(self._step, np.array(values, np.int64))
+        rows: list[list[int]] = table.tolist()
+        return rows

@@ -1,0 +1,36 @@
+"""Checksums of arrays that must not change between their production and their last use."""
+
+from typing import Any
+
+import numpy as np
+from numba import types
+from numpy.typing import NDArray
+
+from exactring.errors import CorruptionError
+from exactring.job.arrays import Bytes
+from exactring.kernels.jit import compile_kernel
+from exactring.kernels.signatures import describe_input
+
+
+@compile_kernel(types.int64(describe_input(types.uint8, 1)))
+def sum_words(data: Bytes) -> int:
+    """Return the sum of the 64-bit words and the remaining bytes of data, modulo 2**64."""
+    word_bytes = len(data) - len(data) % 8
+    words, total = data[:word_bytes].view(np.int64), 0
+    for index in range(len(words)):
+        total += words[index]
+    for index in range(word_bytes, len(data)):
+        total += data[index]
+    return total
+
+
+class SealedArrays:
+    def __init__(self, name: str, *arrays: NDArray[Any]) -> None:
+        """Take the checksums of contiguous arrays. name describes them in an error."""
+        self._name = name
+        self._views = [array.reshape(-1).view(np.uint8) for array in arrays if array.size]
+        self._checksums = list(map(sum_words, self._views))
+
+    def verify_checksums(self) -> None:
+        if list(map(sum_words, self._views)) != self._checksums:
+            raise CorruptionError(f"the {self._name} changed in memory before their last use")

@@ -1,0 +1,208 @@
+"""Flip bits in a worker of a running `train`, and compare what it publishes with a clean run.
+
+    python -m tests.faults.bit_flips DIRECTORY --flips 250 [--target address] [TRAIN_OPTION...]
+
+After each flip it waits for the publication of a step that began later. docs/integrity.md has the
+results.
+"""
+
+import argparse
+import contextlib
+import json
+import mmap
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+import urllib.request
+from collections import Counter
+from pathlib import Path
+
+import numpy as np
+
+from exactring.cluster.disk.run_directory import LOG_FILE
+from tests.faults.bit_flip_injector import FAULTY_MACHINE
+from tests.faults.disks import read_event_log
+from tests.faults.processes import PRODUCT, run_command
+from tests.faults.workloads import Workload
+
+WORKLOAD = Workload(
+    numerics_version=2,
+    steps=3000,
+    batch_size=1536,
+    record_count=1_000_003,
+    numeric_column_count=24,
+    cardinalities=(50, 20_000),
+    hidden_sizes=(520, 300),
+)
+TRAIN_OPTIONS = ("--workers", 3, "--machines", 3, "--threads", 1, "--save-interval", 0.1)
+SAVES_PER_FLIP = 3  # the first may be under way at the flip, and the second of the same step
+PROGRESS_TIMEOUT_S = 60
+POLL_INTERVAL_S = 0.02
+_PAGE_IS_PRESENT = np.uint64(1 << 63)
+
+
+class RunEndedError(Exception):
+    """Its argument is the outcome of the last flip, or None if the run just reached its end."""
+
+
+def compute_chain_hashes(job_path, directory):
+    run_command(*PRODUCT, "train", job_path, "--run-dir", directory, timeout_s=1800)
+    lines = run_command(*PRODUCT, "ledger", directory, "--json").stdout.splitlines()
+    return [json.loads(line)["chain_hash"] for line in lines]
+
+
+def flip_resident_bit(pid, generator):
+    """Flip a bit of the writable resident memory of process pid; each bit is equally likely."""
+    pages = []
+    with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as page_map:
+        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+            addresses, permissions = line.split()[:2]
+            if permissions.startswith("rw"):
+                start, stop = (int(text, 16) // mmap.PAGESIZE for text in addresses.split("-"))
+                entries = os.pread(page_map.fileno(), 8 * (stop - start), 8 * start)
+                pages += (
+                    start + np.flatnonzero(np.frombuffer(entries, "u8") & _PAGE_IS_PRESENT)
+                ).tolist()
+    address = generator.choice(pages) * mmap.PAGESIZE + generator.randrange(mmap.PAGESIZE)
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        [byte] = os.pread(memory.fileno(), 1, address)
+        os.pwrite(memory.fileno(), bytes([byte ^ 1 << generator.randrange(8)]), address)
+
+
+class InjectedRun:
+    def __init__(self, directory, job_path, chain_hashes, options):
+        shutil.rmtree(directory, ignore_errors=True)
+        directory.mkdir()
+        self._directory, self._chain_hashes, self._step = directory, chain_hashes, 0
+        command = [sys.executable, "-m", "tests.faults.bit_flip_injector", directory, "train"]
+        command += [job_path, "--run-dir", directory / "run", *TRAIN_OPTIONS, *options]
+        with (directory / "train.log").open("wb") as log:
+            self._process = subprocess.Popen(
+                list(map(str, command)), stdout=log, stderr=log, start_new_session=True
+            )
+
+    def close(self):
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self._process.pid, signal.SIGKILL)
+        self._process.wait()
+
+    def count_recoveries(self):
+        events = read_event_log(self._directory / "run" / "coordinator")
+        return sum(event["event"] == "generation_ended" for event in events)
+
+    def flip_buffer_bit(self, generator):
+        """Return the kind of the buffer."""
+        response = self._directory / "response"
+        response.unlink(missing_ok=True)
+        (self._directory / "seed").write_text(str(generator.random()))
+        (self._directory / "seed").rename(self._directory / "request")
+        self._poll_until(response.exists)
+        return response.read_text()
+
+    def flip_address_bit(self, generator):
+        def try_flip():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError, IndexError):
+                processes = self._read_cluster_file()["processes"]
+                pid = [p["pid"] for p in processes if p.get("machine") == FAULTY_MACHINE][0]  # noqa: RUF015
+                flip_resident_bit(pid, generator)
+                return True
+
+        self._poll_until(try_flip)
+        return "any address"
+
+    def wait_for_saves(self, count):
+        """Check count further publications of a generation that has all machines."""
+        for _ in range(count):
+            self._poll_until(self._check_new_publication)
+
+    def _check_new_publication(self):
+        try:
+            url = self._read_cluster_file()["url"]
+            with urllib.request.urlopen(f"{url}/v1/status", timeout=PROGRESS_TIMEOUT_S) as response:
+                status = json.load(response)
+        except OSError:  # `train` is starting or ending
+            return False
+        step = status["saved_step"] or 0
+        if step and status["chain_hash"] != self._chain_hashes[step]:
+            raise RunEndedError("wrong hash")
+        if step <= self._step or (status["state"], status["machine_count"]) != ("running", 3):
+            return False
+        self._step = step
+        return True
+
+    def _poll_until(self, is_done):
+        deadline_s = time.monotonic() + PROGRESS_TIMEOUT_S
+        while not is_done():
+            if self._process.poll() is not None:
+                self._raise_final_outcome()
+            if time.monotonic() > deadline_s:
+                raise RunEndedError("stalled")
+            time.sleep(POLL_INTERVAL_S)
+
+    def _raise_final_outcome(self):
+        if self._process.returncode:
+            raise RunEndedError("job failed")
+        status = json.loads(
+            run_command(*PRODUCT, "status", self._directory / "run", "--json").stdout
+        )
+        raise RunEndedError(
+            None if status["chain_hash"] == self._chain_hashes[-1] else "wrong hash"
+        )
+
+    def _read_cluster_file(self):
+        return json.loads((self._directory / "run" / "cluster.json").read_bytes())
+
+
+def inject_flips(directory, flip_count, seed, target="buffer", options=(), workload=WORKLOAD):
+    """Return a list of [kind of buffer, outcome]. A late symptom counts against the last flip."""
+    directory.mkdir(parents=True, exist_ok=True)
+    job_path, generator, results = directory / "job.toml", random.Random(seed), []
+    job_path.write_text(workload.format_job_file())
+    chain_hashes = compute_chain_hashes(job_path, directory / "clean")
+    while len(results) < flip_count:
+        run = InjectedRun(directory / "injected", job_path, chain_hashes, options)
+        flip_bit = run.flip_buffer_bit if target == "buffer" else run.flip_address_bit
+        first_index = len(results)
+        try:
+            run.wait_for_saves(1)
+            while len(results) < flip_count:
+                recovery_count = run.count_recoveries()
+                results.append([flip_bit(generator), "harmless"])
+                run.wait_for_saves(SAVES_PER_FLIP)
+                if run.count_recoveries() > recovery_count:
+                    results[-1][1] = "repaired"
+        except RunEndedError as error:
+            assert len(results) > first_index, f"the run ended before any flip: {error}"
+            if outcome := error.args[0]:
+                results[-1][1] = outcome
+                print(len(results), *results[-1], "after", results[-3:-1], file=sys.stderr)
+                shutil.copy(
+                    directory / "injected" / "run" / LOG_FILE,
+                    directory / f"{seed}-{len(results)}.log",
+                )
+        finally:
+            run.close()
+    return results
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--flips", type=int, default=250)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--target", choices=["buffer", "address"], default="buffer")
+    arguments, options = parser.parse_known_args()
+    results = inject_flips(
+        arguments.directory, arguments.flips, arguments.seed, arguments.target, options
+    )
+    for (kind, outcome), count in sorted(Counter(map(tuple, results)).items()):
+        print(f"{kind}\t{outcome}\t{count}")
+    print(dict(Counter(outcome for _, outcome in results)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,64 @@
+"""Flipped bits and wrong arithmetic are repaired before publication; see docs/integrity.md."""
+
+from dataclasses import replace
+
+import pytest
+
+from tests.faults import faults
+from tests.faults.bit_flips import WORKLOAD, inject_flips
+from tests.faults.disks import read_event_log
+from tests.faults.planted_bugs import FAULTY_STEP, build_command
+from tests.faults.workloads import Workload
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
+
+SAMPLED = Workload(numerics_version=2, batch_size=2048)
+RECOMPUTE_ALL = ("--recompute-fraction", 1)
+
+
+def list_event_machines(cluster, name):
+    events = read_event_log(cluster.get_directory("coordinator-0"))
+    return [event.get("machine") for event in events if event["event"] == name]
+
+
+def test_flipped_bits_are_harmless_or_repaired(tmp_path):
+    workload = replace(WORKLOAD, steps=800)
+    results = inject_flips(tmp_path, 20, seed=1, options=RECOMPUTE_ALL, workload=workload)
+    assert [result for result in results if result[1] not in ("harmless", "repaired")] == []
+
+
+def test_faulty_core_is_blamed_by_a_third_machine_and_excluded(start_cluster):
+    cluster = start_cluster(SAMPLED, machine_count=3, options=RECOMPUTE_ALL)
+    cluster.product_command = build_command("faulty-core")
+    cluster.start_hosts("machine-3")
+    wait_until(lambda: list_event_machines(cluster, "machine_excluded"), 60)
+    cluster.wait_for_sustained_progress(worker_count=3)
+    cluster.finish()
+    assert list_event_machines(cluster, "machine_blamed") == ["machine-3"] * 2
+    assert list_event_machines(cluster, "machine_excluded") == ["machine-3"]
+
+
+def test_recomputation_raises_no_false_alarm_through_kills(start_cluster):
+    options = ("--recompute-fraction", 0.4)
+    cluster = start_cluster(SAMPLED, machine_count=3, workers_per_machine=2, options=options)
+    for machine in cluster.machines:
+        cluster.kill_hosts(machine)
+        cluster.wait_for_all_machines()
+        cluster.start_hosts(machine)
+        cluster.wait_for_all_machines()
+    cluster.finish()
+    assert list_event_machines(cluster, "check_failed") == []
+
+
+def test_step_that_differs_from_the_ledger_once_is_recomputed(start_cluster):
+    cluster = start_cluster(machine_count=2)
+    cluster.wait_for_step(FAULTY_STEP)
+    cluster.kill_hosts(*cluster.hosts)
+    for machine in cluster.machines:
+        faults.corrupt_files(cluster, machine, "checkpoints/*/*.chunks", stride_bytes=100_000)
+    cluster.product_command = build_command("wrong-loss-once")
+    cluster.start_hosts(*cluster.hosts)
+    cluster.wait_for_progress()
+    cluster.finish()
+    assert len(list_event_machines(cluster, "check_failed")) == 1
