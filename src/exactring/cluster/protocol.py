@@ -394,6 +394,7 @@ class Saved(Message, frozen=True, kw_only=True):
     generation: Natural
     step: Natural
     state_hashes: bytes  # of the held chunks in index order
+    chain_hash: str = ""  # each worker builds its own ledger, and all must agree
     is_last: bool  # the generation ends at this step
     overflow: str | None = None  # why the next step cannot be applied
     sent_byte_count: int = 0  # to other machines since the previous save

@@ -5,9 +5,10 @@ from typing import NamedTuple
 import numpy as np
 from numba import types
 
+from exactring.errors import CorruptionError
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
-from exactring.kernels.jit import compile_kernel
+from exactring.kernels.jit import compile_kernel, inline_kernel
 from exactring.kernels.memory import get_address
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.sha256 import (
@@ -27,6 +28,8 @@ _FAN_OUT = _MESSAGE_BYTES // DIGEST_BYTES
 _LEVEL_STARTS = (0, 512, 544, 560)
 _LEAVES_PER_NODE = tuple(_FAN_OUT**level for level in range(len(_LEVEL_STARTS)))
 _TREE_DIGEST_COUNT = _LEVEL_STARTS[-1] + 2  # whole cache lines
+# The spare last digest is a checksum: with it, the 64-bit words of a tree add up to 0.
+_CHECKSUM_INDEX = _TREE_DIGEST_COUNT - 1
 _CHUNKS_PER_TASK = 32
 _FLAGS_PER_WORD = 8
 
@@ -68,6 +71,11 @@ class DigestTrees:
             new.nodes[slot] = old.nodes[old_slot]
             new.changed_leaves[slot] = old.changed_leaves[old_slot]
 
+    def verify_checksums(self) -> None:
+        """Raise CorruptionError if a cached digest has ever changed other than by rehashing."""
+        if (totals := self.arrays.nodes.view(np.int64).sum(axis=(1, 2))).any():
+            raise CorruptionError(f"{np.count_nonzero(totals)} cached digest trees are damaged")
+
     def compute_roots(
         self,
         chunk_indices: Int64Array,
@@ -85,6 +93,19 @@ class DigestTrees:
         ):
             raise ValueError(f"chunk_indices = {chunk_indices} must be held")
         return roots
+
+
+@inline_kernel
+def _adjust_checksums(
+    node_words: Int64Array, slots: Int64Array, entries: Int64Array, level: int, sign: int
+) -> None:
+    """Add sign times the digests of the queue entries to the checksums of their trees."""
+    for entry in entries:
+        chunk, index = divmod(entry, _MAX_LEAF_COUNT)
+        slot, node, total = slots[chunk], _LEVEL_STARTS[level] + index, 0
+        for word in range(DIGEST_BYTES // 8):
+            total += node_words[slot, node, word]
+        node_words[slot, _CHECKSUM_INDEX, 0] += sign * total
 
 
 @compile_kernel(_UPDATE_TYPES)
@@ -118,8 +139,10 @@ def update_trees(
                 flag_words[word] = 0
 
     sources, targets = allocate_address_table(count), allocate_address_table(count)
+    node_words = nodes.view(np.int64)
     for level in range(len(_LEVEL_STARTS)):
-        parent_count = 0
+        parent_count, entries = 0, queue[:count].copy()
+        _adjust_checksums(node_words, slots, entries, level, 1)
         for entry in range(count):
             chunk, index = divmod(queue[entry], _MAX_LEAF_COUNT)
             tree = get_address(nodes, slots[chunk] * _TREE_DIGEST_COUNT * DIGEST_BYTES)
@@ -134,6 +157,7 @@ def update_trees(
                 queue[parent_count] = parent
                 parent_count += 1
         hash_scattered_messages(sources, targets, count, _MESSAGE_BYTES)
+        _adjust_checksums(node_words, slots, entries, level, -1)
         count = parent_count
 
     for position, chunk in enumerate(chunk_indices):

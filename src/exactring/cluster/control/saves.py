@@ -102,8 +102,9 @@ class SaveCollector:
                 self._unwritten_ranks.get(saved.step, set()).discard(rank)
             return
         save.reports.setdefault(rank, saved)
-        if saved.order != next(iter(save.reports.values())).order:
-            raise StateDivergedError("workers saved different steps")
+        first = next(iter(save.reports.values()))
+        if (saved.order, saved.chain_hash) != (first.order, first.chain_hash):
+            raise StateDivergedError("workers saved different steps or ledgers")
         if saved.is_durable:
             self._count_copies(rank)
         if save.manifest is None and len(save.reports) == len(self._workers):

@@ -71,6 +71,7 @@ class StepLoop:
         """With all other workers, repair the compute weights and check the master weights."""
         job, entries = self._plan.job, self._memory.entries
         digest = self._ring.synchronize_weights(entries[-1].step if entries else 0)
+        self._held_state.trees.verify_checksums()
         actual = LedgerEntry(
             step=0, weights_hash=digest.weights_hash, tensor_hashes=digest.tensor_hashes
         )
@@ -127,6 +128,7 @@ class StepLoop:
             generation=self._start.generation,
             step=step,
             state_hashes=b"",
+            chain_hash=self._memory.entries[-1].chain_hash,
             is_last=is_last,
             overflow=overflow,
             sent_byte_count=sent_byte_count - self._reported_byte_count,

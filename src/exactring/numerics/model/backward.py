@@ -162,7 +162,10 @@ def _run_input_columns(
         statistics[BALANCE_INDEX] += sum_totals(totals, len(levels), total_width)
     if width:
         scales = deltas.exponents, deltas.mantissa_sums, layer.weight_fraction
-        add_level_deltas(network.level_tables, levels, totals, *scales, workspace.level_sums)
+        # run_blocks subtracts what it finds in the level sums.
+        statistics[DENSE_TOTAL_INDEX] += add_level_deltas(
+            network.level_tables, levels, totals, *scales, workspace.level_sums
+        )
     distance = embeddings.first_column - first_column
     # round_deltas accounts for the columns from embeddings.first_column on.
     numeric_width = distance if has_embeddings else total_width

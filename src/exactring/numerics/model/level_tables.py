@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from llvmlite import ir
 from numba import types
+from numba.core import cgutils
 
 from exactring.job.arrays import MISSING_LEVEL, Bytes, Int8Array, Int32Array, Int64Array
 from exactring.job.layout import (
@@ -36,7 +37,7 @@ from exactring.kernels.intrinsics import (
 )
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.lanes import LANE_COUNT
-from exactring.kernels.memory import copy_bytes, get_address
+from exactring.kernels.memory import copy_bytes, fetch_and_add, get_address
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.signatures import Int8s2D, Int32s2D, Integer, describe_tuple
 from exactring.kernels.vectors import (
@@ -151,9 +152,11 @@ def _add_segment_sums(
     exponent: Value,
     shift: Value,
     ramp: Value,
+    checksums: Value,
 ) -> Value:
     """Add four deltas, and then the deltas times ramp, to sums; return that of _OFFSET_CHANNEL.
 
+    The same eight addends go to the int64 values at the pointer checksums.
     A delta is ((total - offset) << exponent) >> shift, rounded half up, of an int32 total. It is 0
     if it would push its byte of entry past the limit, where two levels could not move apart again.
     """
@@ -171,9 +174,19 @@ def _add_segment_sums(
     deltas = builder.select(builder.icmp_signed("==", inputs, blocked), zero, deltas)
     products = builder.mul(deltas, emit_broadcast(builder, ramp, wide))
     addends = emit_shuffle(builder, deltas, products, range(_SEGMENT_SUM_COUNT))
+    checksums = builder.bitcast(checksums, addends.type.as_pointer())
+    builder.store(builder.add(builder.load(checksums), addends), checksums)
     pointer = builder.bitcast(site.get_pointer(sums, index), addends.type.as_pointer())
     builder.store(builder.add(builder.load(pointer, align=8), addends), pointer, align=8)
     return builder.extract_element(deltas, INT32(_OFFSET_CHANNEL))
+
+
+@define_intrinsic(types.CPointer(types.int64))
+def _allocate_checksums(site: CallSite) -> Value:
+    """Return a vector of _SEGMENT_SUM_COUNT zeros on the stack, which LLVM keeps in a register."""
+    vector = ir.VectorType(INT64, _SEGMENT_SUM_COUNT)
+    pointer = cgutils.alloca_once_value(site.builder, vector(None))
+    return site.builder.bitcast(pointer, INT64.as_pointer())
 
 
 @helper_kernel
@@ -185,13 +198,14 @@ def add_level_deltas(
     mantissa_sums: Int32Array,
     weight_fraction: int,
     sums: Int64Array,
-) -> None:
-    """Add the deltas of the numeric inputs to sums, which has a row for each column.
+) -> int:
+    """Add the deltas of the numeric inputs to sums, by column, and return the total added.
 
     totals are the products of layer 0's mantissas with its unsigned weights; exponents and
     mantissa_sums belong to those mantissas. The sums of unused channels are never read.
     """
     shift = weight_fraction + DELTA_FRACTION - LEVEL_DELTA_FRACTION
+    checksums = _allocate_checksums()
     for row in range(len(levels)):
         offset, exponent = UNSIGNED_OFFSET * mantissa_sums[row], exponents[row]
         for column in range(levels.shape[1]):
@@ -206,7 +220,12 @@ def add_level_deltas(
                 exponent,
                 shift,
                 index % SEGMENT_LEVEL_COUNT,
+                checksums,
             )
+    total: int = checksums[_OFFSET_CHANNEL]  # its deltas are also added by level
+    for lane in range(_SEGMENT_SUM_COUNT):
+        total += checksums[lane]
+    return total
 
 
 @helper_kernel
@@ -232,6 +251,7 @@ def _store_columns(
     width: int,
     thread_sums: Int64Array,
     gradients: Int64Array,
+    total: Int64Array,
 ) -> None:
     column_count, increment_count = thread_sums.shape[1], (LEVEL_SEGMENT_COUNT + 1) * width
     first_column = task_index * _COLUMNS_PER_TASK
@@ -242,6 +262,7 @@ def _store_columns(
             for index in range(SUM_COUNT_PER_COLUMN):
                 sums[index] += addends[index]
                 addends[index] = 0
+        fetch_and_add(total, 0, sums.sum())
         _store_increment_gradients(sums, width, gradients[column * increment_count :])
         offset_gradients = gradients[column_count * increment_count + column * LEVEL_COUNT :]
         for index in range(LEVEL_COUNT):
@@ -253,13 +274,15 @@ def _store_columns(
 @inline_kernel
 def store_level_gradients(
     thread_state_address: int, width: int, thread_sums: Int64Array, gradients: Int64Array
-) -> None:
+) -> int:
     """Write the gradient sums of the increments and then of the offsets, and clear thread_sums.
 
-    thread_sums has the sums of add_level_deltas for each thread.
+    thread_sums has the sums of add_level_deltas for each thread. Return their total.
     """
     task_count = divide_up(thread_sums.shape[1], _COLUMNS_PER_TASK)
-    _store_columns(thread_state_address, task_count, (width, thread_sums, gradients))
+    total = np.zeros(1, np.int64)
+    _store_columns(thread_state_address, task_count, (width, thread_sums, gradients, total))
+    return int(total[0])
 
 
 assert LANE_COUNT == 2 * SEGMENT_LEVEL_COUNT and MISSING_BASIS == 1 << _TABLE_SHIFT

@@ -161,8 +161,8 @@ def run_blocks(
     width = network.level_tables.width
     if run.bottom_layer == 0 and width:
         thread_sums = workspaces.level_sums[:thread_count]
-        store_level_gradients(thread_state_address, width, thread_sums, run.level_gradients)
-        workspaces.statistics[0, DENSE_TOTAL_INDEX] += run.level_gradients.sum()
+        total = store_level_gradients(thread_state_address, width, thread_sums, run.level_gradients)
+        workspaces.statistics[0, DENSE_TOTAL_INDEX] += run.level_gradients.sum() - total
     if counters[_FAILURE_COUNT]:
         return False
     output_start = len(sums) - len(network.output_weights) - 1
