@@ -34,6 +34,7 @@ def test_faulty_core_is_blamed_by_a_third_machine_and_excluded(start_cluster):
     cluster.start_hosts("machine-3")
     wait_until(lambda: list_event_machines(cluster, "machine_excluded"), 60)
     cluster.wait_for_sustained_progress(worker_count=3)
+    cluster.kill_hosts("machine-3")
     cluster.finish()
     assert list_event_machines(cluster, "machine_blamed") == ["machine-3"] * 2
     assert list_event_machines(cluster, "machine_excluded") == ["machine-3"]

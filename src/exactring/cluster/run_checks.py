@@ -40,7 +40,7 @@ def check_run_settings(run: RunSettings) -> None:
 
     options = run.options
     check_range("failure_timeout", options.failure_timeout_s, MIN_FAILURE_TIMEOUT_S, MAX_DURATION_S)
-    check_range("recompute_fraction", options.recompute_fraction, 0.0, 1.0)
+    check_range("recompute_fraction", options.recompute_fraction, 0.0, 1)
     for name, value, minimum, maximum in (
         ("min_workers", options.min_workers, 1, MAX_COUNT),
         ("until_step", options.until_step, 0, MAX_COUNT),
