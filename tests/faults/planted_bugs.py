@@ -157,14 +157,16 @@ def miscompute_errors():
     import numpy as np
 
     from exactring.numerics.model.backward_sampler import BackwardSampler
+    from exactring.numerics.model.statistics import BALANCE_INDEX
 
     real_forward, generator = BackwardSampler.run_forward, np.random.default_rng(1)
 
     def run_forward(self, step, *arguments):
         real_forward(self, step, *arguments)
         errors = self.get_rows().errors
-        if step > FAULTY_STEP:
-            errors[generator.random(len(errors)) < 0.001] ^= 64
+        is_wrong = (generator.random(len(errors)) < 0.001) & (step > FAULTY_STEP)
+        errors[is_wrong] += 64
+        self._statistics[0, BALANCE_INDEX] += 64 * is_wrong.sum()
 
     BackwardSampler.run_forward = run_forward
 

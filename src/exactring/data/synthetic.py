@@ -14,7 +14,7 @@ from exactring.data.synthetic_terms import (
     draw_terms,
     generate_levels,
 )
-from exactring.errors import InputError
+from exactring.errors import CorruptionError, InputError
 from exactring.job.arrays import MISSING_LEVEL, Batch, Int8Array, Int32Array, Int64Array
 from exactring.job.spec import SyntheticSpec
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
@@ -168,6 +168,7 @@ class SyntheticSource:
         self._cardinalities = np.array(spec.categorical_cardinalities, np.int64)
         key, terms = derive_key(spec.seed, Stream.SYNTHETIC_DATA), draw_terms(spec)
         self._generator = _Generator(numerics_version, key, self._cardinalities, terms)
+        self._table_bytes = self._copy_tables()
         self._threshold = self._calibrate_threshold()
 
     def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
@@ -176,7 +177,12 @@ class SyntheticSource:
             indices, self._spec.numeric_column_count, len(self._cardinalities), thread_state_address
         )
         np.greater_equal(scores, self._threshold, out=batch.labels.view(np.bool_))
+        if self._copy_tables() != self._table_bytes:
+            raise CorruptionError("the tables of the synthetic source have changed in memory")
         return batch
+
+    def _copy_tables(self) -> list[bytes]:
+        return [table.tobytes() for table in (self._cardinalities, *self._generator.terms)]
 
     def _generate(
         self,

@@ -155,7 +155,6 @@ class SliceTrainer:
         """
         self.get_embedding_gradients()
         self._sealed_entries.verify_checksums()
-        self._sealed_rows.verify_checksums()
         statistics = self._statistics + self._micro_batch.get_statistics()
         if balance := int(statistics[BALANCE_INDEX]) & _BALANCE_MASK:
             raise CorruptionError(f"the products, activations and deltas are off by {balance:#x}")
@@ -175,7 +174,7 @@ class SliceTrainer:
         self._has_dense_sums = False
         self._statistics = np.zeros(get_statistic_count(self._layout), np.int64)
         self._embedding_sums, self._embedding_total = NO_ROWS, 0
-        self._sealed_entries = self._sealed_rows = SealedArrays("arrays of an empty slice")
+        self._sealed_entries = SealedArrays("level tables")
         self._unsummed_count = 0  # samples whose embedding deltas are not in _embedding_sums
 
     def _start_sampled_slice(
@@ -184,8 +183,6 @@ class SliceTrainer:
         """Run forward until the kept rows fill most of a micro-batch, and then backward."""
         capacity = min(len(positions), self._micro_batch_size)
         while positions:
-            self._sealed_rows.verify_checksums()
-            self._sealed_rows = SealedArrays("kept rows")
             sampler.clear_rows(capacity)
             while positions and sampler.row_count <= capacity * _FULL_MICRO_BATCH_SHARE:
                 part_count = -(-len(positions) // (capacity - sampler.row_count))
@@ -194,9 +191,7 @@ class SliceTrainer:
                 positions = positions[len(part) :]
             self._statistics += sampler.get_statistics()
             if sampler.row_count:
-                rows = sampler.get_rows()
-                self._sealed_rows = SealedArrays("kept rows", *rows[:-1])
-                self._start_micro_batch(step, rows, is_last=not positions)
+                self._start_micro_batch(step, sampler.get_rows(), is_last=not positions)
             else:
                 self._micro_batch.clear_gradients()
 

@@ -37,12 +37,6 @@ class Engine(NamedTuple):
             return read(step, cursor, positions) if positions else None
         return self.source
 
-    def replace_buffers(self, resources: Resources, layout: Layout) -> "Engine":
-        """Return an engine with zero weights and new buffers, in which no wrong bit can remain."""
-        weights = ComputeWeights(layout)
-        trainer = SliceTrainer(self.job, layout, weights, resources.pool)
-        return self._replace(weights=weights, trainer=trainer)
-
 
 def _open_records(
     settings: WorkerSettings, plan: Plan, schedule: Schedule
@@ -57,9 +51,12 @@ def _open_records(
     return open_source(plan.job, dataset)
 
 
-def create_engine(resources: Resources, plan: Plan, layout: Layout) -> Engine:
+def create_engine(
+    resources: Resources, plan: Plan, layout: Layout, prefetcher: PagePrefetcher | None = None
+) -> Engine:
+    """prefetcher is that of the same job's previous engine, which has opened the shard cache."""
     job, schedule = plan.job, Schedule(plan.job)
-    source = _open_records(resources.settings, plan, schedule)
+    source = prefetcher or _open_records(resources.settings, plan, schedule)
     weights = ComputeWeights(layout)
     return Engine(
         job, schedule, source, weights, SliceTrainer(job, layout, weights, resources.pool)

@@ -103,7 +103,9 @@ class TrainingThread:
             self._engine = None  # free the old one before allocating
             self._engine = create_engine(self._resources, plan, layout)
         elif plan.failed_check_count != self._failed_check_count:
-            self._engine = self._engine.replace_buffers(self._resources, layout)
+            source, self._engine = self._engine.source, None  # any part may hold the wrong bit
+            prefetcher = source if isinstance(source, PagePrefetcher) else None
+            self._engine = create_engine(self._resources, plan, layout, prefetcher)
         self._failed_check_count = plan.failed_check_count
         return self._engine
 

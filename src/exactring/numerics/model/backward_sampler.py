@@ -30,7 +30,7 @@ from exactring.kernels.signatures import (
     describe_tuple,
 )
 from exactring.kernels.threads import ThreadPool
-from exactring.numerics.model.block_checksums import sum_layer_inputs
+from exactring.numerics.model.block_checksums import sum_layer_inputs, sum_samples
 from exactring.numerics.model.deltas import compute_errors
 from exactring.numerics.model.forward import (
     build_category_error,
@@ -222,6 +222,10 @@ def _run_thread(
             copy_bytes(get_address(kept.levels, (target, 0)), source, levels.shape[1])
             for table in range(categories.shape[1]):
                 kept.categories[target, table] = categories[start + row, table]
+        rows = slice(first_target, first_target + count)
+        statistics[BALANCE_INDEX] += sum_samples(
+            kept.positions[rows], kept.errors[rows], kept.levels[rows], kept.categories[rows]
+        )
         _copy_activations(network, activations, kept_rows[:count], kept.activations, first_target)
         discarded_sum = _sum_discarded_rows(network, activations, errors[: stop - start])
         statistics[BALANCE_INDEX] -= discarded_sum

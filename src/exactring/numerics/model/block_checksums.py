@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from exactring.job.arrays import Bytes, Int32Array
+from exactring.job.arrays import Bytes, Int8Array, Int32Array, Int64Array
 from exactring.kernels.jit import helper_kernel, inline_kernel
 from exactring.kernels.lanes import LANE_COUNT
 from exactring.kernels.vectors import broadcast_lanes, load_lanes, sum_lanes
@@ -56,3 +56,18 @@ def predict_product_sum(
         if column + LANE_COUNT < width:
             products += upper * (load_lanes(weight_sums, column + LANE_COUNT) + offset)
     return int(sum_lanes(products))
+
+
+@helper_kernel
+def sum_samples(
+    positions: Int64Array, errors: Int32Array, levels: Int8Array, categories: Int32Array
+) -> int:
+    """Return the sum of all that the backward pass knows about some kept rows, but activations."""
+    total, flat_levels, flat_categories = 0, levels.ravel(), categories.ravel()
+    for row in range(len(positions)):
+        total += positions[row] + (positions[row] >> 32) + errors[row]
+    for index in range(len(flat_levels)):
+        total += flat_levels[index]
+    for index in range(len(flat_categories)):
+        total += flat_categories[index]
+    return total

@@ -23,12 +23,13 @@ from exactring.kernels.signatures import (
     describe_tuple,
 )
 from exactring.numerics.model.backward import Block, Workspace, run_backward_block
+from exactring.numerics.model.block_checksums import sum_samples
 from exactring.numerics.model.deltas import compute_errors
 from exactring.numerics.model.embedding_gradients import EmbeddingDeltas
 from exactring.numerics.model.forward import run_forward_block
 from exactring.numerics.model.level_tables import store_level_gradients
 from exactring.numerics.model.network import NETWORK_TYPE, Network
-from exactring.numerics.model.statistics import DENSE_TOTAL_INDEX
+from exactring.numerics.model.statistics import BALANCE_INDEX, DENSE_TOTAL_INDEX
 from exactring.numerics.model.weight_gradients import PackedOperands, plan_passes
 
 _NEXT_BLOCK, _FAILURE_COUNT = range(2)
@@ -123,6 +124,8 @@ def _run_thread(
         run_backward_block(
             thread_state_address, network, workspace, operands, embeddings, block, *inputs, totals
         )
+        if is_sampled and run.bottom_layer == 0:
+            workspace.statistics[BALANCE_INDEX] -= sum_samples(positions, errors, *inputs)
 
 
 @compile_kernel(
