@@ -22,7 +22,8 @@ def count_chunk_sums(layout: Layout) -> Int64Array:
     tensor_indices, _, row_counts, _, column_counts = layout.chunk_table.T
     is_matrix = (tensor_indices < 2 * (layout.layer_count - 1)) & (tensor_indices % 2 == 0)
     counts = np.column_stack([column_counts, row_counts]) * is_matrix[:, None]
-    return counts + -counts % _SUM_MULTIPLE
+    padded_counts: Int64Array = counts + -counts % _SUM_MULTIPLE
+    return padded_counts
 
 
 def list_sum_segments(layout: Layout, first_columns: Int64Array) -> Int64Array:
