@@ -24,6 +24,7 @@ class RetainedTrainingState:
         self._serving_generation = -1  # the newest that has begun
         self._is_serving = False
         self._step_generation = -1
+        self._failed_check_count = 0
         self.pending_generation: int | None = None
         self.slice_size = 0
         self.loaded_chunks: set[int] = set()
@@ -49,6 +50,10 @@ class RetainedTrainingState:
         """Move to the plan's step, make room for chunks, and serve the old ones to peers."""
         with self._condition:
             self._is_serving = False
+            has_failed_check = plan.failed_check_count != self._failed_check_count
+            if has_failed_check and start.memory_action == "discard":
+                self.drop_state()  # the wrong bit may be in its tables, which loading keeps
+            self._failed_check_count = plan.failed_check_count
             layout, held_state = self._get_state(plan.job)
             if start.memory_action == "commit":
                 assert plan.entry is not None and self.pending_generation is not None

@@ -42,6 +42,7 @@ class SlicePass:
         self._indices = self.samples.get_indices(positions.start, positions.stop)
         self._prefetched: Batch | None = None
         self._sealed_prefetch = self._sealed_batch = SealedArrays("records")
+        self._sealed_sums = SealedArrays("embedding gradients")
         self._read_indices = [self._indices[:0]]
         self.forward_time_s = 0.0
         self.is_started = False
@@ -73,15 +74,18 @@ class SlicePass:
         started_at_s, trainer = time.monotonic(), self._engine.trainer
         self.start_slice()
         trainer.run_layers(0)
-        self.verify_records()
+        # Until the exchange takes their checksum, which it otherwise does at once.
+        self._sealed_sums = SealedArrays("embedding gradients", *trainer.get_embedding_gradients())
+        self.verify_checksums()
         digest = hashlib.sha256(trainer.get_statistics().tobytes()).digest()
         self.forward_time_s = time.monotonic() - started_at_s
         return int.from_bytes(digest[:8], "little", signed=True)
 
-    def verify_records(self) -> None:
-        """After the backward pass, raise CorruptionError if a record has changed in memory."""
+    def verify_checksums(self) -> None:
+        """After the backward pass, raise CorruptionError if a sealed array has changed."""
         self._sealed_prefetch.verify_checksums()
         self._sealed_batch.verify_checksums()
+        self._sealed_sums.verify_checksums()
 
     def summarize_reads(self) -> tuple[int, int]:
         """Return the count and the digest of the indices that the trainer really asked for."""

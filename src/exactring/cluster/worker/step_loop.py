@@ -199,7 +199,7 @@ class StepLoop:
         started_at_s = time.monotonic()
 
         def create_report() -> Int64Array:
-            slice_pass.verify_records()
+            slice_pass.verify_checksums()
             times_s = (
                 self._ring.busy_seconds,
                 time.monotonic() - started_at_s - self._ring.idle_seconds,
