@@ -29,7 +29,7 @@ class RunOptions:
     # off because it pays 2(N-1) hop latencies; use it as a baseline (journal/ring-shape.md).
     collective: Collective = "ring"
     # The share of the steps whose rows a second machine recomputes. 1 is not the default because
-    # it runs every forward and backward pass twice; use it on hardware that you distrust (docs/integrity.md).
+    # it runs every pass twice; use it on hardware that you distrust (journal/integrity-checks.md).
     recompute_fraction: float = DEFAULT_RECOMPUTE_FRACTION
 
     def count_replicas(self, machine_count: int, holder_count: int) -> int:
