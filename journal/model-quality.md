@@ -2,7 +2,7 @@
 
 ## Problem
 
-The findings behind the design simulated a recipe. The product's arithmetic differs from it, and a released
+The experiments before the design only simulated the training recipe. The product's arithmetic differs from it, and a released
 format cannot change. The limits: mean AUC at most 0.002 below float32, and mean log loss at most 0.5% above,
 or inside the float model's own range over three seeds.
 

@@ -4,7 +4,7 @@ The rings chosen here are now the shape `rings`. The default is [direct exchange
 
 ## Problem
 
-A flat ring pays 2(N-1) hop latencies, and real machines take 2.2 ms a hop. A spike with plain int32
+A flat ring pays 2(N-1) hop latencies, and real machines take 2.2 ms a hop. A prototype with plain int32
 all-reduce had shown 488 ms flat against 64 ms as 16 x 32 for 512 processes, and 67 against 21 ms for
 16 machines. The shape also has to cover prime counts, uneven machines and holder-only workers.
 

@@ -15,7 +15,7 @@ workers on a machine. Real machines gave 55-60 MB/s each, so every byte per para
 | One owner, state shipped to replicas each step | s + 8 x 2 / M + differences | 3 x 2.4 GB / N | step in flight |
 | Owner forwards the total; holders repeat the update | s + 2s / M + differences | 3 x 2.4 GB / N | step in flight |
 
-These are calculations from the spike's figures, not measurements of the product. The last row won:
+These are calculations from the prototype's figures, not measurements of the product. The last row won:
 integer updates are reproducible, so a replica needs the gradient and not the state. The first row stays
 selectable as `--replicas all`; ring-shape.md has its measured figures.
 

@@ -4,7 +4,7 @@
 
 The default collective had become [direct exchange](direct-exchange.md), because a grid of rings took 1.8 times as long. The
 default must be a ring. The cause was known: bandwidth is limited per pair of machines, and a one-way ring sends three
-quarters of a machine's bytes to one peer. A spike on 64 machines matched direct exchange with six shuffled grids of rings
+quarters of a machine's bytes to one peer. A prototype on 64 machines matched direct exchange with six shuffled grids of rings
 of four, used along both arcs: 194 against 214 ms for 20 MB.
 
 Two more needs came from 1,000 machines. A first packet to a new peer can take seconds there, so a membership change must keep
@@ -14,7 +14,7 @@ most links. And routes are computed in each change, so they must be cheap.
 
 | Option | Verdict |
 |---|---|
-| Shuffled grids, as in the spike | Not built. The shuffles depend on the machine count, so one loss changes all links. |
+| Shuffled grids, as in the prototype | Not built. The shuffles depend on the machine count, so one loss changes all links. |
 | One aligned grid, with rotated axes | Not built. A loss shifts all later machines into other rings, and a prime count leaves short rings with more load. |
 | **Rings of fixed strides over all machines (a twisted torus)** | Chosen. One tree of offsets serves every root, so any count is even. Over 85% of the links survive the loss of one of 1,000 machines. |
 
