@@ -8,7 +8,7 @@ import tempfile
 from pathlib import Path
 
 from exactring import api
-from exactring.ingest.synthetic_files import write_synthetic_loans
+from exactring.data.synthetic_files import write_synthetic_loans
 from exactring.job.spec import SyntheticSpec
 
 LOANS = SyntheticSpec(

@@ -12,6 +12,8 @@ import pytest
 
 from exactring import api
 from exactring.data.encoding import encode_inputs
+from exactring.data.synthetic_files import write_synthetic_loans
+from exactring.job.spec import SyntheticSpec
 from tests.support.commands import run_command, run_json_command
 
 HASH_NAMES = "job_hash", "saved_step", "weights_hash", "chain_hash"
@@ -82,3 +84,8 @@ def test_the_documented_import_of_encode_inputs_works(expected):
     directory = Path("bundle/preprocessing")
     batches = encode_inputs(directory, "loans.csv", dataset_hash=None, with_labels=False)
     assert sum(len(batch.levels) for batch in batches) == 400
+
+
+def test_the_documented_import_of_write_synthetic_loans_works(tmp_path):
+    write_synthetic_loans(tmp_path / "loans.parquet", SyntheticSpec(record_count=100), 10, 30)
+    assert pq.read_table(tmp_path / "loans.parquet").num_rows == 20
