@@ -27,7 +27,7 @@ class LossyBackend:
 
     def __init__(self, generator, loss_rate):
         self.generator, self.loss_rate = generator, loss_rate
-        self.values, self.delayed_writes, self.witnesses = {}, [], []
+        self.values, self.delayed_writes, self.stored_records = {}, [], []
 
     def read(self, key):
         self._fail_at_random()
@@ -45,8 +45,8 @@ class LossyBackend:
         if self.values.get(key) != expected:
             return False
         self.values |= updates
-        if "witness" in updates:
-            self.witnesses.append(int(updates["witness"]))
+        if RECORD_KEY in updates:
+            self.stored_records.append(int(updates[RECORD_KEY]))
         return True
 
     def _fail_at_random(self):
@@ -141,7 +141,7 @@ def test_leader_that_cannot_reach_the_store_steps_down_after_the_lease():
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_witness_never_moves_back_under_lost_and_delayed_requests(seed):
+def test_stored_record_never_moves_back_under_lost_and_delayed_requests(seed):
     generator, clock = random.Random(seed), FakeClock()
     backend = LossyBackend(generator, 0.2)
     stores = [ControlStore(backend, f"http://{index}", get_time_s=clock) for index in range(3)]
@@ -152,11 +152,11 @@ def test_witness_never_moves_back_under_lost_and_delayed_requests(seed):
             if store.term_id is None or generator.random() < 0.5:
                 store.poll()
             elif store.write_value(store.term_id, RECORD_KEY, b"%d" % sequence_number):
-                assert backend.witnesses[-1] == sequence_number
+                assert backend.stored_records[-1] == sequence_number
         if backend.delayed_writes and generator.random() < 0.2:
             backend.apply_write(*generator.choice(backend.delayed_writes[-5:]))
-    assert len(backend.witnesses) > 20
-    assert backend.witnesses == sorted(backend.witnesses)
+    assert len(backend.stored_records) > 20
+    assert backend.stored_records == sorted(backend.stored_records)
 
 
 @pytest.mark.parametrize(
@@ -177,7 +177,7 @@ def test_etcd_separates_runs_by_name_and_compacts_history(tmp_path):
         assert "compacted" in etcd.post(0, "kv/range", {"key": "AA==", "revision": 2})["error"]
         for name, expected in (("a", b"3"), ("b", None)):
             with closing(open_backend(f"{etcd.store_url}/{name}", "run", None)) as backend:
-                assert backend.read("witness") == expected
+                assert backend.read(RECORD_KEY) == expected
 
 
 @requires_etcd

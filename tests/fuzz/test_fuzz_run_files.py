@@ -14,7 +14,7 @@ from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.run_directory import ClusterInfo, read_cluster_info
 from exactring.cluster.record import CheckpointId, CommitRecord, History
 from exactring.cluster.store.backend import StoreError
-from exactring.cluster.store.election import ControlStore, Lease
+from exactring.cluster.store.election import RECORD_KEY, ControlStore, Lease
 from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.decoding import DECODE_ERRORS
 from exactring.job.spec import hash_job, hash_job_settings
@@ -120,7 +120,7 @@ def test_a_damaged_cluster_file_is_ignored(fuzzer, tmp_path):
 def test_a_damaged_sqlite_store_never_blocks_the_election(fuzzer, tmp_path):
     path = tmp_path / "store.sqlite"
     backend, lease = SqliteBackend(path), msgspec.json.encode(Lease("term", "url", "nonce"))
-    backend.write_if("lease", None, {"lease": lease, "witness": b"{}"})
+    backend.write_if("lease", None, {"lease": lease, RECORD_KEY: b"{}"})
     content = path.read_bytes()
     offsets = [offset for offset, byte in enumerate(content) if byte or offset < 120]
 
@@ -136,8 +136,8 @@ def test_a_damaged_sqlite_store_never_blocks_the_election(fuzzer, tmp_path):
         for attempt in range(4):
             with contextlib.suppress(StoreError):
                 store.poll()
-                store.read_value("witness")
-                if store.term_id and store.write_value(store.term_id, "witness", b"new"):
+                store.read_value(RECORD_KEY)
+                if store.term_id and store.write_value(store.term_id, RECORD_KEY, b"new"):
                     return attempt
         raise AssertionError("the store stays unusable")
 

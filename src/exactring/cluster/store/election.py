@@ -19,7 +19,7 @@ from exactring.decoding import DECODE_ERRORS
 
 LEASE_DURATION_S = 4.0
 POLL_INTERVAL_S = 0.5
-RECORD_KEY = "witness"  # the last published commit record
+RECORD_KEY = "witness"  # the last published commit record; existing stores use this key
 EPOCH_KEY = "epoch"  # the highest that a leader has chosen
 OUTCOME_KEY = "outcome"  # the final status, for followers that exit when the job ends
 _LEASE_KEY = "lease"
