@@ -1,8 +1,8 @@
-"""A queue of parallel loops (jobs) that kernels post and helper threads serve without the GIL.
+"""A queue of parallel loops that kernels post and helper threads serve without the GIL.
 
-Any number of threads may post jobs at once, from inside a task too. The poster runs its own job's
-tasks, so a job ends even if no helper ever comes. Helpers prefer the job nearest to its end, and
-join a nested job only when they would otherwise be idle (journal/native-tasks.md).
+Any number of threads may post loops at once, from inside a task too. The poster runs its own loop's
+tasks, so a loop ends even if no helper ever comes. Helpers prefer the loop nearest to its end, and
+join a nested loop only when they would otherwise be idle (journal/native-tasks.md).
 
 A *thread state* is one thread's record: its queue, its depth and its scratch memory.
 """
@@ -28,12 +28,11 @@ from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.memory import CACHE_LINE_BYTES
 from exactring.kernels.vectors import count_trailing_zeros
 
-NO_THREAD_STATE = 0  # runs every job on the caller, and has no scratch memory
-TASK_FUNCTION_TYPE = ir.FunctionType(
-    INT64, [INT64] * 3
-)  # (arguments, thread state, index) -> failed
+NO_THREAD_STATE = 0  # runs every loop on the caller, and has no scratch memory
+# (arguments, thread state address, task index) -> whether the task failed
+TASK_FUNCTION_TYPE = ir.FunctionType(INT64, [INT64] * 3)
 
-_SLOT_COUNT = 63  # one bit each in a positive mask; further jobs run on their posters alone
+_SLOT_COUNT = 63  # one bit each in a positive mask; further loops run on their posters alone
 _SPIN_COUNT = 2000  # about 50 us, which is what waking a thread costs in a virtual machine
 
 # Byte offsets in a thread state. Scratch memory follows the first cache line.
@@ -84,7 +83,7 @@ def _wake_helpers(queue: int, count: int) -> None:
 
 @helper_kernel
 def _run_next_task(thread_state_address: int, queue: int, slot_index: int) -> bool:
-    """Return false if the slot has no unclaimed task. A claim keeps the slot's job alive."""
+    """Return false if the slot has no unclaimed task. A claim keeps the slot's loop alive."""
     slot = _locate_slot(queue, slot_index)
     unclaimed_count = add_to_word(slot + _UNCLAIMED, -1)
     if unclaimed_count <= 0:
@@ -109,8 +108,8 @@ def _run_next_task(thread_state_address: int, queue: int, slot_index: int) -> bo
 
 
 @helper_kernel
-def _help_any_job(thread_state_address: int, queue: int, is_nested_only: bool) -> bool:
-    """Run one task of any job; return false if there was none."""
+def _help_any_loop(thread_state_address: int, queue: int, is_nested_only: bool) -> bool:
+    """Run one task of any loop; return false if there was none."""
     mask, best_index, best_rank = atomic_load(queue + _OPEN), -1, 0
     while mask:
         index = count_trailing_zeros(mask)
@@ -136,12 +135,12 @@ def _acquire_slot(queue: int) -> int:
 
 
 @inline_kernel
-def _wait_for_job(thread_state_address: int, queue: int, slot: int) -> None:
+def _wait_for_loop(thread_state_address: int, queue: int, slot: int) -> None:
     """Inside a task the scratch memory is in use, so only an outermost poster helps meanwhile."""
     may_help, spin_count = atomic_load(thread_state_address + _DEPTH) == 0, 0
     while atomic_load(slot + _UNFINISHED) > 1:
         spin_count = (
-            0 if may_help and _help_any_job(thread_state_address, queue, True) else spin_count + 1
+            0 if may_help and _help_any_loop(thread_state_address, queue, True) else spin_count + 1
         )
         pause_processor()
         if spin_count > _SPIN_COUNT:
@@ -180,7 +179,7 @@ def run_parallel_loop(
         while _run_next_task(thread_state_address, queue, slot_index):
             pass
         keep_word_bits(queue + _OPEN, ~(1 << slot_index))
-        _wait_for_job(thread_state_address, queue, slot)
+        _wait_for_loop(thread_state_address, queue, slot)
         has_failed = atomic_load(slot + _HAS_FAILED)
         keep_word_bits(queue + _USED, ~(1 << slot_index))
     if has_failed:
@@ -196,11 +195,11 @@ def initialize_queue(queue: int) -> None:
 
 
 @compile_kernel("void(int64)")
-def serve_jobs(thread_state_address: int) -> None:
+def serve_loops(thread_state_address: int) -> None:
     """Be a helper until close_queue."""
     queue, spin_count = atomic_load(thread_state_address + THREAD_STATE_QUEUE), 0
     while not atomic_load(queue + _IS_CLOSED):
-        spin_count = 0 if _help_any_job(thread_state_address, queue, False) else spin_count + 1
+        spin_count = 0 if _help_any_loop(thread_state_address, queue, False) else spin_count + 1
         pause_processor()
         if spin_count > _SPIN_COUNT:
             add_to_word(queue + _SLEEPER_COUNT, 1)

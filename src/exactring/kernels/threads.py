@@ -17,7 +17,7 @@ from exactring.kernels.task_queue import (
     THREAD_STATE_SCRATCH,
     close_queue,
     initialize_queue,
-    serve_jobs,
+    serve_loops,
 )
 
 Result = TypeVar("Result")
@@ -72,7 +72,7 @@ class ThreadPool:
             helper.join()
 
     def _start_helpers(self) -> Bytes | None:
-        """Return the job queue, or None for a single thread. The first call starts its helpers."""
+        """Return the task queue, or None for a single thread. The first call starts its helpers."""
         with self._lock:
             if self._queue is None and self.thread_count > 1:
                 [queue] = allocate_arrays([((QUEUE_BYTES,), np.uint8)])
@@ -82,16 +82,17 @@ class ThreadPool:
                     self, lambda: close_queue(queue.ctypes.data, count)
                 )
                 for _ in range(count):
-                    helper = threading.Thread(target=_serve, args=[queue], name="jobs", daemon=True)
+                    helper = threading.Thread(
+                        target=_serve, args=[queue], name="loops", daemon=True
+                    )
                     helper.start()
                     self._helpers.append(helper)
             return self._queue
 
 
 def _allocate_thread_state(queue: Bytes | None) -> Bytes:
-    buffer = np.empty(
-        2 * THREAD_STATE_BYTES, np.uint8
-    )  # NumPy requests huge pages from this size on
+    # NumPy requests huge pages from this size on.
+    buffer = np.empty(2 * THREAD_STATE_BYTES, np.uint8)
     thread_state = buffer[-buffer.ctypes.data % THREAD_STATE_BYTES :]
     header = thread_state[:THREAD_STATE_SCRATCH].view(np.int64)
     header.fill(0)
@@ -101,4 +102,4 @@ def _allocate_thread_state(queue: Bytes | None) -> Bytes:
 
 def _serve(queue: Bytes) -> None:
     thread_state = _allocate_thread_state(queue)
-    serve_jobs(thread_state.ctypes.data)
+    serve_loops(thread_state.ctypes.data)

@@ -20,7 +20,7 @@ from exactring.transport.wait_timer import WaitTimer
 
 # A thread that polls a lock or a file uses less; one of 1,000 workers on 32 cores gets more.
 _MIN_COMPUTING_SHARE = 0.01
-_COMPUTE_THREAD_NAMES = ("training", "compute", "jobs")
+_COMPUTE_THREAD_NAMES = ("training", "compute", "loops")
 _THREAD_CLOCK_FLAGS = 6  # CPUCLOCK_PERTHREAD_MASK | CPUCLOCK_SCHED
 _STEAL_COLUMN = 8
 _PROCESSOR_COUNT = os.cpu_count() or 1
