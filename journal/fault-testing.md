@@ -201,6 +201,7 @@ Each change since `2dec89c` was compared with the old test by a reviewer who wro
 | Abort at every frame; no update before a holder-only worker enters | **Narrower, restored.** A fixture made all tests of a step fetch rows, so the delivery of differences, which small clusters use, had lost both. They now run with each delivery. |
 | Bit flip in one holder | As strict. The old flip had no effect in 4% of the steps (`bit-flip-test.md`). Both new cases require the restart from disk, and the second keeps the smallest difference. |
 | Planted: one copy only | As strict: the product now also counts copies, so the bug must disable that count too. The verdict is the same. That count alone is a new planted bug, which a power loss with two blocked disks exposes. |
+| Planted: a doubled segment | As strict: the product's new checksums would catch it, so the bug turns them off. The checker must still report the same two promises. |
 | `ring.replicate` for threaded workers | As strict: the same number of faults, and each must fire. One of the two victims is now whichever machine first receives a total. |
 | A single cut link | Stricter: all six workers must train, and nobody may be quarantined. |
 | Compute weights after three steps | Narrower by design: only the chunks that a worker still copies. The digests of each step cover the others. |
