@@ -27,3 +27,7 @@ of the source or of the held state survived, and failed the job after eight retr
 Before those last two fixes, 4 of 200 flips at that setting failed (3) or stalled (1) the job; the stall's cause is unknown.
 
 The results and their commands are in docs/integrity.md.
+
+**Cost.** Not measured on an idle host. On a busy one, with both commits running at once on the same cores
+(`python -m benchmarks.goodput compare`, one run each), processor time per step changed by +6% for `small-step` on 1x1, and by
+-1% to -22% for `5m` at batches 100 to 2,048, which shows the noise. The target of 5% is therefore not shown.
