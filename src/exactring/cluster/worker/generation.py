@@ -77,17 +77,17 @@ class WorkerGeneration:
     def run(
         self,
         endpoint: Endpoint,
-        memory: RetainedTrainingState,
+        retained_state: RetainedTrainingState,
         get_engine: Callable[[Plan, Layout], Engine],
     ) -> None:
         try:
             self.cancellation.raise_if_cancelled()
-            self._run_training(endpoint, memory, get_engine)
+            self._run_training(endpoint, retained_state, get_engine)
         except CancelledError:
             pass
         except Exception as error:
             if isinstance(error, ChecksumError | CorruptionError):
-                memory.drop_state()  # also if no leader receives the report
+                retained_state.drop_state()  # also if no leader receives the report
             self._report_failure(error)
         finally:
             self._prefetch.close()
@@ -97,14 +97,14 @@ class WorkerGeneration:
     def _run_training(
         self,
         endpoint: Endpoint,
-        memory: RetainedTrainingState,
+        retained_state: RetainedTrainingState,
         get_engine: Callable[[Plan, Layout], Engine],
     ) -> None:
         resources, start, plan = self._resources, self._start, self.plan
         ring_plan = self._build_ring_plan()
         self._install_detours()
         chunks = np.flatnonzero((ring_plan.holders == start.rank).any(axis=1)).tolist()
-        layout, held_state = memory.begin_generation(start, plan, chunks)
+        layout, held_state = retained_state.begin_generation(start, plan, chunks)
         engine = get_engine(plan, layout)
         if isinstance(engine.source, PagePrefetcher):
             peers = Peers(plan.members, start.rank, resources.tls, self.cancellation)
@@ -126,7 +126,7 @@ class WorkerGeneration:
             plan,
             layout=layout,
             held_state=held_state,
-            memory=memory,
+            retained_state=retained_state,
             engine=engine,
             ring=ring,
             saver=self.saver,
@@ -139,14 +139,15 @@ class WorkerGeneration:
                 ring.connect()
             loader = ChunkLoader(resources, start, plan, self.cancellation)
             with resources.watchdog.declare_wait("peers"):  # and so has each fetch
-                loader.load_chunks(layout, held_state, memory.loaded_chunks, self._prefetch)
+                loader.load_chunks(layout, held_state, retained_state.loaded_chunks, self._prefetch)
             loop.check_weights()
-            memory.release_chunks(chunks)
+            retained_state.release_chunks(chunks)
             loop.run_steps()
         finally:
             ring.close()
-            if memory.entries and ring.is_update_complete(memory.entries[-1].step + 1):
-                memory.pending_generation = self.number
+            entries = retained_state.entries
+            if entries and ring.is_update_complete(entries[-1].step + 1):
+                retained_state.pending_generation = self.number
 
     def _install_detours(self) -> None:
         members, rank = self.plan.members, self._start.rank

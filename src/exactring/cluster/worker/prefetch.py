@@ -32,14 +32,17 @@ _IDLE_TIMEOUT = 60  # failure timeouts after which a holder forgets a silent rec
 
 
 def serve_deltas(
-    connection: Connection, request: DeltaRequest, memory: RetainedTrainingState, timeout_s: float
+    connection: Connection,
+    request: DeltaRequest,
+    retained_state: RetainedTrainingState,
+    timeout_s: float,
 ) -> None:
     """Answer request and those that follow it. An empty frame stands for a missing chunk."""
     encoders: dict[int, DeltaEncoder] = {}
     connection.socket.settimeout(_IDLE_TIMEOUT * timeout_s)
     while True:
         chunks = request.chunk_indices
-        states = memory.export_chunks(request.generation, chunks, timeout_s)
+        states = retained_state.export_chunks(request.generation, chunks, timeout_s)
         for chunk, state in zip(chunks, states, strict=True):
             encoder = encoders.setdefault(chunk, DeltaEncoder())
             connection.send_frame(b"" if state is None else encoder.encode_delta(state))

@@ -17,9 +17,14 @@ _logger = logging.getLogger(__name__)
 
 class WorkerPreparation:
     def __init__(
-        self, resources: Resources, request: Prepare, memory: RetainedTrainingState, send: Send
+        self,
+        resources: Resources,
+        request: Prepare,
+        retained_state: RetainedTrainingState,
+        send: Send,
     ) -> None:
-        self._resources, self._request, self._memory, self._send = resources, request, memory, send
+        self._resources, self._request, self._send = resources, request, send
+        self._retained_state = retained_state
         self.prefetch = Prefetch(resources, request.timeout_s)
 
     def pass_probation(self, get_engine: Callable[[Plan, Layout], Engine]) -> bool:
@@ -29,16 +34,16 @@ class WorkerPreparation:
         if self.prefetch.cancellation.is_cancelled:
             return False
         try:
-            run_probation(self._resources, probation, addresses, self._memory, get_engine)
+            run_probation(self._resources, probation, addresses, self._retained_state, get_engine)
         except ProbationError as error:
-            self._memory.drop_state()
+            self._retained_state.drop_state()
             self._report_problem(str(error))
             return False
         return True
 
     def run_prefetch(self) -> None:
         """Probe the peers, then prefetch until the next generation. It never raises."""
-        request, layout = self._request, self._memory.get_layout()
+        request, layout = self._request, self._retained_state.get_layout()
         if self.prefetch.cancellation.is_cancelled:
             return
         try:

@@ -36,7 +36,7 @@ def run_probation(
     resources: Resources,
     probation: Probation,
     member_addresses: list[tuple[str, int]],
-    memory: RetainedTrainingState,
+    retained_state: RetainedTrainingState,
     get_engine: Callable[[Plan, Layout], Engine],
 ) -> None:
     """Set up the memory and the engine for the job. Raises ProbationError."""
@@ -50,7 +50,7 @@ def run_probation(
     with _name_check("file descriptors"):
         _check_descriptors(probation.member_count)
     with _name_check("memory"):
-        layout = memory.reserve_chunks(job, probation.chunk_indices)
+        layout = retained_state.reserve_chunks(job, probation.chunk_indices)
     state_bytes = STATE_BYTES_PER_VALUE * int(
         layout.chunk_value_counts[probation.chunk_indices].sum()
     )

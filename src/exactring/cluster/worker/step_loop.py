@@ -43,7 +43,7 @@ class StepLoop:
         *,
         layout: Layout,
         held_state: HeldState,
-        memory: RetainedTrainingState,
+        retained_state: RetainedTrainingState,
         engine: Engine,
         ring: Ring,
         saver: Saver,
@@ -51,7 +51,8 @@ class StepLoop:
         cast_vote: Callable[[], Vote],
     ) -> None:
         self._resources, self._start, self._plan, self._layout = resources, start, plan, layout
-        self._held_state, self._memory, self._engine, self._ring = held_state, memory, engine, ring
+        self._held_state, self._retained_state = held_state, retained_state
+        self._engine, self._ring = engine, ring
         self._saver, self._send, self._cast_vote = saver, send, cast_vote
         thread_counts = [member.thread_count * member.computes for member in plan.members]
         self._split = WorkSplit(np.array(thread_counts, np.int64), plan.job.global_batch_size)
@@ -69,7 +70,7 @@ class StepLoop:
 
     def check_weights(self) -> None:
         """With all other workers, repair the compute weights and check the master weights."""
-        job, entries = self._plan.job, self._memory.entries
+        job, entries = self._plan.job, self._retained_state.entries
         digest = self._ring.synchronize_weights(entries[-1].step if entries else 0)
         self._held_state.trees.verify_checksums()
         actual = LedgerEntry(
@@ -122,20 +123,21 @@ class StepLoop:
         return step > 0 and step % self._plan.archive_interval == 0
 
     def _save(self, is_last: bool, overflow: str | None = None, check_time_s: float = 0.0) -> None:
-        step, sent_byte_count = self._memory.entries[-1].step, self._ring.remote_sent_byte_count
+        step = self._retained_state.entries[-1].step
+        sent_byte_count = self._ring.remote_sent_byte_count
         timings = Timings(self._step_durations_s)
         report = Saved(
             generation=self._start.generation,
             step=step,
             state_hashes=b"",
-            chain_hash=self._memory.entries[-1].chain_hash,
+            chain_hash=self._retained_state.entries[-1].chain_hash,
             is_last=is_last,
             overflow=overflow,
             sent_byte_count=sent_byte_count - self._reported_byte_count,
             timings=timings if self._start.rank == 0 else None,
         )
         self._step_durations_s, self._reported_byte_count = [], sent_byte_count
-        self._memory.forget_entries(self._saver.published_step)
+        self._retained_state.forget_entries(self._saver.published_step)
         self._saver.start_save(self._held_state, report, check_time_s)
         # Training past an unpublished archive would lose it if the generation ended meanwhile.
         if is_last or self._is_archive(step):
@@ -143,7 +145,7 @@ class StepLoop:
 
     def _run_step(self, step: int) -> tuple[str | None, Vote]:
         """Apply step, or leave the state as it was and return why the step overflows."""
-        job, previous = self._plan.job, self._memory.entries[-1]
+        job, previous = self._plan.job, self._retained_state.entries[-1]
         slice_pass = self._slices.get_slice(step, previous.data_cursor)
         if is_recomputed_step(self._plan, step):
             read_slice = functools.partial(
@@ -180,9 +182,9 @@ class StepLoop:
             backward_count=summary.backward_count,
             backward_digest=summary.backward_digest,
         )
-        self._memory.commit_step(link_entry(job, previous, entry), self._start.generation)
+        self._retained_state.commit_step(link_entry(job, previous, entry), self._start.generation)
         self._slices.positions = range(*outcome.assignment.tolist())
-        self._memory.slice_size = len(self._slices.positions)
+        self._retained_state.slice_size = len(self._slices.positions)
         is_short = combined_report[_COMPUTE_TIME_US] < _MAX_RUN_AHEAD_COMPUTE_TIME_US
         self._runs_ahead = self._is_only_trainer or is_short
         return None, Vote(combined_report[_VOTE])

@@ -36,7 +36,7 @@ class TrainingThread:
         self._thread = SerialThread("training")
         self._prefetch_thread = SerialThread("prefetch")
         self._preparation: WorkerPreparation | None = None
-        self._memory = RetainedTrainingState()
+        self._retained_state = RetainedTrainingState()
         self._engine: Engine | None = None
         self._failed_check_count = 0  # as of the engine's creation
         self.generation: WorkerGeneration | None = None
@@ -51,7 +51,7 @@ class TrainingThread:
     def survey(self, number: int, send: Send) -> None:
         def report_memory() -> None:
             failpoints.hit("recovery.report")
-            send(protocol.MemoryReport(number, self._memory.describe()))
+            send(protocol.MemoryReport(number, self._retained_state.describe()))
 
         self._cancel_generation()
         if self._preparation:
@@ -60,7 +60,7 @@ class TrainingThread:
 
     def prepare_generation(self, request: protocol.Prepare, send: Send) -> None:
         self.cancel_preparation()
-        preparation = WorkerPreparation(self._resources, request, self._memory, send)
+        preparation = WorkerPreparation(self._resources, request, self._retained_state, send)
         self._preparation = preparation
 
         def run_probation() -> None:
@@ -86,10 +86,12 @@ class TrainingThread:
         if self.generation and start.memory_action != "discard":
             generation.saver.continue_schedule(self.generation.saver)
         self.generation, self._preparation = generation, None
-        self._thread.submit(lambda: generation.run(self.endpoint, self._memory, self._get_engine))
+        self._thread.submit(
+            lambda: generation.run(self.endpoint, self._retained_state, self._get_engine)
+        )
 
     def send_entries(self, request: protocol.SendEntries, send: Send) -> None:
-        entries = self._memory.list_entries(request.first_step, request.last_step)
+        entries = self._retained_state.list_entries(request.first_step, request.last_step)
         for page in protocol.split_pages(entries):
             send(page)
         send(protocol.EntriesSent(request.generation))
@@ -120,12 +122,12 @@ class TrainingThread:
                 engine.source.serve_request(connection, request)
         elif isinstance(request, MemoryRequest):
             chunks, timeout_s = request.chunk_indices, resources.failure_timeout_s
-            arrays = self._memory.export_chunks(request.generation, chunks, timeout_s)
+            arrays = self._retained_state.export_chunks(request.generation, chunks, timeout_s)
             send_chunks(connection, (None if array is None else array.data for array in arrays))
         elif isinstance(request, EchoRequest):
             serve_echoes(connection, resources.failure_timeout_s)
         elif isinstance(request, DeltaRequest):
-            serve_deltas(connection, request, self._memory, resources.failure_timeout_s)
+            serve_deltas(connection, request, self._retained_state, resources.failure_timeout_s)
         else:
             states = resources.history.checkpoints.read_chunks(request.step, request.chunks)
             send_chunks(connection, resources.watchdog.watch_items(states))
