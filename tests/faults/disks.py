@@ -33,6 +33,11 @@ def read_event_log(coordinator_directory):
     return [json.loads(line) for line in content[: content.rfind(b"\n") + 1].splitlines()]
 
 
+def list_events(cluster, name):
+    events = read_event_log(cluster.get_directory("coordinator-0"))
+    return [event for event in events if event["event"] == name]
+
+
 def assert_no_worker_errors(coordinator_directory):
     """A recovery hides a wrong checksum or an exception from readers, so read the event log."""
     events = read_event_log(coordinator_directory)

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from tests.faults.disks import read_event_log
+from tests.faults.disks import list_events
 from tests.faults.planted_bugs import build_command
 from tests.faults.processes import PRODUCT
 from tests.faults.scenario import FAILURE_TIMEOUT_S
@@ -18,11 +18,6 @@ from tests.support.waiting import wait_until
 pytestmark = pytest.mark.slow
 
 SICK = "machine-1"
-
-
-def list_events(cluster, name):
-    events = read_event_log(cluster.get_directory("coordinator-0"))
-    return [event for event in events if event["event"] == name]
 
 
 def wait_for_quarantine(cluster, expected_reason, count=1):

@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from exactring.cluster.control.placement import sort_into_holder_order
-from tests.faults.disks import read_event_log
+from tests.faults.disks import list_events
 from tests.faults.processes import PRODUCT
 from tests.faults.workloads import Workload
 from tests.support.waiting import wait_until
@@ -15,11 +15,6 @@ pytestmark = pytest.mark.slow
 # 51 MB of state. One machine's share is more than a generation copies before its first step.
 LARGE_WORKLOAD = Workload(cardinalities=(50, 400_000))
 LARGE_OPTIONS = ("--save-interval", 0.5)
-
-
-def list_events(cluster, name):
-    events = read_event_log(cluster.get_directory("coordinator-0"))
-    return [event for event in events if event["event"] == name]
 
 
 def list_holder_neighbours(cluster, name):

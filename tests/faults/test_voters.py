@@ -7,17 +7,12 @@ import pytest
 
 from tests.faults import faults
 from tests.faults.cluster import Cluster
-from tests.faults.disks import read_event_log
+from tests.faults.disks import list_events
 from tests.faults.planted_bugs import build_command
 from tests.faults.promises import Promise
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 
 pytestmark = pytest.mark.slow
-
-
-def list_events(cluster, name):
-    events = read_event_log(cluster.get_directory("coordinator-0"))
-    return [event for event in events if event["event"] == name]
 
 
 def test_paused_coordinator_beside_a_second_sqlite_store_serves_no_old_head(create_scenario):

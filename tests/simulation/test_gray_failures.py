@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from exactring.cluster.control import events
 from exactring.cluster.protocol import ChunkWrite, Heartbeat, TimeUsage
 from tests.simulation.scaling import count_events, create_large_world, run_until_event
-from tests.simulation.world import STEP_COUNT
+from tests.simulation.world import STEP_COUNT, run_for
 
 HEALTHY = TimeUsage(
     duration_s=1,
@@ -28,10 +28,6 @@ def create_training_world(machine_count=16, **scenario_fields):
     world = create_large_world(machine_count, timeout_s=0.5, **scenario_fields)
     run_until_event(world, "training_resumed")
     return world, sorted(world.workers)[SICK_RANK]
-
-
-def run_for(world, duration_s):
-    world.clock.run_until(world.clock.now_s + duration_s)
 
 
 def get_status(world):

@@ -17,7 +17,7 @@ from tests.simulation.scaling import (
     measure_phases,
     run_until_event,
 )
-from tests.simulation.world import ARCHIVE_INTERVAL, STEP_COUNT
+from tests.simulation.world import ARCHIVE_INTERVAL, STEP_COUNT, run_for
 
 # For each machine, in any phase: at about twice the measured values.
 MAX_LINES = 1500
@@ -26,10 +26,6 @@ MAX_MESSAGES = 25
 MAX_BYTES = {"start": 4000, "save": 2000, "one_lost": 8000, "new_leader": 18000, "tenth_lost": 9000}
 
 measure_cached_phases = functools.cache(measure_phases)
-
-
-def run_for(world, duration_s):
-    world.clock.run_until(world.clock.now_s + duration_s)
 
 
 def get_leader(world):

@@ -12,7 +12,7 @@ from exactring.cluster.control.failure_policy import MAX_ERRORS_WITHOUT_PROGRESS
 from exactring.cluster.record import MachineId
 from exactring.cluster.worker.connection import CONNECT_TIMEOUT
 from exactring.job.spec import Exclusion, hash_job
-from tests.simulation.world import STEP_COUNT, Scenario, World
+from tests.simulation.world import STEP_COUNT, Scenario, World, run_for
 
 UNTIL_STEP = 20
 
@@ -29,10 +29,6 @@ def create_stopped_world(machine_count):
     run_for(world, 8)
     assert read_saved_step(world) == UNTIL_STEP
     return world
-
-
-def run_for(world, duration_s):
-    world.clock.run_until(world.clock.now_s + duration_s)
 
 
 def list_leaders(world):

@@ -218,3 +218,7 @@ class World:
             self.final_status = status
         elif status.state == "stopped" and status.saved_step is not None:
             self.stopped_status = status
+
+
+def run_for(world, duration_s):
+    world.clock.run_until(world.clock.now_s + duration_s)
