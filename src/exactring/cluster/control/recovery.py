@@ -259,10 +259,6 @@ class Recovery:
         survey = self._survey
         if self._resume_from_memory(usable, workers):
             return
-        if self._are_listings_outdated:
-            self._are_listings_outdated = False
-            for machine in self._roster.machines.values():
-                machine.is_stale = True
         if not self._is_settled(len(workers)):
             return
         self.pause_reason = find_shortage(self._context, usable)
@@ -283,11 +279,13 @@ class Recovery:
         """Start at once with the proven workers, if they suffice and have every chunk twice.
 
         The others then pass their probation beside that generation. Return False if they are
-        needed now, or if state must come from disks.
+        needed now, or if state must come from disks. Disks are listed only if it may, since that
+        costs the leader a reply from every machine.
         """
         survey, latest = self._survey, self._publisher.latest
         proven = self._list_proven_workers(workers)
         if not proven or find_shortage(self._context, _restrict_machines(usable, set(proven))):
+            self._refresh_listings()
             return False
         if not survey.has_answers(proven) or self._broken_links.resolve_reports():
             return True
@@ -296,11 +294,20 @@ class Recovery:
         point = self._choose_point([], memories)
         copy_count = point.count_memory_copies(self._context.layout.chunk_count)
         is_behind = latest is not None and point.step < latest.record.step
-        if copy_count < MIN_HOLDER_COUNT or is_behind or self._expects_later_step(point, memories):
+        if copy_count == 0 or is_behind or self._expects_later_step(point, memories):
+            self._refresh_listings()
+            return False
+        if copy_count < MIN_HOLDER_COUNT:
             return False
         self.pause_reason = None
         self._launch_generation(point, proven, memories)
         return True
+
+    def _refresh_listings(self) -> None:
+        if self._are_listings_outdated:
+            self._are_listings_outdated = False
+            for machine in self._roster.machines.values():
+                machine.is_stale = True
 
     def _list_proven_workers(self, workers: list[Worker]) -> list[Worker]:
         """Return the workers that have trained, also if they reconnected, or passed probation."""
