@@ -234,6 +234,7 @@ class Roster:
         reason: str,
         is_optional: bool,
         requirement: SpeedRequirement | None = None,
+        min_duration_s: float = 0.0,
     ) -> None:
         """Leave a machine out, for twice as long as last time unless that was long ago.
 
@@ -247,6 +248,7 @@ class Roster:
         duration_s = FIRST_QUARANTINE * context.timeout_s
         if last and context.now_s < last.until_s + longest_s:
             duration_s = min(2 * last.duration_s, longest_s)
+        duration_s = max(duration_s, min(min_duration_s, longest_s))
         until_s = context.now_s + duration_s
         self._quarantines[machine_id] = Quarantine(reason, duration_s, until_s, is_optional)
         if requirement:

@@ -26,6 +26,7 @@ MAX_SLOW_DISK_SHARE = 0.1
 # An eviction costs a generation, so the next one waits for the longer of these two times.
 MIN_EVICTION_INTERVAL = 12  # failure timeouts
 START_UP_COUNT = 20  # times from the start of the generation to its first step
+MIN_ABSENCE_PER_MACHINE = 1 / 16  # failure timeouts; longer than any first quarantine from 33 on
 _EPSILON = 1e-9
 
 
@@ -168,11 +169,17 @@ class StragglerDetector:
 
     def _evict_machines(self, suspects: list[Suspect]) -> None:
         roster, spare = self._roster, self._roster.count_spare_capacity()
+        # A return costs a generation too. Among hundreds of machines, one of them is not worth it.
+        min_duration_s = MIN_ABSENCE_PER_MACHINE * len(roster.machines) * self._context.timeout_s
         for suspect in suspects[: self._count_allowed_evictions()]:
             machine = roster.machines[suspect.name]
             if roster.is_usable(machine) and spare.take_machine(machine):
                 roster.quarantine_by_id(
-                    machine.id, suspect.reason, is_optional=True, requirement=suspect.requirement
+                    machine.id,
+                    suspect.reason,
+                    is_optional=True,
+                    requirement=suspect.requirement,
+                    min_duration_s=min_duration_s,
                 )
                 self.evicted_at_s = self._context.now_s
 
