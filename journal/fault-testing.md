@@ -241,6 +241,29 @@ Six machines and three coordinators with etcd on one busy host, T = 2 s, three t
 | The leader is paused | The same | Elected after 4.9 s; the next save after 5.1 s |
 | All links of one machine are cut for 100 s (once) | Quarantines of 2T that double; no step waits for its probation | 4, 8, 16, 32 and 64 s. Training resumed after 2.6 s, and no further generation started. |
 
+### 63 real machines
+
+At `4bdfe74`, one job of each numerics version ran at the same time on 63 one-core virtual machines with 67 workers each.
+Three more machines had the coordinators and etcd, and one had nine readers for each job. The batch was 2,048 and T was 4 s.
+Eight machines used kernels compiled for AVX2. The references were one-worker runs of the same source.
+
+In four minutes, both jobs met:
+
+- 6 power losses of one machine, 4 of them a coordinator's; 1 of eight machines; and 2 of all machines, each with an audit;
+- 2 pauses of a machine, 3 partitions of eight machines, 1 one-way partition, and 4 periods of 5% packet loss;
+- 55 clock steps of up to 10 minutes on 11 machines, the coordinators among them;
+- a machine that ran a tenth of the time, a disk of 20 operations a second, and 2 wiped disks;
+- 2 waves of killed voters, 5 killed coordinators and 4 paused ones.
+
+| Numerics version | Killed in the waves | Reads | Violations | Last step read before the outage, and first after it | Longest time without a new saved step |
+|---|---|---|---|---|---|
+| 1 | 15 | 35,215 | 0 | 752 and 752 | 28 s at the outage, otherwise 15 s |
+| 2 | 18 | 35,324 | 0 | 652 and 652 | 29 s at the outage, otherwise 17 s |
+
+In each job, only the generation after the outage started from disk. No integrity check failed, and no process logged an
+error. The waves chose their victims by each machine's own, possibly old, record. No disk was audited between the faults, and
+no machine came back with an old disk. Two later changes of the leader, `e47a9df` and `15f0aef`, were read but were not in this run.
+
 ## Not covered
 
 Replacing a destroyed machine on real machines; and failure costs,
