@@ -11,6 +11,7 @@ from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.buffers import allocate_arrays
 from exactring.kernels.threads import ThreadPool
+from exactring.numerics.checksummed_arrays import ChecksummedArrays
 from exactring.numerics.model.backward_sampler import BackwardSampler, KeptRows
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.embedding_gradients import NO_ROWS, EmbeddingGradients, merge_row_sums
@@ -30,7 +31,6 @@ from exactring.numerics.model.weight_gradients import (
     store_all_gradients,
 )
 from exactring.numerics.model.weight_sums import add_up_sums, list_sum_segments
-from exactring.numerics.sealed_arrays import SealedArrays
 
 ReadBatch = Callable[[int, int], Batch]
 
@@ -103,7 +103,9 @@ class SliceTrainer:
             add_up_sums(*self._weight_sums)
         if self._level_tables.width and start < stop:
             build_entries(self._level_tables)
-            self._sealed_entries = SealedArrays("level tables", self._level_tables.entries)
+            self._checksummed_entries = ChecksummedArrays(
+                "level tables", self._level_tables.entries
+            )
         if self._sampler is not None:
             self._start_sampled_slice(self._sampler, step, range(start, stop), read_batch)
             return
@@ -154,7 +156,7 @@ class SliceTrainer:
         Raises CorruptionError if a value of the slice has changed between its production and use.
         """
         self.get_embedding_gradients()
-        self._sealed_entries.verify_checksums()
+        self._checksummed_entries.verify_checksums()
         statistics = self._statistics + self._micro_batch.get_statistics()
         if balance := int(statistics[BALANCE_INDEX]) & _BALANCE_MASK:
             raise CorruptionError(f"the products, activations and deltas are off by {balance:#x}")
@@ -174,7 +176,7 @@ class SliceTrainer:
         self._has_dense_sums = False
         self._statistics = np.zeros(get_statistic_count(self._layout), np.int64)
         self._embedding_sums, self._embedding_total = NO_ROWS, 0
-        self._sealed_entries = SealedArrays("level tables")
+        self._checksummed_entries = ChecksummedArrays("level tables")
         self._unsummed_count = 0  # samples whose embedding deltas are not in _embedding_sums
 
     def _start_sampled_slice(

@@ -15,6 +15,7 @@ from exactring.job.layout import Layout
 from exactring.kernels.jit import compile_kernel
 from exactring.kernels.memory import copy_bytes, get_address, prefetch
 from exactring.kernels.signatures import describe_input
+from exactring.numerics.checksummed_arrays import sum_words
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.optimizer.coefficients import Coefficients
 from exactring.numerics.optimizer.update import (
@@ -28,7 +29,6 @@ from exactring.numerics.optimizer.update import (
     StateArrays,
     locate_rows,
 )
-from exactring.numerics.sealed_arrays import sum_words
 
 _SAMPLE_BITS = 32  # a sort key is (category << _SAMPLE_BITS) + sample
 _COMPUTE_SHIFT = Coefficients._fields.index("compute_shift")

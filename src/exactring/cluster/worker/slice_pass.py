@@ -11,8 +11,8 @@ from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.resources import Resources
 from exactring.job.arrays import Batch, Int64Array
 from exactring.job.layout import Layout
+from exactring.numerics.checksummed_arrays import ChecksummedArrays
 from exactring.numerics.sampling.schedule import compute_index_digest
-from exactring.numerics.sealed_arrays import SealedArrays
 from exactring.step.row_requests import RowRequest, renumber_categories
 
 # A slow disk is not a stuck one, so the watchdog sees progress at least this often.
@@ -41,8 +41,8 @@ class SlicePass:
             self._source = engine.open_slice(step, cursor, positions, is_own)
         self._indices = self.samples.get_indices(positions.start, positions.stop)
         self._prefetched: Batch | None = None
-        self._sealed_prefetch = self._sealed_batch = SealedArrays("records")
-        self._sealed_sums = SealedArrays("embedding gradients")
+        self._checksummed_prefetch = self._checksummed_batch = ChecksummedArrays("records")
+        self._checksummed_sums = ChecksummedArrays("embedding gradients")
         self._read_indices = [self._indices[:0]]
         self.forward_time_s = 0.0
         self.is_started = False
@@ -52,14 +52,16 @@ class SlicePass:
         """Read the first records, on any thread. It does not use the trainer."""
         if self.positions:
             self._prefetched = self._read_records(self.positions[:_MAX_PREFETCHED_COUNT])
-            self._sealed_prefetch = SealedArrays("records", *self._prefetched)
+            self._checksummed_prefetch = ChecksummedArrays("records", *self._prefetched)
 
     def build_row_request(self, layout: Layout) -> None:
         """Like prefetch_records, but read all, and set row_request to their embedding rows."""
         if self.positions:
             batch = self._read_records(self.positions)
             self._prefetched, self.row_request = renumber_categories(layout, batch)
-            self._sealed_prefetch = SealedArrays("records", *self._prefetched, *self.row_request)
+            self._checksummed_prefetch = ChecksummedArrays(
+                "records", *self._prefetched, *self.row_request
+            )
 
     def start_slice(self) -> None:
         started_at_s, positions = time.monotonic(), self.positions
@@ -75,17 +77,19 @@ class SlicePass:
         self.start_slice()
         trainer.run_layers(0)
         # Until the exchange takes their checksum, which it otherwise does at once.
-        self._sealed_sums = SealedArrays("embedding gradients", *trainer.get_embedding_gradients())
+        self._checksummed_sums = ChecksummedArrays(
+            "embedding gradients", *trainer.get_embedding_gradients()
+        )
         self.verify_checksums()
         digest = hashlib.sha256(trainer.get_statistics().tobytes()).digest()
         self.forward_time_s = time.monotonic() - started_at_s
         return int.from_bytes(digest[:8], "little", signed=True)
 
     def verify_checksums(self) -> None:
-        """After the backward pass, raise CorruptionError if a sealed array has changed."""
-        self._sealed_prefetch.verify_checksums()
-        self._sealed_batch.verify_checksums()
-        self._sealed_sums.verify_checksums()
+        """After the backward pass, raise CorruptionError if a checksummed array has changed."""
+        self._checksummed_prefetch.verify_checksums()
+        self._checksummed_batch.verify_checksums()
+        self._checksummed_sums.verify_checksums()
 
     def summarize_reads(self) -> tuple[int, int]:
         """Return the count and the digest of the indices that the trainer really asked for."""
@@ -97,9 +101,9 @@ class SlicePass:
         rows = slice(start - self.positions.start, stop - self.positions.start)
         if self._prefetched is not None and rows.stop <= len(self._prefetched.labels):
             return Batch._make(array[rows] for array in self._prefetched)
-        self._sealed_batch.verify_checksums()  # the trainer has finished with the previous one
+        self._checksummed_batch.verify_checksums()  # the trainer has finished with the previous one
         batch = self._read_records(range(start, stop))
-        self._sealed_batch = SealedArrays("records", *batch)
+        self._checksummed_batch = ChecksummedArrays("records", *batch)
         return batch
 
     def _read_records(self, positions: range) -> Batch:

@@ -24,7 +24,7 @@ def sum_words(data: Bytes) -> int:
     return total
 
 
-class SealedArrays:
+class ChecksummedArrays:
     def __init__(self, name: str, *arrays: NDArray[Any]) -> None:
         """Take the checksums of contiguous arrays. name describes them in an error."""
         self._name = name
