@@ -32,6 +32,15 @@ def finish_and_check_blame(cluster):
     assert {event["machine"] for event in list_events(cluster, "quarantined")} == {SICK}
 
 
+def assert_quarantine_is_outlasted(cluster):
+    """SICK causes no generation, also after the end of its first quarantine."""
+    generation_count = len(list_events(cluster, "generation_started"))
+    event = list_events(cluster, "quarantined")[0]
+    time.sleep(max(0, event["time"] + event["duration_s"] - time.time()) + 2 * FAILURE_TIMEOUT_S)
+    assert SICK in cluster.wait_for_status()["slow_machines"]
+    assert len(list_events(cluster, "generation_started")) == generation_count
+
+
 def restart_machine(cluster, machine):
     cluster.kill_hosts(machine)
     cluster.start_hosts(machine)
@@ -146,10 +155,7 @@ def test_machine_that_runs_a_tenth_of_the_time_stays_out_until_it_recovers(start
     cluster = start_cluster()
     with run_one_tenth_of_the_time(cluster, [SICK]):
         wait_for_quarantine(cluster, "of the time")
-        generation_count = len(list_events(cluster, "generation_started"))
-        wait_for_quarantine(cluster, "processor speed", count=2)
-        assert SICK in cluster.wait_for_status()["slow_machines"]
-        assert len(list_events(cluster, "generation_started")) == generation_count
+        assert_quarantine_is_outlasted(cluster)
     finish_and_check_blame(cluster)
 
 
@@ -166,9 +172,11 @@ def test_slow_machines_are_kept(start_cluster, slow_count, min_workers):
     assert not list_events(cluster, "quarantined")
 
 
-def test_machine_with_a_capped_link_stays_out_until_it_recovers(start_cluster):
+def test_machine_with_a_capped_link_is_evicted_for_twice_as_long_each_time(start_cluster):
     cluster = start_cluster(Workload(hidden_sizes=(512, 512)), is_isolated=True)
     with cluster.network.cap_link(SICK, "4mbit"):
         wait_for_quarantine(cluster, "its links delay the job")
-        wait_for_quarantine(cluster, "link speed", count=2)
+        wait_for_quarantine(cluster, "its links delay the job", count=2)
+        first, second = (event["duration_s"] for event in list_events(cluster, "quarantined"))
+        assert second >= 2 * first >= 20 * FAILURE_TIMEOUT_S
     finish_and_check_blame(cluster)

@@ -112,6 +112,7 @@ class Coordinator(Process):
                 mirror=self._world.mirrors.get(self.host),
                 is_exclusive=self._world.is_exclusive,
                 process_started_at_unix_s=self._started_at_s,
+                started_at_unix_s=now_s,
             )
             self.leader = Leader(self._run, term, now_s)
         if self.leader and store.holder == self._leader_id:

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.cluster.control import events
-from exactring.cluster.protocol import ChunkWrite, Heartbeat, TimeUsage
+from exactring.cluster.protocol import Heartbeat, TimeUsage
 from tests.simulation.scaling import count_events, create_large_world, run_until_event
 from tests.simulation.world import STEP_COUNT, run_for
 
@@ -118,16 +118,6 @@ def test_eviction_ends_when_the_job_needs_the_machine():
     run_for(world, 20)
     assert count_events(world, "quarantine_lifted") == count_events(world, "quarantined") == 1
     assert world.final_status.saved_step == STEP_COUNT
-
-
-@pytest.mark.parametrize(("usual_rate", "is_evicted"), [(200e6, True), (10e6, False)])
-def test_disk_is_evicted_only_if_the_others_are_faster(usual_rate, is_evicted):
-    world, sick = create_training_world()
-    writes = {sick: ChunkWrite(10_000_000, 2.0, is_finished=False)}
-    usual_write = ChunkWrite(int(2 * usual_rate), 2.0, is_finished=is_evicted)
-    world.create_heartbeat = lambda name: Heartbeat(0.0, write=writes.get(name, usual_write))
-    run_for(world, 2)
-    assert list_quarantined(world) == ({sick} if is_evicted else set())
 
 
 def test_wait_for_the_object_store_pauses_blames_nobody_and_allows_a_stop():

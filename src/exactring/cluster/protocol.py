@@ -204,20 +204,12 @@ class Adopt(Message, frozen=True):
     published_step: Natural
 
 
-class SpeedRequirement(Struct, frozen=True):
-    """What a machine that was evicted for being slow must reach before it is admitted again."""
-
-    resource: Literal["processor", "link", "disk"]
-    minimum: float  # the share of the time for which a busy thread runs, or bytes per second
-
-
 class Probation(Struct, frozen=True):
     """What a joiner needs to check that it can take part in the next generation."""
 
     plan: Plan  # of the running generation, without members and holders
     chunk_indices: list[Natural]  # all that the joiner will hold
     member_count: Positive
-    requirement: SpeedRequirement | None = None
 
 
 class Prepare(Message, frozen=True, kw_only=True):
@@ -314,16 +306,8 @@ class TimeUsage(Struct, frozen=True, array_like=True, kw_only=True):
     received_byte_count: Natural = 0  # from other hosts
 
 
-class ChunkWrite(Struct, frozen=True, array_like=True):
-    """A worker's current or last write of a save."""
-
-    byte_count: Natural  # until it is finished, with those that were on the disk already
-    duration_s: Duration  # so far
-    is_finished: bool
-
-
 class Heartbeat(Message, frozen=True, omit_defaults=True):
-    stalled_s: float  # how long a disk operation has been without progress
+    disk_stall_s: float  # how long a disk operation has been without progress
     activity: Activity = "idle"
     no_progress_s: Duration = 0.0  # since a task, a chunk or a read was last finished
     blocked_s: Duration = 0.0  # of "working" without progress and without processor time
@@ -332,7 +316,6 @@ class Heartbeat(Message, frozen=True, omit_defaults=True):
     missing_frames: tuple[tuple[Natural, Natural, Natural], ...] = ()
     lacks_descriptors: bool = False
     usage: TimeUsage | None = None
-    write: ChunkWrite | None = None
 
 
 class EpochConfirmation(Message, frozen=True):

@@ -1,6 +1,6 @@
 """The commit record: what the machines of a run have agreed is saved."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -36,6 +36,29 @@ class Failure(Struct, frozen=True):
     message: str
 
 
+FindingKind = Literal[
+    "unusable",  # it cannot work now: its disk, its history, its data or its probation has failed
+    "hung",  # the same, and reported again at least once per failure timeout while that holds
+    "error",  # an unexpected exception
+    "broken_links",
+    "late_sender",  # the suspect of a generation in which all workers waited
+    "flapping",  # it was lost as a member or in its probation
+    "slow",
+    "wrong_result",  # an integrity check has shown its values to be wrong
+]
+
+
+class Blame(Struct, frozen=True, kw_only=True):
+    """A machine's history in the quarantine policy, as of its last stored finding."""
+
+    machine: MachineId
+    kind: FindingKind
+    reason: str
+    blame: float
+    at_unix_s: float
+    quarantine_s: float  # 0 if the finding started none
+
+
 class Retention(Struct, frozen=True):
     """The checkpoints that a machine keeps: every step from first_step on, and steps."""
 
@@ -54,6 +77,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     predecessors: tuple[Membership, ...] = ()
     absent: Membership = ()  # some lost machines, which the status goes on naming until retired
     retired_disk_ids: tuple[str, ...] = ()
+    blames: tuple[Blame, ...] = ()
     settings_hash: Hash
     job_hashes: Annotated[
         tuple[Hash, ...], Meta(min_length=1)

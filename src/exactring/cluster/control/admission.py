@@ -5,7 +5,9 @@ from collections.abc import Collection
 
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.findings import Finding
 from exactring.cluster.control.generation import Generation
+from exactring.cluster.control.losses import EARLY_LOSS_WEIGHT
 from exactring.cluster.control.preparation import Preparation
 from exactring.cluster.control.roster import Roster, Worker
 
@@ -26,9 +28,6 @@ class Admission:
     def is_preparing(self) -> bool:
         return self._running is not None or self._passed is not None
 
-    def is_in_probation(self, worker: Worker) -> bool:
-        return self._running is not None and worker in self._running.held_chunks
-
     def receive_report(self, worker: Worker, report: protocol.Prepared) -> None:
         if self._running:
             self._running.receive_report(worker, report)
@@ -46,14 +45,14 @@ class Admission:
             # A machine that comes back takes its lost replicas, so no other needs to copy them.
             if may_start and stable and not current.joiners:
                 self.cancel_preparation()
-            self._remove_joiners(current, set(current.joiners).difference(joiners))
+            removed = set(current.joiners).difference(joiners)
+            self._report_losses(removed)
+            self._remove_joiners(current, removed)
             if self._running and self._running.is_finished:
                 self._finish_preparation(self._running)
         elif may_start and (joiners or generation.has_deferred_moves):
             joiners = stable if stable or generation.has_deferred_moves else joiners
-            self._running = Preparation(
-                self._context, self._roster, generation, joiners, next(self._numbers)
-            )
+            self._running = Preparation(self._context, generation, joiners, next(self._numbers))
             self._context.log("preparation_started", joiner_count=len(joiners))
         return self._passed is not None
 
@@ -75,6 +74,13 @@ class Admission:
         passed, self._passed = self._passed, None
         return passed.held_chunks if passed else {}
 
+    def _report_losses(self, joiners: Collection[Worker]) -> None:
+        roster, reason = self._roster, "it was lost repeatedly during its probation"
+        lost = {joiner.hello.machine for joiner in joiners if not roster.is_connected(joiner)}
+        for machine_id in sorted(lost):
+            weight = EARLY_LOSS_WEIGHT / len(lost)
+            roster.report_finding(Finding(machine_id, "flapping", reason, weight))
+
     def _remove_joiners(self, preparation: Preparation, joiners: Collection[Worker]) -> None:
         """The other joiners go on: in a large cluster, every batch may lose some."""
         if joiners:
@@ -88,9 +94,8 @@ class Admission:
         for joiner in preparation.joiners:
             if problem := preparation.find_probation_problem(joiner):
                 failed.add(joiner)
-                machine_id, reason = joiner.hello.machine, f"it failed its probation: {problem}"
-                is_only_slow = self._roster.find_requirement(machine_id) is not None
-                self._roster.quarantine_by_id(machine_id, reason, is_optional=is_only_slow)
+                reason = f"it failed its probation: {problem}"
+                self._roster.report_finding(Finding(joiner.hello.machine, "unusable", reason))
         self._unstable_machines -= {joiner.hello.machine.name for joiner in preparation.joiners}
         self._remove_joiners(preparation, failed)
         if self._running:

@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.findings import Finding
 from exactring.cluster.control.roster import Roster, SpareCapacity, Worker
 from exactring.cluster.protocol import Detour, Member
 
@@ -126,12 +127,12 @@ class BrokenLinks:
 
     def _quarantine_end(self, name: str, peers: dict[str, set[str]], spare: SpareCapacity) -> bool:
         machine = self._roster.machines[name]
-        if not spare.take_machine(machine):
-            return False
         names = sorted(peers[name])
         listed = ", ".join(names[:_MAX_NAMED_PEERS])
         rest = f" and {len(names) - _MAX_NAMED_PEERS} more" if names[_MAX_NAMED_PEERS:] else ""
-        self._roster.quarantine(machine, f"its link to {listed}{rest} is broken")
+        finding = Finding(machine.id, "broken_links", f"its link to {listed}{rest} is broken")
+        if not self._roster.report_finding(finding, spare):
+            return False
         for other in names:
             peers[other].discard(name)
         return True

@@ -28,6 +28,10 @@ class Context:
     def timeout_s(self) -> float:
         return self.run.options.failure_timeout_s
 
+    @property
+    def now_unix_s(self) -> float:
+        return self.term.started_at_unix_s + self.now_s - self.started_at_s
+
     def send(self, connection_id: int, message: CoordinatorMessage) -> None:
         self.actions.append(Send(connection_id, message))
 

@@ -9,6 +9,7 @@ from exactring.cluster import protocol
 from exactring.cluster.control import quorum
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import RecordEpoch, Resign
+from exactring.cluster.control.findings import Finding
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.protocol import MachineState
 from exactring.cluster.record import CommitRecord, History, LostHead, Membership, continues_record
@@ -84,7 +85,8 @@ class Discovery:
         if _is_intact(history):
             self._history = history
         else:
-            self._roster.quarantine(self._roster.get_machine(worker), "its history is damaged")
+            finding = Finding(worker.hello.machine, "unusable", "its history is damaged")
+            self._roster.report_finding(finding)
 
     def request_promises(self) -> None:
         """Keep every machine's state current and its promise at this leader's epoch."""

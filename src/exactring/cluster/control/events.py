@@ -22,6 +22,7 @@ class Term:
     mirror: History | None  # the coordinator's own copy of the last history that it published
     is_exclusive: bool  # no other coordinator can use the store, as with SQLite
     process_started_at_unix_s: float
+    started_at_unix_s: float = 0.0  # of the term
 
 
 @dataclass(frozen=True)

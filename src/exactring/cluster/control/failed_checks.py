@@ -1,13 +1,12 @@
 """What follows from a failed integrity check: events, closer checks, blame and exclusion."""
 
-from collections import Counter
 from collections.abc import Collection
 
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.findings import Finding
 from exactring.cluster.control.roster import Roster
 from exactring.cluster.record import MachineId
 
-MAX_BLAME_COUNT = 2
 RECOMPUTED_STEP_COUNT = 16  # after a failed check, so that a faulty core shows again soon
 
 
@@ -17,7 +16,6 @@ class FailedChecks:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         self._failed_generation = self._blamed_generation = -1
-        self._blame_counts: Counter[MachineId] = Counter()
         self._first_generations: dict[str, int] = {}  # by message
 
     def record_failure(self, generation: int, saved_step: int) -> None:
@@ -40,14 +38,6 @@ class FailedChecks:
         """Blame the machine in suspects. If there are several, the cause is not known."""
         if len(suspects) != 1 or generation == self._blamed_generation:
             return
-        [suspect], roster = suspects, self._roster
-        self._blamed_generation = generation
-        self._blame_counts[suspect] += 1
-        count = self._blame_counts[suspect]
-        self._context.log("machine_blamed", machine=suspect.name, reason=f"failed check {count}")
-        machine = roster.machines.get(suspect.name)
-        # No other machine can join a local cluster, so a pause would never end.
-        is_local = bool(self._context.run.expected_machines)
-        is_needed = is_local and not (machine and roster.can_spare(machine))
-        if count >= MAX_BLAME_COUNT and not is_needed:
-            roster.exclude_machine(suspect, f"it was blamed for {count} failed integrity checks")
+        [suspect], self._blamed_generation = suspects, generation
+        reason = "it was blamed for a failed integrity check"
+        self._roster.report_finding(Finding(suspect, "wrong_result", reason))

@@ -1,14 +1,12 @@
 """What follows from the errors that workers report: quarantine, a retry, or the job's end."""
 
-from collections import Counter
-
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.findings import Finding
 from exactring.cluster.control.roster import Machine, Roster, Worker, count_computing_workers
 from exactring.cluster.record import Failure
 from exactring.errors import InputError
 
 MAX_ERRORS_WITHOUT_PROGRESS = 8
-MAX_EARLY_LOSSES = 3  # in a row, of one worker, which then counts as being in a crash loop
 
 
 def find_shortage(context: Context, machines: list[Machine]) -> str | None:
@@ -26,7 +24,6 @@ class FailurePolicy:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         self._input_error_machines: set[str] = set()
-        self._early_loss_counts: Counter[tuple[str, int]] = Counter()  # by machine and worker index
         self._saved_step = 0
         # These two count since the saved step last advanced.
         self._failed_generations: set[int] = set()  # all workers may report the same error
@@ -48,7 +45,7 @@ class FailurePolicy:
         is_fatal = len(self._failed_generations) >= MAX_ERRORS_WITHOUT_PROGRESS
         if failure.exit_code == InputError.exit_code:
             self._input_error_machines.add(machine.id.name)
-            self._roster.quarantine(machine, failure.message)
+            self._roster.report_finding(Finding(machine.id, "unusable", failure.message))
             is_short = find_shortage(self._context, self._roster.list_usable()) is not None
             is_fatal = is_short or len(self._input_error_machines) >= 2
         if is_fatal:
@@ -59,20 +56,6 @@ class FailurePolicy:
         roster, machine = self._roster, self._roster.get_machine(worker)
         self._failed_machines.add(machine.id.name)
         is_common = 2 * len(self._failed_machines) > len(roster.machines)
-        # No other machine can join a local cluster, so a pause would never end.
-        is_needed = bool(self._context.run.expected_machines) and not roster.can_spare(machine)
-        if is_common or is_needed:
+        finding = Finding(machine.id, "error", f"it failed with {failure.message}")
+        if is_common or not roster.report_finding(finding):
             self.record_error(worker, failure, generation)
-        else:
-            roster.quarantine(machine, f"it failed with {failure.message}")
-
-    def record_early_loss(self, worker: Worker) -> None:
-        """worker was lost before its first step. A crash loop would end every generation."""
-        key = worker.hello.machine.name, worker.hello.worker_index
-        self._early_loss_counts[key] += 1
-        if self._early_loss_counts[key] >= MAX_EARLY_LOSSES:
-            reason = f"a worker was lost {self._early_loss_counts[key]} times before its first step"
-            self._roster.quarantine_by_id(worker.hello.machine, reason, is_optional=True)
-
-    def forget_losses(self, worker: Worker) -> None:
-        self._early_loss_counts.pop((worker.hello.machine.name, worker.hello.worker_index), None)

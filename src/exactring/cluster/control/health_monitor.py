@@ -1,12 +1,11 @@
 """The checks that the leader runs on the workers' heartbeats, once per heartbeat interval."""
 
-import math
-
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.findings import Finding
 from exactring.cluster.control.generation import Generation
 from exactring.cluster.control.roster import STALL_LIMIT, Roster
-from exactring.cluster.control.stalls import StallDetector
-from exactring.cluster.control.stragglers import StragglerDetector
+from exactring.cluster.control.stalls import StallDetector, find_late_senders
+from exactring.cluster.control.stragglers import StragglerDetector, find_suspended_evictees
 
 STOP_TIMEOUT = 2 * STALL_LIMIT  # failure timeouts; a quarantine comes first, and keeps the steps
 
@@ -16,7 +15,7 @@ class HealthMonitor:
         self._context, self._roster = context, roster
         self._stalls = StallDetector(context, roster)
         self._stragglers: tuple[Generation, StragglerDetector] | None = None
-        self._due_at_s, self._evicted_at_s = context.now_s, -math.inf
+        self._due_at_s = context.now_s
         self.wait_reason: str | None = None  # why no step is made, although no machine is to blame
         self.idle_s = 0.0  # for which no worker has progressed or computed
 
@@ -26,7 +25,7 @@ class HealthMonitor:
         return suspects.union(self._roster.list_slow_machines())
 
     def check_workers(self, generation: Generation | None, has_transfers: bool) -> bool:
-        """Quarantine the machines that hang or are slow. Return whether generation is deadlocked.
+        """Report the machines that hang or are slow. Return whether generation is deadlocked.
 
         has_transfers says that workers are copying chunks beside the steps.
         """
@@ -34,7 +33,7 @@ class HealthMonitor:
         if context.now_s < self._due_at_s:
             return False
         self._due_at_s = context.now_s + roster.heartbeats.interval_s
-        self._stalls.quarantine_hung_machines()
+        self._report_findings(self._stalls.find_hung_machines() + find_suspended_evictees(roster))
         workers = generation.workers if generation else list(roster.workers.values())
         self.idle_s = self._stalls.measure_idle_s(workers)
         self.wait_reason = self._stalls.describe_wait(workers) if generation else None
@@ -42,10 +41,13 @@ class HealthMonitor:
             self._stragglers = None
             return False
         if self._stragglers is None or self._stragglers[0] is not generation:
-            self._stragglers = (
-                generation,
-                StragglerDetector(context, roster, generation, self._evicted_at_s),
-            )
-        self._stragglers[1].evict_stragglers(has_transfers)
-        self._evicted_at_s = self._stragglers[1].evicted_at_s
-        return self._stalls.detect_deadlock(generation)
+            self._stragglers = generation, StragglerDetector(context, roster, generation)
+        self._report_findings(self._stragglers[1].find_stragglers(has_transfers))
+        is_deadlocked = self._stalls.is_deadlocked(generation)
+        self._report_findings(find_late_senders(workers) if is_deadlocked else [])
+        return is_deadlocked
+
+    def _report_findings(self, findings: list[Finding]) -> None:
+        spare = self._roster.count_spare_capacity() if findings else None
+        for finding in findings:
+            self._roster.report_finding(finding, spare)

@@ -10,6 +10,7 @@ from exactring.cluster import protocol
 from exactring.cluster.control import events, reporting
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Action, Event, Term
+from exactring.cluster.control.findings import Finding
 from exactring.cluster.control.history_copies import HistoryCopies
 from exactring.cluster.control.publisher import Publisher
 from exactring.cluster.control.reads import ReadConfirmer
@@ -129,7 +130,11 @@ class Leader:
                 roster.remove(roster.workers[connection_id])
                 roster.changed_at_s = context.now_s
             case events.Tick():
-                roster.check_heartbeats(self._unobserved_s)
+                for worker in roster.check_heartbeats(self._unobserved_s):
+                    if state.recovery:
+                        silence_s = context.now_s - worker.heard_at_s
+                        state.recovery.record_disconnection(worker, silence_s)
+                    roster.disconnect(worker)
                 self._unobserved_s = 0.0
             case events.Recorded() if state.publisher:
                 self._finish_recording(state.publisher)
@@ -160,7 +165,8 @@ class Leader:
             case protocol.DiskFailed(reason, is_reply):
                 if is_reply and machine.pending_request_worker is worker:
                     machine.pending_request_worker, machine.is_stale = None, True
-                self._roster.quarantine(machine, f"its disk failed: {reason}")
+                finding = Finding(machine.id, "unusable", f"its disk failed: {reason}")
+                self._roster.report_finding(finding)
             case protocol.EpochConfirmation():
                 self._reads.receive(worker, message)
             case protocol.HistoryCopied(order):
@@ -179,7 +185,8 @@ class Leader:
         latest = self._state.publisher.latest
         entries = latest.entries if latest else []
         if latest and latest.record.step < state.published.step <= latest.record.head_step:
-            self._roster.quarantine(machine, "its ledger is ahead of the one being recomputed")
+            reason = "its ledger is ahead of the one being recomputed"
+            self._roster.report_finding(Finding(machine.id, "unusable", reason))
         elif state.published.step >= len(entries):
             # Only faults beyond the fault model lead here. The next term adopts that record.
             self._context.actions.append(events.Resign(f"{machine.id.name} knows a later step"))
@@ -260,6 +267,7 @@ class Leader:
             # A quorum of voters says little about how many of the others are still starting.
             machine_count = head.history.record.machine_count
             self._roster.largest_ring_size = max(self._roster.largest_ring_size, machine_count)
+        self._roster.restore_blames(head.history.record.blames if head.history else ())
         self._state.publisher = publisher
         self._state.recovery = Recovery(context, self._roster, publisher)
         context.log("leader_elected", epoch=context.epoch)
@@ -275,7 +283,11 @@ class Leader:
             recovery.send_surveys()
         elif recovery.generation or not (latest and latest.record.failure):
             recovery.advance_recovery()
+        if latest and latest.record.blames != (blames := self._roster.policy.export_blames()):
+            publisher.amend(blames=blames)
         publisher.advance_publication()
+        if publisher.missing_machines:
+            self._roster.lift_optional_quarantines()
         generation = recovery.generation
         is_quiet = generation.save_count > 0 if generation else recovery.is_paused_for_long
         is_final = recovery.is_complete or self._state.failure is not None

@@ -18,7 +18,7 @@ from exactring.cluster.control.generation import (
 )
 from exactring.cluster.control.placement import list_held_chunks, place_on_workers
 from exactring.cluster.control.restore import FetchPlanner, Source
-from exactring.cluster.control.roster import Roster, Worker
+from exactring.cluster.control.roster import Worker
 from exactring.job.layout import CHUNK_VALUE_COUNT, STATE_BYTES_PER_VALUE
 
 # A preparation may take BASE_TIMEOUT failure timeouts, plus the time of its largest transfer.
@@ -30,14 +30,13 @@ class Preparation:
     def __init__(
         self,
         context: Context,
-        roster: Roster,
         generation: Generation,
         joiners: list[Worker],
         number: int,
     ) -> None:
         """Place the chunks on the workers of generation and joiners, and send their requests."""
         self._context, self._generation, self._number = context, generation, number
-        self.joiners, self._roster = joiners, roster
+        self.joiners = joiners
         workers = sorted([*generation.workers, *joiners], key=_get_sort_key)
         current_chunks = dict(zip(generation.workers, generation.held_chunks, strict=True))
         in_memory = [frozenset(current_chunks.get(worker, ())) for worker in workers]
@@ -116,8 +115,7 @@ class Preparation:
                 continue
             probation = None
             if worker not in generation.ranks:
-                requirement = self._roster.find_requirement(worker.hello.machine)
-                probation = protocol.Probation(plan, chunks, len(self.held_chunks), requirement)
+                probation = protocol.Probation(plan, chunks, len(self.held_chunks))
             request = protocol.Prepare(
                 generation=generation.number,
                 number=self._number,

@@ -13,7 +13,7 @@ from exactring.cluster.record import MachineId, Membership
 
 # An unconfirmed read is answered without the head after the longer of these.
 MIN_READ_TIMEOUT_S = 0.7
-READ_TIMEOUT = 0.14  # failure timeouts
+READ_TIMEOUT_FACTOR = 0.14  # failure timeouts
 
 
 class _Read(NamedTuple):
@@ -34,7 +34,7 @@ class ReadConfirmer:
 
     def add_read(self, request_id: int) -> None:
         context = self._context
-        timeout_s = max(MIN_READ_TIMEOUT_S, READ_TIMEOUT * context.timeout_s)
+        timeout_s = max(MIN_READ_TIMEOUT_S, READ_TIMEOUT_FACTOR * context.timeout_s)
         self._reads.append(_Read(request_id, self._round_number + 1, context.now_s + timeout_s))
 
     def receive(self, worker: Worker, confirmation: protocol.EpochConfirmation) -> None:

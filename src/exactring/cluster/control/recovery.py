@@ -11,6 +11,7 @@ from exactring.cluster.control.failure_policy import FailurePolicy, find_shortag
 from exactring.cluster.control.generation import Generation, describe_members
 from exactring.cluster.control.health_monitor import STOP_TIMEOUT, HealthMonitor
 from exactring.cluster.control.known_ledger import KnownLedger
+from exactring.cluster.control.losses import LossDetector
 from exactring.cluster.control.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.publisher import Publisher
 from exactring.cluster.control.recovery_timers import RecoveryTimers
@@ -33,6 +34,7 @@ class Recovery:
         self._failure_policy = FailurePolicy(context, roster)
         self._failed_checks = FailedChecks(context, roster)
         self._broken_links = BrokenLinks(context, roster)
+        self._losses = LossDetector(context, roster)
         self.health = HealthMonitor(context, roster)
         self._stop_requested_at_s: float | None = None
         self._ledger = KnownLedger(context, publisher.latest)
@@ -48,7 +50,7 @@ class Recovery:
         self.recovery_reason: str | None = None
         self._number = context.epoch << 32
         self._previous: Generation | None = None
-        self._proven_workers: set[Worker] = set()  # among those of the newest generation
+        self._admitted_workers: set[Worker] = set()  # among those of the newest generation
         self._abandoned_save_count = 0
         self._are_listings_outdated = False  # a generation may have changed the machines' disks
         self._may_adopt = publisher.latest is not None
@@ -91,14 +93,11 @@ class Recovery:
             if not (self._survey.is_loading_entries or self._timers.is_backing_off):
                 self._start_generation(usable, workers)
 
-    def record_disconnection(self, worker: Worker) -> None:
-        """The connection of worker has closed. Its peers may have ended the generation already."""
+    def record_disconnection(self, worker: Worker, silence_s: float = 0.0) -> None:
+        """worker is lost, after silence_s. Its peers may have ended the generation already."""
         generation = self.generation or self._previous
-        is_member = generation is not None and worker in generation.ranks
-        if generation and is_member and generation.is_training:
-            self._failure_policy.forget_losses(worker)
-        elif is_member or self._admission.is_in_probation(worker):
-            self._failure_policy.record_early_loss(worker)
+        if generation and worker in generation.ranks and not self.is_complete:
+            self._losses.record_loss(worker, generation, silence_s)
 
     def send_surveys(self) -> None:
         """Take every worker that follows this leader out of whatever generation it is in."""
@@ -119,7 +118,7 @@ class Recovery:
         self._timers.record_generation_end(generation)
         self._admission.end_generation()
         if generation.is_training:
-            self._proven_workers = set(generation.workers)
+            self._admitted_workers = set(generation.workers)
         if generation.save_count:
             self._abandoned_save_count = 0
         elif generation.is_training and (generation.saves.is_saving or _saves_at_start(generation)):
@@ -175,6 +174,7 @@ class Recovery:
             self._end_prepared_generation()
         elif isinstance(message, protocol.Ready):
             generation.is_training = True
+            self._losses.record_first_step(generation)
             self._context.log("training_resumed")
 
     def _receive_failure(self, worker: Worker, message: GenerationFailed) -> None:
@@ -276,21 +276,21 @@ class Recovery:
                 self._launch_generation(point, workers, memories)
 
     def _resume_from_memory(self, usable: list[Machine], workers: list[Worker]) -> bool:
-        """Start at once with the proven workers, if they suffice and have every chunk twice.
+        """Start at once with the admitted workers, if they suffice and have every chunk twice.
 
         The others then pass their probation beside that generation. Return False if they are
         needed now, or if state must come from disks. Disks are listed only if it may, since that
         costs the leader a reply from every machine.
         """
         survey, latest = self._survey, self._publisher.latest
-        proven = self._list_proven_workers(workers)
-        if not proven or find_shortage(self._context, _restrict_machines(usable, set(proven))):
+        admitted = self._list_admitted_workers(workers)
+        if not admitted or find_shortage(self._context, _restrict_machines(usable, set(admitted))):
             self._refresh_listings()
             return False
-        if not survey.has_answers(proven) or self._broken_links.resolve_reports():
+        if not survey.has_answers(admitted) or self._broken_links.resolve_reports():
             return True
         last_step = self._get_last_step()
-        memories = [survey.get_usable_memory(worker, last_step) for worker in proven]
+        memories = [survey.get_usable_memory(worker, last_step) for worker in admitted]
         point = self._choose_point([], memories)
         copy_count = point.count_memory_copies(self._context.layout.chunk_count)
         is_behind = latest is not None and point.step < latest.record.step
@@ -300,7 +300,7 @@ class Recovery:
         if copy_count < MIN_HOLDER_COUNT:
             return False
         self.pause_reason = None
-        self._launch_generation(point, proven, memories)
+        self._launch_generation(point, admitted, memories)
         return True
 
     def _refresh_listings(self) -> None:
@@ -309,17 +309,17 @@ class Recovery:
             for machine in self._roster.machines.values():
                 machine.is_stale = True
 
-    def _list_proven_workers(self, workers: list[Worker]) -> list[Worker]:
+    def _list_admitted_workers(self, workers: list[Worker]) -> list[Worker]:
         """Return the workers that have trained, also if they reconnected, or passed probation."""
         previous = self._previous
         if previous is None or previous.plan is None:
             return []
-        proven = self._proven_workers.union(self._admission.list_admitted_joiners())
+        admitted = self._admitted_workers.union(self._admission.list_admitted_joiners())
         members, step = set(previous.members if previous.is_training else ()), previous.plan.step
         return [
             worker
             for worker, member in zip(workers, describe_members(workers), strict=True)
-            if worker in proven
+            if worker in admitted
             or (member in members and self._survey.has_reported_step(worker, step))
         ]
 
@@ -366,8 +366,10 @@ class Recovery:
         is_overdue = self._timers.poll_missing_chunk_timeout()
         self.recovery_reason = "chunks of the saved step are unavailable; recomputing them"
         is_recomputing = any(point.in_memory)
-        is_everyone_here = self._publisher.has_all_machines and not self.list_absent_machines()
-        return is_recomputing or is_everyone_here or is_overdue
+        are_all_machines_connected = (
+            self._publisher.has_all_machines and not self.list_absent_machines()
+        )
+        return is_recomputing or are_all_machines_connected or is_overdue
 
     def _expects_later_step(self, point: RestorePoint, memories: list[MemoryState | None]) -> bool:
         """Part of a step past point is in memory, and the holders of the rest may reconnect."""
@@ -383,13 +385,12 @@ class Recovery:
             return
         generation = Generation(self._context, self._publisher, self._ledger, self._number, workers)
         last_step = point.step if self.is_stop_requested else max(point.step, self._get_last_step())
-        self._proven_workers = set(self._list_proven_workers(workers))
+        self._admitted_workers = set(self._list_admitted_workers(workers))
         prepared_chunks = self._admission.take_prepared_chunks()
         if not point.count_memory_copies(self._context.layout.chunk_count):
             prepared_chunks = {}  # a prefetched chunk needs a holder for its last changes
         first_save = self._choose_first_save(generation, point, last_step, bool(prepared_chunks))
         generation.detours = self._broken_links.plan_detours(generation.members)
-        self._roster.clear_requirements(workers)
         generation.start(point, last_step, first_save, prepared_chunks)
         self.generation, self.has_started = generation, True
         self._survey.trusts_memory = True

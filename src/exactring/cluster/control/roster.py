@@ -1,4 +1,4 @@
-"""The connected workers and their machines: admission, heartbeats, requests and quarantine."""
+"""The connected workers and their machines: admission, heartbeats, requests and usability."""
 
 import math
 from collections import deque
@@ -9,24 +9,20 @@ from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import ChunkListing
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Close
+from exactring.cluster.control.findings import Finding
 from exactring.cluster.control.heartbeats import Heartbeats
+from exactring.cluster.control.quarantine_policy import QuarantinePolicy
 from exactring.cluster.protocol import (
     Heartbeat,
     Hello,
     MachineRequest,
     MachineState,
-    SpeedRequirement,
     TimeUsage,
 )
-from exactring.cluster.record import MachineId
+from exactring.cluster.record import Blame, MachineId
 from exactring.ledger.entry import LedgerEntry
 
-# Durations, as multiples of the failure timeout.
-STALL_LIMIT = 3
-FIRST_QUARANTINE = 2
-MAX_QUARANTINE = 64
-REQUIREMENT_LIFETIME = 720  # after its eviction, a machine gets one try without a speed check
-
+STALL_LIMIT = 3  # failure timeouts
 MAX_KEPT_USAGE_COUNT = 8
 
 
@@ -80,14 +76,6 @@ class Machine:
         return max(self.workers.values(), key=lambda worker: worker.heard_at_s)
 
 
-@dataclass
-class Quarantine:
-    reason: str
-    duration_s: float
-    until_s: float
-    is_optional: bool  # the machine can work, so the quarantine ends when the job needs it
-
-
 def count_computing_workers(machine: Machine) -> int:
     return sum(worker.hello.computes for worker in machine.workers.values())
 
@@ -116,8 +104,7 @@ class Roster:
         self.machines: dict[str, Machine] = {}  # by name
         self.changed_at_s = context.now_s  # of the last join or closed connection
         self.largest_ring_size = 0
-        self._quarantines: dict[MachineId, Quarantine] = {}
-        self._requirements: dict[MachineId, tuple[SpeedRequirement, float]] = {}  # with its end
+        self.policy = QuarantinePolicy(context)
         self.heartbeats = Heartbeats(context)
         self._machines_by_disk_id: dict[str, Machine] = {}
         self._usable: list[Machine] | None = None  # None if it must be computed again
@@ -212,8 +199,8 @@ class Roster:
         if self._usable is None or not is_valid:
             machines = (self.machines[name] for name in sorted(self.machines))
             self._usable, self._usable_epoch = list(filter(self.is_usable, machines)), context.epoch
-            ends_s = (item.until_s for item in self._quarantines.values())
-            self._usable_until_s = min((s for s in ends_s if s > context.now_s), default=math.inf)
+            ends_s = (item.until_s for _, item in self.policy.list_quarantines())
+            self._usable_until_s = min(ends_s, default=math.inf)
         return self._usable
 
     def count_spare_capacity(self) -> SpareCapacity:
@@ -222,104 +209,65 @@ class Roster:
             len(usable) - 2, sum(map(count_computing_workers, usable)) - min_workers
         )
 
-    def can_spare(self, machine: Machine) -> bool:
-        return self.count_spare_capacity().take_machine(machine)
+    def report_finding(self, finding: Finding, spare: SpareCapacity | None = None) -> bool:
+        """Pass finding to the policy, and return whether its machine is now quarantined.
 
-    def quarantine(self, machine: Machine, reason: str) -> None:
-        self.quarantine_by_id(machine.id, reason, is_optional=False)
-
-    def quarantine_by_id(
-        self,
-        machine_id: MachineId,
-        reason: str,
-        is_optional: bool,
-        requirement: SpeedRequirement | None = None,
-        min_duration_s: float = 0.0,
-    ) -> None:
-        """Leave a machine out, for twice as long as last time unless that was long ago.
-
-        is_optional is as in Quarantine. Its later probations check requirement.
+        A caller with many findings passes one spare for all, which saves counting it for each.
         """
-        context, last = self._context, self._quarantines.get(machine_id)
-        if last and context.now_s < last.until_s:
-            last.is_optional &= is_optional
-            return
-        longest_s = MAX_QUARANTINE * context.timeout_s
-        duration_s = FIRST_QUARANTINE * context.timeout_s
-        if last and context.now_s < last.until_s + longest_s:
-            duration_s = min(2 * last.duration_s, longest_s)
-        duration_s = max(duration_s, min(min_duration_s, longest_s))
-        until_s = context.now_s + duration_s
-        self._quarantines[machine_id] = Quarantine(reason, duration_s, until_s, is_optional)
-        if requirement:
-            lifetime_s = REQUIREMENT_LIFETIME * context.timeout_s
-            self._requirements[machine_id] = requirement, context.now_s + lifetime_s
-        if machine := self.machines.get(machine_id.name):
-            machine.is_stale = True
-        self._usable = None
-        context.log("quarantined", machine=machine_id.name, reason=reason, duration_s=duration_s)
+        machine = self.machines.get(finding.machine.name)
 
-    def exclude_machine(self, machine_id: MachineId, reason: str) -> None:
-        """Quarantine a machine without an end."""
-        self._quarantines[machine_id] = Quarantine(reason, math.inf, math.inf, is_optional=False)
-        self._usable = None
-        self._context.log("machine_excluded", machine=machine_id.name, reason=reason)
+        def take_spare() -> bool:
+            capacity = spare or self.count_spare_capacity()
+            if machine and self.is_usable(machine):
+                return capacity.take_machine(machine)
+            return min(capacity.machine_count, capacity.worker_count) >= 0
 
-    def prolong_quarantine(self, machine: Machine, reason: str) -> None:
-        """Quarantine machine until one failure timeout after the last such call, at least."""
-        self.quarantine(machine, reason)
-        quarantine = self._quarantines[machine.id]
-        quarantine.until_s = max(quarantine.until_s, self._context.now_s + self._context.timeout_s)
+        if self.policy.judge_finding(finding, len(self.machines), take_spare):
+            self._usable = None
+            if machine:
+                machine.is_stale = True
+        return self.policy.find_quarantine(finding.machine) is not None
+
+    def restore_blames(self, blames: Sequence[Blame]) -> None:
+        self.policy.restore_blames(blames)
+        self._usable = None
 
     def lift_optional_quarantines(self) -> None:
-        now_s = self._context.now_s
-        for machine_id, quarantine in self._quarantines.items():
-            if quarantine.is_optional and quarantine.until_s > now_s:
-                quarantine.until_s, self._usable = now_s, None
-                self._context.log("quarantine_lifted", machine=machine_id.name)
+        if self.policy.lift_optional_quarantines():
+            self._usable = None
 
     def list_quarantined(self) -> list[str]:
-        now_s = self._context.now_s
-        return sorted(key.name for key, item in self._quarantines.items() if now_s < item.until_s)
-
-    def find_requirement(self, machine_id: MachineId) -> SpeedRequirement | None:
-        requirement, until_s = self._requirements.get(machine_id, (None, 0.0))
-        return requirement if self._context.now_s < until_s else None
-
-    def clear_requirements(self, workers: list[Worker]) -> None:
-        """The machines of workers are members again."""
-        for worker in workers if self._requirements else ():
-            self._requirements.pop(worker.hello.machine, None)
+        return sorted(machine_id.name for machine_id, _ in self.policy.list_quarantines())
 
     def list_slow_machines(self) -> list[str]:
-        """Return the connected machines that were evicted as slow, and are not members again."""
-        return [
-            machine_id.name
-            for machine_id in self._requirements
-            if machine_id.name in self.machines and self.find_requirement(machine_id)
-        ]
+        """Return the connected machines that are quarantined for being slow."""
+        slow = (key.name for key, item in self.policy.list_quarantines() if item.kind == "slow")
+        return [name for name in slow if name in self.machines]
 
     def find_quarantine(self, machine: Machine) -> str | None:
-        quarantine = self._quarantines.get(machine.id) if self._quarantines else None
-        return (
-            quarantine.reason if quarantine and self._context.now_s < quarantine.until_s else None
-        )
+        """Return the reason for machine's quarantine, if it has one."""
+        quarantine = self.policy.find_quarantine(machine.id)
+        return quarantine.reason if quarantine else None
 
-    def check_heartbeats(self, unobserved_s: float) -> None:
-        """Send and check heartbeats. For unobserved_s, the leader itself did not run."""
+    def check_heartbeats(self, unobserved_s: float) -> list[Worker]:
+        """Send heartbeats, and return the workers that have been silent for too long.
+
+        For unobserved_s, the leader itself did not run.
+        """
         context = self._context
         self.heartbeats.send_due(self.workers)
         for worker in self.workers.values() if unobserved_s else ():
             worker.heard_at_s = min(worker.heard_at_s + unobserved_s, context.now_s)
         heard_at_s = [worker.heard_at_s for worker in self.workers.values()]
         oldest_s = context.now_s - self.heartbeats.choose_timeout_s(heard_at_s, len(self.machines))
-        stall_limit_s = STALL_LIMIT * context.timeout_s
-        for worker in list(self.workers.values()):
+        stall_limit_s, silent_workers = STALL_LIMIT * context.timeout_s, []
+        for worker in self.workers.values():
             if worker.heard_at_s < oldest_s:
-                self.disconnect(worker)
-            elif worker.heartbeat.stalled_s > stall_limit_s:
+                silent_workers.append(worker)
+            elif worker.heartbeat.disk_stall_s > stall_limit_s:
                 reason = "a disk operation makes no progress"
-                self.prolong_quarantine(self.get_machine(worker), reason)
+                self.report_finding(Finding(worker.hello.machine, "hung", reason))
+        return silent_workers
 
     def _find_admission_problem(self, hello: Hello) -> str | None:
         if hello.protocol_version != protocol.PROTOCOL_VERSION:

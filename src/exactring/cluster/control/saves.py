@@ -82,14 +82,6 @@ class SaveCollector:
         """Return the recent saves whose slowest holders are still writing."""
         return [step for step, ranks in self._unwritten_ranks.items() if ranks]
 
-    def is_waiting_for(self, machine_name: str) -> bool:
-        """Return whether the current save has all its hashes, and lacks that machine's write."""
-        save = self._save
-        return save.manifest is not None and any(
-            worker.hello.machine.name == machine_name and rank not in save.durable_ranks
-            for rank, worker in enumerate(self._workers)
-        )
-
     def receive_save(self, rank: int, saved: Saved) -> None:
         worker, chunks, save = self._workers[rank], self._held_chunks[rank], self._save
         if len(saved.state_hashes) != HASH_SIZE * len(chunks):

@@ -3,6 +3,7 @@
 from collections import Counter
 
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.findings import Finding
 from exactring.cluster.control.generation import Generation, compute_link_timeout_s
 from exactring.cluster.control.roster import STALL_LIMIT, Roster, Worker
 from exactring.cluster.protocol import Heartbeat
@@ -10,7 +11,6 @@ from exactring.cluster.protocol import Heartbeat
 # Durations, as multiples of the failure timeout.
 MIN_BUSY_LIMIT = 6  # for a thread that uses the processor and finishes nothing
 BUSY_STEP_COUNT = 10  # or this many steps, if that is longer
-STALL_MEMORY = 64  # a machine that is the suspect of two stalls within this time is quarantined
 _MAX_NAMED_MACHINES = 3
 _WAIT_REASONS = {
     "pages": "waiting for dataset pages on {}",
@@ -21,19 +21,17 @@ _WAIT_REASONS = {
 class StallDetector:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
-        self._suspected_at_s: dict[str, float] = {}
 
-    def quarantine_hung_machines(self) -> None:
-        """Quarantine a machine for as long as it cannot work. If most hang, none is to blame."""
-        roster = self._roster
+    def find_hung_machines(self) -> list[Finding]:
+        """Return a finding for each machine that cannot work. If most hang, none is to blame."""
         problems = {
-            roster.get_machine(worker): problem
-            for worker in roster.workers.values()
+            worker.hello.machine: problem
+            for worker in self._roster.workers.values()
             if (problem := self._find_problem(worker.heartbeat))
         }
-        if 2 * len(problems) <= len(roster.machines):
-            for machine, problem in problems.items():
-                roster.prolong_quarantine(machine, problem)
+        if 2 * len(problems) > len(self._roster.machines):
+            return []
+        return [Finding(machine_id, "hung", problem) for machine_id, problem in problems.items()]
 
     def measure_idle_s(self, workers: list[Worker]) -> float:
         """Return how long all of workers have neither progressed nor computed."""
@@ -55,24 +53,14 @@ class StallDetector:
                 return reason.format(listed + f" and {rest_count} more" * (rest_count > 0))
         return None
 
-    def detect_deadlock(self, generation: Generation) -> bool:
-        """Return whether all workers wait for each other; if so, blame who owes a frame."""
+    def is_deadlocked(self, generation: Generation) -> bool:
+        """Return whether all workers of generation wait for each other."""
         context, workers = self._context, generation.workers
         limit_s = STALL_LIMIT * compute_link_timeout_s(context, generation.members)
         activities = {worker.heartbeat.activity for worker in workers}
         if "peers" not in activities or not activities <= {"peers", "idle"}:
             return False
-        if min(self.measure_idle_s(workers), context.now_s - generation.started_at_s) <= limit_s:
-            return False
-        if suspect := _find_late_sender(workers):
-            machine, oldest_s = self._roster.get_machine(suspect), -STALL_MEMORY * context.timeout_s
-            name = machine.id.name
-            context.log("stalled", machine=name)
-            is_repeated = self._suspected_at_s.get(name, -1e9) > context.now_s + oldest_s
-            if is_repeated and self._roster.can_spare(machine):
-                self._roster.quarantine(machine, "it did not send a frame that the others wait for")
-            self._suspected_at_s[name] = context.now_s
-        return True
+        return min(self.measure_idle_s(workers), context.now_s - generation.started_at_s) > limit_s
 
     def _find_problem(self, heartbeat: Heartbeat) -> str | None:
         timeout_s = self._context.timeout_s
@@ -87,14 +75,19 @@ class StallDetector:
         return None
 
 
-def _find_late_sender(workers: list[Worker]) -> Worker | None:
-    """Return the worker that owes an early frame and lacks only later ones, so has no excuse."""
-    owed: Counter[tuple[int, int, int]] = Counter()
+def find_late_senders(workers: list[Worker]) -> list[Finding]:
+    """Blame the worker that has not sent the earliest frame whose inputs have arrived, if any."""
+    missing_counts: Counter[tuple[int, int, int]] = Counter()
     for worker in workers:
         for collective, phase, rank in worker.heartbeat.missing_frames:
             if rank < len(workers):
                 own_frames = workers[rank].heartbeat.missing_frames
                 if not own_frames or own_frames[0][:2] > (collective, phase):
-                    owed[collective, phase, rank] += 1
-    earliest = min(owed, key=lambda frame: (frame[:2], -owed[frame]), default=None)
-    return None if earliest is None else workers[earliest[2]]
+                    missing_counts[collective, phase, rank] += 1
+    earliest = min(
+        missing_counts, key=lambda frame: (frame[:2], -missing_counts[frame]), default=None
+    )
+    if earliest is None:
+        return []
+    reason = "it did not send a frame that the others wait for"
+    return [Finding(workers[earliest[2]].hello.machine, "late_sender", reason)]

@@ -1,4 +1,4 @@
-"""Finding a machine whose processor, link or disk is so slow that the job is faster without it.
+"""Finding a machine whose processor or link is so slow that the job is faster without it.
 
 Machines have different shares of the work, so time alone is no evidence. A suspect must lose much
 of its time, and also be several times worse than the median per unit of work. If all machines are
@@ -10,9 +10,9 @@ from statistics import median
 from typing import NamedTuple
 
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.findings import Finding
 from exactring.cluster.control.generation import Generation
-from exactring.cluster.control.roster import STALL_LIMIT, Roster, Worker
-from exactring.cluster.protocol import SpeedRequirement
+from exactring.cluster.control.roster import Roster, Worker
 
 HEARTBEATS_PER_WINDOW = 3
 MIN_WINDOW_COUNT = 3  # in a row. One pause that is too short for a disconnection touches two.
@@ -20,13 +20,8 @@ MIN_STEP_COUNT = 2  # that those windows span, so that one phase of a long step 
 MIN_OUTLIER_RATIO = 4
 MIN_SPEEDUP = 1.25
 MIN_MACHINES_PER_EVICTION = 8  # at most one machine in so many is out for being slow, or one
-# A disk that no save waits for is evicted only if its machine has at most this share of the
-# threads. It still holds up archives and stops.
-MAX_SLOW_DISK_SHARE = 0.1
-# An eviction costs a generation, so the next one waits for the longer of these two times.
-MIN_EVICTION_INTERVAL = 12  # failure timeouts
-START_UP_COUNT = 20  # times from the start of the generation to its first step
-MIN_ABSENCE_PER_MACHINE = 1 / 16  # failure timeouts; longer than any first quarantine from 33 on
+# Healthy virtual machines differ by 2x, and the slices absorb that (journal/quarantine-policy.md).
+MAX_HEALTHY_SUSPENDED_SHARE = 0.5
 _EPSILON = 1e-9
 
 
@@ -51,17 +46,11 @@ class Suspect(NamedTuple):
     name: str
     lost_share: float  # of the job's time, that this machine costs
     reason: str
-    requirement: SpeedRequirement
 
 
 class StragglerDetector:
-    def __init__(
-        self, context: Context, roster: Roster, generation: Generation, evicted_at_s: float
-    ) -> None:
-        """evicted_at_s is the time of the last eviction in an earlier generation."""
+    def __init__(self, context: Context, roster: Roster, generation: Generation) -> None:
         self._context, self._roster, self._generation = context, roster, generation
-        self.evicted_at_s = evicted_at_s
-        self._start_up_s: float | None = None
         self._window_started_at_s = context.now_s
         self._window_counts: Counter[str] = Counter()  # in a row, by suspect
         self._thread_counts: Counter[str] = Counter()
@@ -70,60 +59,52 @@ class StragglerDetector:
         self._thread_count = self._thread_counts.total()
         self.slow_machines: set[str] = set()
 
-    def evict_stragglers(self, has_transfers: bool) -> None:
+    def find_stragglers(self, has_transfers: bool) -> list[Finding]:
         """Judge a finished window. has_transfers: other traffic may be filling some links."""
         context, generation = self._context, self._generation
         window_s = HEARTBEATS_PER_WINDOW * self._roster.heartbeats.interval_s
         if context.now_s < self._window_started_at_s + window_s:
-            return
+            return []
         self._window_started_at_s = context.now_s
         usages = {w: usage for w in generation.workers if (usage := self._take_usage(w))}
         suspects = self._find_suspects(usages, has_transfers) if generation.is_training else []
         self._window_counts = Counter({s.name: self._window_counts[s.name] + 1 for s in suspects})
-        if generation.is_training and self._start_up_s is None:
-            self._start_up_s = max(0.0, context.now_s - window_s - generation.started_at_s)
         step_s = generation.workers[0].heartbeat.step_s
         min_count = max(MIN_WINDOW_COUNT, MIN_STEP_COUNT * step_s / window_s)
         persistent = [s for s in suspects if self._window_counts[s.name] >= min_count]
-        self.slow_machines = {suspect.name for suspect in persistent}
-        interval_s = max(
-            MIN_EVICTION_INTERVAL * context.timeout_s, START_UP_COUNT * (self._start_up_s or 0.0)
-        )
-        evicted = []
-        if persistent and context.now_s >= self.evicted_at_s + interval_s:
-            evicted = self._choose_evictions(persistent, usages)
-        for suspect in _find_slow_disks(generation.workers, STALL_LIMIT * context.timeout_s):
-            self.slow_machines.add(suspect.name)
-            is_small = self._get_thread_share(suspect.name) <= MAX_SLOW_DISK_SHARE
-            if is_small or generation.saves.is_waiting_for(suspect.name):
-                evicted.append(suspect)
-        if evicted:
-            self._evict_machines(evicted)
+        known_names, self.slow_machines = self.slow_machines, {s.name for s in persistent}
+        if not persistent:
+            return []
+        evicted, gained_share = self._choose_evictions(persistent, usages)
+        is_known = known_names.issuperset(suspect.name for suspect in evicted)
+        weight = gained_share * window_s * (1 if is_known else min_count) / context.timeout_s
+        machines = self._roster.machines
+        return [Finding(machines[s.name].id, "slow", s.reason, weight) for s in evicted]
 
     def _choose_evictions(
         self, suspects: list[Suspect], usages: dict[Worker, Usage]
-    ) -> list[Suspect]:
-        """Return the suspects without which the job is fastest: the next slowest sets its pace."""
+    ) -> tuple[list[Suspect], float]:
+        """Return the suspects without which the job is fastest, and the share of its time gained.
+
+        The next slowest machine sets the pace of the job without them.
+        """
         suspects = sorted(suspects, key=lambda suspect: -suspect.lost_share)
         names = {suspect.name for suspect in suspects}
         others = [u.suspended for w, u in usages.items() if w.hello.machine.name not in names]
         floor = max(others) - median(others) if others else 1.0
         next_shares = [*(suspect.lost_share for suspect in suspects[1:]), floor]
-        best_count, best_speed = 0, MIN_SPEEDUP * (1 - suspects[0].lost_share)
-        thread_share = 1.0
+        current_speed = 1 - suspects[0].lost_share
+        best_count, best_speed, thread_share = 0, MIN_SPEEDUP * current_speed, 1.0
         for index, suspect in enumerate(suspects[: self._count_allowed_evictions()]):
-            thread_share -= self._get_thread_share(suspect.name)
+            thread_share -= self._thread_counts[suspect.name] / self._thread_count
             if (speed := thread_share * (1 - max(floor, next_shares[index]))) > best_speed:
                 best_count, best_speed = index + 1, speed
-        return suspects[:best_count]
+        return suspects[:best_count], 1 - current_speed / (best_speed + _EPSILON)
 
     def _count_allowed_evictions(self) -> int:
         roster = self._roster
         limit = max(1, len(roster.machines) // MIN_MACHINES_PER_EVICTION)
         return max(0, limit - len(roster.list_slow_machines()))
-
-    def _get_thread_share(self, name: str) -> float:
-        return self._thread_counts[name] / self._thread_count
 
     def _take_usage(self, worker: Worker) -> Usage | None:
         samples, workers = list(worker.time_usages), self._generation.workers
@@ -160,28 +141,26 @@ class StragglerDetector:
             return []
         suspects = _find_slow_processors(usages, computing)
         # A process that does not run also delays its frames, in both directions.
-        running = _exclude_machines(usages, {suspect.name for suspect in suspects})
+        usual_suspended = median(usage.suspended for usage in computing)
+        max_suspended = max(1 - 1 / MIN_SPEEDUP, MIN_OUTLIER_RATIO * usual_suspended)
+        suspended = {w.hello.machine.name for w, u in usages.items() if u.suspended > max_suspended}
+        running = _exclude_machines(usages, suspended.union(suspect.name for suspect in suspects))
         if not has_transfers and (suspect := _find_slow_link(running)):
             suspects.append(suspect)
         # No machine costs more time than the others spend waiting.
         waiting = median(usage.waiting for usage in computing)
         return [s._replace(lost_share=min(s.lost_share, waiting, 1.0)) for s in suspects]
 
-    def _evict_machines(self, suspects: list[Suspect]) -> None:
-        roster, spare = self._roster, self._roster.count_spare_capacity()
-        # A return costs a generation too. Among hundreds of machines, one of them is not worth it.
-        min_duration_s = MIN_ABSENCE_PER_MACHINE * len(roster.machines) * self._context.timeout_s
-        for suspect in suspects[: self._count_allowed_evictions()]:
-            machine = roster.machines[suspect.name]
-            if roster.is_usable(machine) and spare.take_machine(machine):
-                roster.quarantine_by_id(
-                    machine.id,
-                    suspect.reason,
-                    is_optional=True,
-                    requirement=suspect.requirement,
-                    min_duration_s=min_duration_s,
-                )
-                self.evicted_at_s = self._context.now_s
+
+def find_suspended_evictees(roster: Roster) -> list[Finding]:
+    """Return a finding for each evicted machine whose heartbeats still show it suspended."""
+    findings = []
+    for machine in map(roster.machines.__getitem__, roster.list_slow_machines()):
+        samples = machine.choose_worker().time_usages
+        duration_s = sum(sample.duration_s for sample in samples)
+        if sum(sample.suspended_s for sample in samples) > MAX_HEALTHY_SUSPENDED_SHARE * duration_s:
+            findings.append(Finding(machine.id, "slow", "it is suspended most of the time"))
+    return findings
 
 
 def _find_slow_processors(usages: dict[Worker, Usage], computing: list[Usage]) -> list[Suspect]:
@@ -191,7 +170,7 @@ def _find_slow_processors(usages: dict[Worker, Usage], computing: list[Usage]) -
     suspects: dict[str, Suspect] = {}
     for worker, usage in usages.items():
         lost_share, running_share = 0.0, 1.0
-        if usage.suspended > MIN_OUTLIER_RATIO * usual_suspended:
+        if usage.suspended > max(MIN_OUTLIER_RATIO * usual_suspended, MAX_HEALTHY_SUSPENDED_SHARE):
             lost_share, running_share = usage.suspended - usual_suspended, 1 - usage.suspended
         is_blocked = worker.heartbeat.blocked_s > 0  # stalls.py decides, and names that cause
         if usage.efficiency * MIN_OUTLIER_RATIO < usual_efficiency and not is_blocked:
@@ -199,12 +178,8 @@ def _find_slow_processors(usages: dict[Worker, Usage], computing: list[Usage]) -
             running_share = usage.efficiency
         name = worker.hello.machine.name
         if lost_share > 1 - 1 / MIN_SPEEDUP and name not in suspects:
-            running_share = max(running_share, 0.01)
-            minimum = min(0.75 * usual_efficiency, 2.5 * running_share)
-            reason = f"it runs only {running_share:.0%} of the time"
-            suspects[name] = Suspect(
-                name, lost_share, reason, SpeedRequirement("processor", minimum)
-            )
+            reason = f"it runs only {max(running_share, 0.01):.0%} of the time"
+            suspects[name] = Suspect(name, lost_share, reason)
     return list(suspects.values())
 
 
@@ -245,21 +220,4 @@ def _find_slow_link(usages: dict[Worker, Usage]) -> Suspect | None:
         return None
     rate = sum(usage.received_bytes for usage in incoming[name]) / lost_share
     reason = f"its links delay the job {lost_share:.0%} of the time, at {rate / 1e6:.1f} MB/s"
-    return Suspect(name, lost_share - usual_transit, reason, SpeedRequirement("link", 2 * rate))
-
-
-def _find_slow_disks(workers: list[Worker], min_duration_s: float) -> list[Suspect]:
-    """Find the machines that have been writing one save for min_duration_s, at a low rate."""
-    writes = [(w, write) for w in workers if (write := w.heartbeat.write) and write.duration_s]
-    rates = [write.byte_count / write.duration_s for _, write in writes if write.byte_count]
-    usual_rate, suspects = median(rates or [0.0]), {}
-    for worker, write in writes:
-        name, rate = worker.hello.machine.name, write.byte_count / write.duration_s
-        is_late = write.duration_s > min_duration_s and not write.is_finished
-        if is_late and rate * MIN_OUTLIER_RATIO < usual_rate:
-            reason = (
-                f"its disk writes {rate / 1e6:.1f} MB/s, and others {usual_rate / 1e6:.1f} MB/s"
-            )
-            requirement = SpeedRequirement("disk", min(usual_rate / 2, 3 * rate))
-            suspects[name] = Suspect(name, 0.0, reason, requirement)
-    return list(suspects.values())
+    return Suspect(name, lost_share - usual_transit, reason)

@@ -90,6 +90,7 @@ class Candidate:
             mirror=mirror,
             is_exclusive=self._settings.store_url is None,
             process_started_at_unix_s=self._started_at_unix_s,
+            started_at_unix_s=time.time(),
         )
         self._event_log.append("term_started", {"url": self._storage.store.leader_url})
         leader = Leader(self._settings.run, term, time.monotonic())

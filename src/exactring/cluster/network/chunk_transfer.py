@@ -52,18 +52,8 @@ class PageRequest(msgspec.Struct, frozen=True, tag=True):
     page_numbers: list[Natural]
 
 
-class EchoRequest(msgspec.Struct, frozen=True, tag=True):
-    """Each frame that follows is sent back, so that the requester can time its link."""
-
-
 PeerRequest = (
-    MemoryRequest
-    | DeltaRequest
-    | DiskRequest
-    | PlanRequest
-    | HistoryRequest
-    | PageRequest
-    | EchoRequest
+    MemoryRequest | DeltaRequest | DiskRequest | PlanRequest | HistoryRequest | PageRequest
 )
 
 

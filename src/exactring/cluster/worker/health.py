@@ -73,7 +73,7 @@ class HealthMeter:
             self._unblocked_at_s = now_s
         frames = ring.list_missing_frames() if ring and self._progressed_at_s < now_s else []
         return Heartbeat(
-            stalled_s=watchdog.measure_stall_s(),
+            disk_stall_s=watchdog.measure_stall_s(),
             activity=activity,
             no_progress_s=now_s - self._progressed_at_s,
             blocked_s=now_s - self._unblocked_at_s,
@@ -81,7 +81,6 @@ class HealthMeter:
             missing_frames=tuple(frames[:_MAX_REPORTED_FRAMES]),
             lacks_descriptors=_lacks_descriptors(),
             usage=self._measure_usage(ring, duration_s),
-            write=generation.saver.describe_write() if generation else None,
         )
 
     def _get_activity(self, ring: Ring | None) -> Activity:

@@ -29,12 +29,12 @@ class WorkerPreparation:
 
     def pass_probation(self, get_engine: Callable[[Plan, Layout], Engine]) -> bool:
         """Run a joiner's checks on the training thread. Report a failure, and return False."""
-        probation, addresses = self._request.probation, self._request.probed_addresses
+        probation = self._request.probation
         assert probation is not None
         if self.prefetch.cancellation.is_cancelled:
             return False
         try:
-            run_probation(self._resources, probation, addresses, self._retained_state, get_engine)
+            run_probation(self._resources, probation, self._retained_state, get_engine)
         except ProbationError as error:
             self._retained_state.drop_state()
             self._report_problem(str(error))

@@ -14,7 +14,6 @@ from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.retained_state import RetainedTrainingState
-from exactring.cluster.worker.speed_checks import check_speed
 from exactring.errors import ExactringError
 from exactring.files import write_durably
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
@@ -35,7 +34,6 @@ class ProbationError(Exception):
 def run_probation(
     resources: Resources,
     probation: Probation,
-    member_addresses: list[tuple[str, int]],
     retained_state: RetainedTrainingState,
     get_engine: Callable[[Plan, Layout], Engine],
 ) -> None:
@@ -44,9 +42,6 @@ def run_probation(
     with _name_check("known-answer test"):
         failpoints.hit("probation.start")
         run_known_answer_test()
-    if requirement := probation.requirement:
-        with _name_check(f"{requirement.resource} speed"):
-            check_speed(resources, requirement, member_addresses)
     with _name_check("file descriptors"):
         _check_descriptors(probation.member_count)
     with _name_check("memory"):

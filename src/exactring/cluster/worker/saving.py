@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from exactring import failpoints
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import hash_chunk_state
-from exactring.cluster.protocol import ChunkWrite, DiskFailed, Published, Saved
+from exactring.cluster.protocol import DiskFailed, Published, Saved
 from exactring.cluster.worker.cancellation import Cancellation, CancelledError
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.job.arrays import Int64Array
@@ -73,7 +73,6 @@ class Saver:
         self.published_step = 0
         self.report: Saved | None = None  # of the last save, without its hashes
         self._lock = threading.Lock()
-        self._write: tuple[int, float, float | None] | None = None  # bytes, start and end time
         cancellation.add_callback(self._is_published.set)
 
     def continue_schedule(self, previous: "Saver") -> None:
@@ -93,13 +92,6 @@ class Saver:
         if elapsed_s >= (MAX_INTERVAL_S if fixed_s is None else fixed_s):
             vote |= Vote.OVERDUE
         return vote
-
-    def describe_write(self) -> ChunkWrite | None:
-        if self._write is None:
-            return None
-        byte_count, started_at_s, ended_at_s = self._write
-        duration_s = (ended_at_s or time.monotonic()) - started_at_s
-        return ChunkWrite(byte_count, duration_s, is_finished=ended_at_s is not None)
 
     def receive_publication(self, message: Published) -> None:
         def delete_checkpoints() -> None:
@@ -205,24 +197,14 @@ class Saver:
         self, snapshot: _Snapshot, keys: list[tuple[int, bytes]], operation: object
     ) -> None:
         store, step = self._resources.history.checkpoints, snapshot.report.step
-        started_at_s, written_byte_count = time.monotonic(), 0
-        self._write = 0, started_at_s, None
 
         def list_missing_chunks() -> Iterator[ChunkState]:
-            nonlocal written_byte_count
-            visited_byte_count = 0
             # After a restart the step is usually on this disk already. Reading it proves that.
             for key, stored in zip(keys, store.read_chunks(step, keys), strict=True):
                 self._cancellation.raise_if_cancelled()
                 self._resources.watchdog.record_progress(operation)
                 state = snapshot.states.pop(key[0])
-                visited_byte_count += state.nbytes
-                self._write = visited_byte_count, started_at_s, None
                 if stored is None:
-                    written_byte_count += state.nbytes
                     yield ChunkState(*key, state)
 
-        try:
-            store.write_chunks(step, list_missing_chunks())
-        finally:
-            self._write = written_byte_count, started_at_s, time.monotonic()
+        store.write_chunks(step, list_missing_chunks())

@@ -4,7 +4,6 @@ from exactring import failpoints
 from exactring.cluster import protocol
 from exactring.cluster.network.chunk_transfer import (
     DeltaRequest,
-    EchoRequest,
     HistoryRequest,
     MemoryRequest,
     PageRequest,
@@ -21,7 +20,6 @@ from exactring.cluster.worker.prefetch import serve_deltas
 from exactring.cluster.worker.preparation import WorkerPreparation
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.retained_state import RetainedTrainingState
-from exactring.cluster.worker.speed_checks import serve_echoes
 from exactring.cluster.worker.threads import SerialThread
 from exactring.job.layout import Layout
 from exactring.transport.connection import Connection
@@ -124,8 +122,6 @@ class TrainingThread:
             chunks, timeout_s = request.chunk_indices, resources.failure_timeout_s
             arrays = self._retained_state.export_chunks(request.generation, chunks, timeout_s)
             send_chunks(connection, (None if array is None else array.data for array in arrays))
-        elif isinstance(request, EchoRequest):
-            serve_echoes(connection, resources.failure_timeout_s)
         elif isinstance(request, DeltaRequest):
             serve_deltas(connection, request, self._retained_state, resources.failure_timeout_s)
         else:

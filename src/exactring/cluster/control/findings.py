@@ -1,0 +1,16 @@
+"""What a detector reports about one machine. quarantine_policy.py decides what follows."""
+
+from typing import NamedTuple
+
+from exactring.cluster.record import FindingKind, MachineId
+
+
+class Finding(NamedTuple):
+    """Evidence against machine; pass it to Roster.report_finding."""
+
+    machine: MachineId
+    kind: FindingKind
+    reason: str  # completes "NAME is quarantined because ..."; readers see it, so it names no step
+    # The blame that it adds. For "flapping" and "slow", the job's lost time in failure timeouts.
+    weight: float = 1.0
+    credit: float = 0.0  # in the same unit; it is first subtracted from the earlier blame
