@@ -72,10 +72,10 @@ def test_reader_sees_only_the_published_job_revision(store, tmp_path):
         exclusion = Exclusion(start=0, stop=sequence, from_step=9)
         jobs.append(replace(JOB, exclusions=(*jobs[-1].exclusions, exclusion)))
         assert commit_entries(store, sequence, LEDGER[:5], jobs=jobs)
-        assert reader.read_history().job == JOB
+        assert reader.read_history(until_step=0).job == JOB
         assert store.read_history(is_published=False).job == jobs[-1]
     store.mark_published((1, 3))
-    assert reader.read_history().job == jobs[-1]
+    assert reader.read_history(until_step=0).job == jobs[-1]
 
 
 @pytest.fixture

@@ -154,7 +154,7 @@ def read_replay_result(run_directory: Path) -> tuple[ReplayResult, str | None]:
 
 def _list_saved_checkpoints(run_directory: Path) -> list[CheckpointId]:
     try:
-        return DirectoryReader(run_directory).read_history().record.checkpoints
+        return DirectoryReader(run_directory).read_history(until_step=0).record.checkpoints
     except (InputError, UnavailableError):  # nothing is saved, or this coordinator never led
         return []
 

@@ -29,6 +29,10 @@ def run_status(
 def run_ledger(
     run: RunArgument,
     from_step: Annotated[int, Option(min=0, max=2**62, help="The first step to print.")] = 0,
+    until_step: Annotated[
+        int | None,
+        Option(min=0, max=2**62, help="The last step to print; by default the saved step."),
+    ] = None,
     credentials: CredentialsOption = None,
     _as_json: Annotated[bool, Option("--json", help="The output is always JSON Lines.")] = False,
 ) -> None:
@@ -37,12 +41,15 @@ def run_ledger(
     from exactring.ledger.entry import encode_entries
     from exactring.saved_state.bundle import Bundle, is_bundle
 
+    stop_step = None if until_step is None else until_step + 1
     if not is_url(run) and is_bundle(parse_path(run)):
-        content = encode_entries(
-            itertools.islice(Bundle(parse_path(run)).read_entries(), from_step, None)
-        )
-    else:
+        entries = Bundle(parse_path(run)).read_entries()
+        content = encode_entries(itertools.islice(entries, from_step, stop_step))
+    elif until_step is None:
         content = open_run(run, credentials).read_ledger(from_step)
+    else:
+        history = open_run(run, credentials).read_history(until_step)
+        content = encode_entries(history.entries[from_step:stop_step])
     sys.stdout.buffer.write(content)
     sys.stdout.buffer.flush()
 

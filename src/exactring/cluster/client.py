@@ -62,7 +62,8 @@ class CoordinatorClient:
         """Return the published entries as JSON Lines."""
         return self._request_with_retries("GET", f"/v1/ledger?from_step={from_step}")
 
-    def read_history(self) -> History:
+    def read_history(self, until_step: int | None = None) -> History:
+        """Return the history up to the head. until_step matters only to a DirectoryReader."""
         content = self._request_with_retries("GET", "/v1/history")
         try:
             return msgspec.msgpack.decode(content, type=History)

@@ -4,6 +4,7 @@ import os
 import time
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from exactring.cluster.client import (
     RETRY_INTERVAL_S,
@@ -11,7 +12,7 @@ from exactring.cluster.client import (
     UnavailableError,
     UnreachableError,
 )
-from exactring.cluster.control.quorum import count_required_readers
+from exactring.cluster.control.quorum import ROLLBACK_TOLERANT_MEMBER_COUNT, count_required_readers
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.preprocessing_files import (
     find_dataset_path,
@@ -22,7 +23,6 @@ from exactring.cluster.disk.preprocessing_files import (
 from exactring.cluster.disk.run_directory import (
     COORDINATOR_DIRECTORY,
     MACHINES_DIRECTORY,
-    STORE_FILE,
     list_machine_directories,
     read_cluster_info,
     read_event_log,
@@ -37,8 +37,17 @@ from exactring.object_store import parse_path
 UNKNOWN_HEAD_REASON = "no coordinator is running here, and the run may be ahead of this directory"
 
 
+class _StoredHistory(NamedTuple):
+    history: History
+    is_head: bool  # no reader can have seen a later step
+
+
 class DirectoryReader:
-    """Reads a run directory through its coordinator while one runs, and else from its files."""
+    """Reads a run directory through its coordinator while one runs, and else from its files.
+
+    Any one directory may have been restored from a backup, or left behind by its run. So files name
+    the head only if the job has ended, or if the directory has the voters, as that of `train` does.
+    """
 
     def __init__(self, directory: Path, credentials: Path | None = None) -> None:
         self.directory = directory
@@ -74,13 +83,14 @@ class DirectoryReader:
         return self.read_stored_status()
 
     def read_stored_status(self) -> Status:
-        history = self._read_stored_history(is_head_only=True)
-        if history is None:
+        stored = self._read_stored_history(is_head_only=True)
+        if stored is None:
             return Status(state="stopped", reason="no step has been published")
+        history = stored.history
         record, entry = history.record, history.entries[-1]
-        is_final = record.failure is not None or record.step == history.job.steps
-        if not is_final and not self._is_head_known(record):
+        if not stored.is_head:
             return Status(state="stopped", reason=UNKNOWN_HEAD_REASON, run_id=record.run_id)
+        is_final = _is_final(history)
         reason = None if is_final else "no coordinator is running"
         return Status(
             state="failed" if record.failure else "finished" if is_final else "stopped",
@@ -100,13 +110,17 @@ class DirectoryReader:
         if client := self.find_client():
             with suppress(UnreachableError):
                 return client.read_ledger(from_step)
-        return encode_entries(self._require_stored_history().entries[from_step:])
+        return encode_entries(self._require_stored_history(None).entries[from_step:])
 
-    def read_history(self) -> History:
+    def read_history(self, until_step: int | None = None) -> History:
+        """Return the history up to the head.
+
+        A caller that needs only the steps up to until_step may get an older history that has them.
+        """
         if client := self.find_client():
             with suppress(UnreachableError):
                 return client.read_history()
-        return self._require_stored_history()
+        return self._require_stored_history(until_step)
 
     def read_events(self) -> bytes:
         return read_event_log(self._coordinator_directory)
@@ -141,42 +155,66 @@ class DirectoryReader:
             time.sleep(RETRY_INTERVAL_S)
         return self.read_stored_status()
 
-    def _require_stored_history(self) -> History:
-        if history := self._read_stored_history():
-            return history
-        error_type = UnavailableError if is_directory_locked(self.directory) else InputError
-        raise error_type(f"{self.directory} has no published step")
+    def _require_stored_history(self, until_step: int | None) -> History:
+        stored = self._read_stored_history()
+        if stored is None:
+            error_type = UnavailableError if is_directory_locked(self.directory) else InputError
+            raise error_type(f"{self.directory} has no published step")
+        step = stored.history.record.step
+        if stored.is_head or (until_step is not None and until_step <= step):
+            return stored.history
+        raise UnavailableError(
+            f"{self.directory}: {UNKNOWN_HEAD_REASON}. Start the coordinator, or name a step up to "
+            f"{step} with --step (for `ledger`, --until-step)"
+        )
 
-    def _read_stored_history(self, is_head_only: bool = False) -> History | None:
+    def _read_stored_history(self, is_head_only: bool = False) -> _StoredHistory | None:
         stores = [HistoryStore(directory) for directory in self.list_store_directories()]
         copies = [(record, store) for store in stores if (record := store.read_published_record())]
         if len({record.run_id for record, _ in copies}) > 1:
             raise InputError(f"{self.directory} holds the data directories of different runs")
         for _, store in sorted(copies, key=lambda copy: copy[0].order, reverse=True):
             if history := store.read_history(is_published=True, is_head_only=is_head_only):
-                return None if history.record.lost_head else history
+                if self._is_local_cluster and not _is_final(history):
+                    return self._find_local_head(history, is_head_only)
+                return _StoredHistory(history, _is_final(history))
         return None
 
-    def _is_head_known(self, record: CommitRecord) -> bool:
-        """Return whether no later step than that of record can have been published from here."""
-        if not self._is_local_cluster:
-            return (self.directory / STORE_FILE).exists()  # no other coordinator shares the store
-        # The coordinator stores its copy before it publishes; the machines learn of it afterwards.
-        mirrored = HistoryStore(self._coordinator_directory).read_published_record()
-        if mirrored is not None and mirrored.step == record.step:
-            return True
-        steps = {
-            directory.name: history.record.step
-            for directory in list_machine_directories(self.directory)
-            if (
-                history := HistoryStore(directory).read_history(
-                    is_published=False, is_head_only=True
-                )
-            )
+    def _find_local_head(self, published: History, is_head_only: bool) -> _StoredHistory:
+        """Compare published, the newest history that is marked so, with the voters' records."""
+        paths = list_machine_directories(self.directory)
+        stores = {path.name: HistoryStore(path) for path in paths}
+        records = {
+            name: record
+            for name, store in stores.items()
+            if (record := store.read_stored_record()) and record.run_id == published.record.run_id
         }
-        voter_count = sum(member.name in steps for member in record.members)
+        # The machines learn of a publication after the readers, and the coordinator's copy may be
+        # old. A record that its voters have stored is saved, whether it was published or not.
+        newest = max(records.values(), key=lambda record: record.order, default=published.record)
+        if newest.step > published.record.step and _is_stored_by_members(newest, records):
+            for store in stores.values():
+                history = store.read_history(is_published=False, is_head_only=is_head_only)
+                if history and history.record == newest:
+                    return _StoredHistory(history, newest.lost_head is None)
+            return _StoredHistory(published, False)
+        record = published.record
+        mirrored = HistoryStore(self._coordinator_directory).read_published_record()
+        voter_count = sum(member.name in records for member in record.members)
         has_quorum = voter_count >= count_required_readers(len(record.members), False)
-        return has_quorum and max(steps.values(), default=0) <= record.step
+        is_newest = has_quorum and all(item.step <= record.step for item in records.values())
+        is_mirrored = mirrored is not None and mirrored.step == record.step
+        return _StoredHistory(published, (is_mirrored or is_newest) and record.lost_head is None)
+
+
+def _is_final(history: History) -> bool:
+    return history.record.failure is not None or history.record.step == history.job.steps
+
+
+def _is_stored_by_members(record: CommitRecord, records: dict[str, CommitRecord]) -> bool:
+    """records are by machine name. From five members on, one of them may have an old disk."""
+    missing_count = sum(records.get(member.name) != record for member in record.members)
+    return missing_count <= (len(record.members) >= ROLLBACK_TOLERANT_MEMBER_COUNT)
 
 
 RunReader = CoordinatorClient | DirectoryReader

@@ -48,7 +48,7 @@ def read_replay_evidence(
         return ReplayEvidence(from_step, from_step)
     has_chunks = (directory / MACHINES_DIRECTORY).is_dir()
     try:
-        history = DirectoryReader(directory).read_history()
+        history = DirectoryReader(directory).read_history(until_step=0)
         settings = RunSettings(job=job, replay_id=format_replay_id(chain_hash, from_step))
         if history.record.settings_hash != settings.hash_settings():
             raise MismatchError(f"its run is not a replay of this ledger from step {from_step}")

@@ -1,8 +1,8 @@
 """The one place that decides which machines the job leaves out (journal/quarantine-policy.md).
 
 Each finding adds to the machine's blame of that kind, and blame decays linearly. Above the kind's
-tolerance, the machine is quarantined until its blame has decayed, and for at least twice as long
-as last time.
+tolerance, the machine is quarantined until its blame has decayed, and after a repetition for
+at least twice as long as last time.
 """
 
 import math
@@ -15,6 +15,7 @@ from exactring.cluster.control.findings import Finding
 from exactring.cluster.record import Blame, FindingKind, MachineId
 
 MIN_QUARANTINE_IN_TIMEOUTS = 2
+REPEAT_WINDOW_IN_TIMEOUTS = 64  # after a quarantine, or its duration if that is longer
 MAX_STORED_BLAME_COUNT = 32  # bounds the commit record
 
 _Key = tuple[MachineId, FindingKind]
@@ -150,8 +151,10 @@ class QuarantinePolicy:
         context, rule = self._context, RULES[finding.kind]
         max_duration_s = rule.max_quarantine_in_timeouts * context.timeout_s
         last = self._quarantines.get(finding.machine)
-        if last and last.kind == finding.kind and context.now_s < last.until_s + max_duration_s:
-            duration_s = max(duration_s, 2 * last.duration_s)
+        if last and last.kind == finding.kind:
+            window_s = max(REPEAT_WINDOW_IN_TIMEOUTS * context.timeout_s, last.duration_s)
+            if context.now_s < last.until_s + window_s:
+                duration_s = max(duration_s, 2 * last.duration_s)
         duration_s = max(duration_s, MIN_QUARANTINE_IN_TIMEOUTS * context.timeout_s)
         duration_s = min(duration_s, max_duration_s)
         self._quarantines[finding.machine] = Quarantine(

@@ -135,6 +135,13 @@ class HistoryStore:
         except DamagedHistoryError:
             return None
 
+    def read_stored_record(self) -> CommitRecord | None:
+        """Return the newest record, published or not; None if absent or damaged."""
+        try:
+            return self._read_state().record
+        except DamagedHistoryError:
+            return None
+
     def read_history(self, *, is_published: bool, is_head_only: bool = False) -> History | None:
         """Return the newest published or the newest stored history; None if absent or damaged."""
         try:

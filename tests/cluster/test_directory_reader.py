@@ -1,0 +1,88 @@
+"""Promise 3 for the readers of directories: none answers with a step below a published one."""
+
+import itertools
+import shutil
+from contextlib import suppress
+
+import pytest
+
+from exactring.cluster.client import UnavailableError
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.run_directory import STORE_FILE
+from exactring.cluster.protocol import Promise
+from exactring.cluster.record import MachineId
+from exactring.cluster.run_reader import DirectoryReader
+from exactring.ledger.entry import decode_entries
+from tests.cluster.test_history_store import JOB, LEDGER, commit_entries
+from tests.support.commands import run_command
+
+OLD_STEP, NEW_STEP = 4, 8
+
+
+def write_history(directory, published_step, stored_step=None, member_count=3):
+    members = tuple(MachineId(f"machine-{i}", f"disk-{i}") for i in range(member_count))
+    shutil.rmtree(directory, ignore_errors=True)
+    store = HistoryStore(directory)
+    store.open_for_writing()
+    store.store_promise(Promise(1, "leader"))
+    assert commit_entries(store, published_step, LEDGER[: published_step + 1], members=members)
+    store.mark_published((1, published_step))
+    if stored_step is not None:
+        assert commit_entries(store, stored_step, LEDGER[: stored_step + 1], members=members)
+
+
+def read_steps(directory):
+    """Return the set of the steps that the directory's readers answer with."""
+    reader = DirectoryReader(directory)
+    steps = {reader.read_status().saved_step, reader.stop_job(1.0).saved_step}
+    with suppress(UnavailableError):
+        steps.add(decode_entries(reader.read_ledger())[-1].step)
+    with suppress(UnavailableError):
+        steps.add(reader.read_history().record.step)
+    return steps
+
+
+@pytest.mark.parametrize("has_store", [True, False], ids=["coordinator", "machine"])
+def test_single_directory_names_no_head_but_has_its_own_steps(tmp_path, has_store):
+    write_history(tmp_path, OLD_STEP)
+    if has_store:
+        (tmp_path / STORE_FILE).touch()
+    assert read_steps(tmp_path) == {None}
+    assert DirectoryReader(tmp_path).read_history(OLD_STEP).entries == LEDGER[: OLD_STEP + 1]
+    with pytest.raises(UnavailableError, match=f"a step up to {OLD_STEP}"):
+        DirectoryReader(tmp_path).read_history(OLD_STEP + 1)
+
+
+def test_ledger_command_prints_only_the_named_steps_of_a_single_directory(tmp_path):
+    write_history(tmp_path, OLD_STEP)
+    assert "--until-step" in run_command("ledger", tmp_path, exit_code=1).stderr
+    result = run_command("ledger", tmp_path, "--from-step", 1, "--until-step", 3)
+    assert decode_entries(result.stdout.encode()) == LEDGER[1:4]
+
+
+def test_single_directory_of_a_finished_job_names_its_last_step(tmp_path):
+    write_history(tmp_path, JOB.steps)
+    assert read_steps(tmp_path) == {JOB.steps}
+
+
+@pytest.mark.parametrize("member_count", [2, 3, 5])
+def test_train_directory_with_old_parts_does_not_go_back(tmp_path, member_count):
+    """NEW_STEP was published, and the cluster crashed before any machine learned of that."""
+    names = ["coordinator", *(f"machines/machine-{i}" for i in range(member_count))]
+    old_parts = [(), *itertools.combinations(names, 1)]
+    old_parts += [(names[0], names[1])] if member_count >= 5 else []
+    for old_names in old_parts:
+        for name in names:
+            steps = (NEW_STEP, None) if name == "coordinator" else (OLD_STEP, NEW_STEP)
+            steps = (OLD_STEP, None) if name in old_names else steps
+            write_history(tmp_path / name, *steps, member_count)
+        assert read_steps(tmp_path) == {NEW_STEP}, old_names
+
+
+def test_train_directory_hides_a_record_that_a_voter_lacks(tmp_path):
+    write_history(tmp_path / "coordinator", OLD_STEP)
+    for index, stored_step in enumerate((NEW_STEP, NEW_STEP, None)):
+        write_history(tmp_path / f"machines/machine-{index}", OLD_STEP, stored_step)
+    assert read_steps(tmp_path) == {OLD_STEP}
+    shutil.rmtree(tmp_path / "coordinator")  # the third machine's disk may now be the old part
+    assert read_steps(tmp_path) == {None}
