@@ -65,7 +65,7 @@ class Ring:
             self._apply_step()
         else:
             is_last = self._step + 1 == plan.last_step or any(w.is_halting for w in workers)
-            is_forced = is_last or (self._step + 1) % plan.archive_interval == 0
+            is_forced = is_last or plan.archives.includes_step(self._step + 1)
             is_busy = any(worker.is_saving for worker in workers)
             if not (is_forced and is_busy):
                 self._step += 1
@@ -80,7 +80,7 @@ class Ring:
     def _waits_for_publication(self):
         if self._plan.first_save == "blocking" and self._step == self._plan.step:
             return True
-        return self._step > 0 and self._step % self._plan.archive_interval == 0
+        return self._plan.archives.includes_step(self._step)
 
     def _synchronize(self):
         for worker in self._workers:

@@ -26,6 +26,14 @@ MinWorkersOption = Annotated[
 ReplicasOption = Annotated[
     str, Option("--replicas", metavar="N|all", help="Machines that hold each chunk; at least 2.")
 ]
+SpareCopiesOption = Annotated[
+    int | None,
+    Option(
+        "--spare-copies",
+        help="Further machines that store a recent checkpoint and the archives, from 6 machines "
+        "on; by default 1 to 3, and 0 for none.",
+    ),
+]
 FailureTimeoutOption = Annotated[
     float | None,
     Option(

@@ -7,11 +7,12 @@ import msgspec
 from msgspec import Meta, Struct
 
 from exactring.cluster.record import CommitRecord, Failure, Hash, MachineId, Natural, Retention
+from exactring.cluster.settings import ArchiveSchedule
 from exactring.collective.plan import Collective
 from exactring.job.spec import Job
 from exactring.ledger.entry import LedgerEntry
 
-PROTOCOL_VERSION = 3  # it covers the ring's frames too
+PROTOCOL_VERSION = 4  # it covers the ring's frames too
 WORKER_PATH = "/v1/worker"
 MAX_MESSAGE_BYTES = 128 << 20
 ENTRIES_PER_PAGE = 2000
@@ -80,6 +81,7 @@ class MachineState(Message, frozen=True, kw_only=True):
     published: CommitRecord | None = None  # the newest record known to be published
     manifest_hashes: tuple[str, ...] = ()  # those of the record's manifests that are on the disk
     listing: dict[int, bytes] | None = None  # chunk_listing rows by step; answers only a Probe
+    free_byte_count: Natural | None = None  # of the disk; None if unknown
 
 
 class HistoryReply(Message, frozen=True):
@@ -130,6 +132,7 @@ class Member(Struct, frozen=True, array_like=True):
     port: int
     thread_count: int
     computes: bool
+    zone: str | None = None
 
 
 class Fetch(Struct, frozen=True):
@@ -165,7 +168,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     last_step: int
     first_save: FirstSave
     slice_sizes: list[int]  # by rank, from each MemoryState
-    archive_interval: int
+    archives: ArchiveSchedule
     save_interval_s: float | None
     failure_timeout_s: float
     detours: tuple[Detour, ...] = ()
@@ -277,6 +280,7 @@ class RunningGeneration(Struct, frozen=True):
 class Hello(Message, frozen=True, kw_only=True):
     protocol_version: int = PROTOCOL_VERSION
     machine: MachineId
+    zone: str | None = None
     worker_index: Natural
     machine_worker_count: Positive
     host: str

@@ -88,6 +88,8 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     # The last two saves and the head's, in step order.
     recent_saves: Annotated[tuple[CheckpointId, ...], Meta(min_length=1)]
     archives: tuple[CheckpointId, ...] = ()
+    # At most two recent saves that also have copies on non-holders, in the order of their choice.
+    spare_saves: tuple[CheckpointId, ...] = ()
     lost_head: LostHead | None = None  # readers get no head until step has reached it
     stopped_at_unix_s: float | None = None  # set by `stop`; a coordinator started later resumes
     failure: Failure | None = None  # an overflow, which every rerun would repeat
@@ -104,7 +106,8 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     @property
     def checkpoints(self) -> list[CheckpointId]:
         """The retained checkpoints in step order."""
-        return sorted({*self.archives, *self.recent_saves}, key=lambda item: item.step)
+        items = {*self.archives, *self.spare_saves, *self.recent_saves}
+        return sorted(items, key=lambda item: item.step)
 
     @property
     def retention(self) -> Retention:

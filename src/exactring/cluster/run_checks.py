@@ -45,6 +45,7 @@ def check_run_settings(run: RunSettings) -> None:
         ("min_workers", options.min_workers, 1, MAX_COUNT),
         ("until_step", options.until_step, 0, MAX_COUNT),
         ("replicas", None if options.replicas == "all" else options.replicas, 2, MAX_COUNT),
+        ("spare_copies", options.spare_copies, 0, MAX_COUNT),
         ("save_interval", options.save_interval_s, 0.0, MAX_DURATION_S),
         ("archive_interval", options.archive_interval, 1, MAX_COUNT),
     ):

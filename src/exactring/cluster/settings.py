@@ -10,6 +10,7 @@ from exactring.ledger.entry import LedgerEntry
 
 DEFAULT_FAILURE_TIMEOUT_S = 5.0
 DEFAULT_RECOMPUTE_FRACTION = 0.01
+MIN_DEFAULT_ARCHIVE_INTERVAL = 1000
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -21,6 +22,8 @@ class RunOptions:
     # "all" is the textbook ring all-reduce. It is off because it sends about twice the bytes and
     # every worker holds all state; use it as a baseline (journal/sharded-state.md).
     replicas: int | Literal["all"] = 3
+    # Further disks for a recent checkpoint and the archives. None: 1 to 3, by the state's size.
+    spare_copies: int | None = None
     failure_timeout_s: float = DEFAULT_FAILURE_TIMEOUT_S  # every other timeout derives from it
     save_interval_s: float | None = None  # None: as often as is cheap, and at least every 30 s
     archive_interval: int | None = None  # None: a tenth of the job, and at least 1,000 steps
@@ -66,6 +69,28 @@ class RunSettings:
         return job_hash if self.replay_id is None else hash_json([job_hash, self.replay_id])
 
 
+@dataclass(frozen=True)
+class ArchiveSchedule:
+    """The steps whose checkpoints are never deleted."""
+
+    interval: int
+    extra_steps: tuple[int, ...] = ()
+
+    def includes_step(self, step: int) -> bool:
+        return step in self.extra_steps or (step > 0 and step % self.interval == 0)
+
+
+def build_archive_schedule(run: RunSettings) -> ArchiveSchedule:
+    """Archive every interval, the last step, and a first step that cannot be recomputed."""
+    job, steps = run.job, {run.job.steps}
+    if job.model.warm_start_hash is not None:
+        steps.add(0)
+    if run.origin and run.origin.step:
+        steps.add(run.origin.step)
+    default_interval = max(MIN_DEFAULT_ARCHIVE_INTERVAL, job.steps // 10)
+    return ArchiveSchedule(run.options.archive_interval or default_interval, tuple(sorted(steps)))
+
+
 @dataclass(frozen=True, kw_only=True)
 class CoordinatorSettings:
     run: RunSettings
@@ -82,6 +107,7 @@ class WorkerSettings:
     coordinator_urls: tuple[str, ...]
     data_directory: Path
     machine: str
+    zone: str | None = None  # machines of one zone may fail together
     worker_index: int = 0
     machine_worker_count: int = 1
     thread_count: int = 1

@@ -1,11 +1,12 @@
 """What all parts of a Leader share: settings, the current time and the pending actions."""
 
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from exactring.cluster.control.events import Action, Log, Send, Term
 from exactring.cluster.protocol import CoordinatorMessage, PlanContent
 from exactring.cluster.record import Failure
-from exactring.cluster.settings import RunSettings
+from exactring.cluster.settings import ArchiveSchedule, RunSettings, build_archive_schedule
 from exactring.job.layout import Layout
 
 
@@ -31,6 +32,10 @@ class Context:
     @property
     def now_unix_s(self) -> float:
         return self.term.started_at_unix_s + self.now_s - self.started_at_s
+
+    @cached_property
+    def archives(self) -> ArchiveSchedule:
+        return build_archive_schedule(self.run)
 
     def send(self, connection_id: int, message: CoordinatorMessage) -> None:
         self.actions.append(Send(connection_id, message))

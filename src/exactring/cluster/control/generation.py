@@ -19,7 +19,7 @@ from exactring.cluster.control.plan_tree import send_starts
 from exactring.cluster.control.publisher import Publisher
 from exactring.cluster.control.restore import FetchPlanner, RestorePoint, Source
 from exactring.cluster.control.roster import Worker
-from exactring.cluster.control.saves import SaveCollector, get_archive_interval
+from exactring.cluster.control.saves import SaveCollector
 from exactring.cluster.protocol import Member, Saved
 from exactring.collective.routes import NO_PEER
 from exactring.job.arrays import Int32Array
@@ -61,7 +61,6 @@ class Generation:
             publisher,
             ledger,
             number=number,
-            job=self.job,
             workers=workers,
             held_chunks=self.held_chunks,
         )
@@ -197,7 +196,7 @@ class Generation:
             last_step=last_step,
             first_save=first_save,
             slice_sizes=slice_sizes,
-            archive_interval=get_archive_interval(self._context, self.job),
+            archives=self._context.archives,
             save_interval_s=run.options.save_interval_s,
             failure_timeout_s=compute_link_timeout_s(self._context, self.members),
             detours=self.detours,
@@ -218,4 +217,6 @@ def compute_link_timeout_s(context: Context, members: list[Member]) -> float:
 
 def describe_members(workers: list[Worker]) -> list[Member]:
     hellos = (worker.hello for worker in workers)
-    return [Member(h.machine.name, h.host, h.port, h.thread_count, h.computes) for h in hellos]
+    return [
+        Member(h.machine.name, h.host, h.port, h.thread_count, h.computes, h.zone) for h in hellos
+    ]

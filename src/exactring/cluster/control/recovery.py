@@ -17,7 +17,7 @@ from exactring.cluster.control.publisher import Publisher
 from exactring.cluster.control.recovery_timers import RecoveryTimers
 from exactring.cluster.control.restore import RestorePoint, choose_restore_point
 from exactring.cluster.control.roster import Machine, Roster, Worker
-from exactring.cluster.control.saves import StateDivergedError, get_archive_interval
+from exactring.cluster.control.saves import StateDivergedError
 from exactring.cluster.control.survey import Survey
 from exactring.cluster.protocol import GenerationFailed, MemoryState
 from exactring.cluster.record import Failure
@@ -414,7 +414,7 @@ class Recovery:
         previous, latest = self._previous, self._publisher.latest
         if not (is_prepared and previous and previous.save_count and latest):
             return "background"
-        is_archive = point.step % get_archive_interval(self._context, generation.job) == 0
+        is_archive = self._context.archives.includes_step(point.step)
         is_ordinary_step = latest.record.step <= point.step < last_step and not is_archive
         has_all_members = all(worker in generation.ranks for worker in previous.workers)
         return "skipped" if is_ordinary_step and has_all_members else "background"

@@ -20,10 +20,8 @@ from exactring.cluster.control.roster import Worker
 from exactring.cluster.protocol import Saved
 from exactring.cluster.record import Failure, History
 from exactring.errors import MismatchError, OverflowRefusal
-from exactring.job.spec import Job
 
 REQUIRED_COPY_COUNT = 2
-MIN_DEFAULT_ARCHIVE_INTERVAL = 1000
 # A save costs the leader up to three messages, about 1 ms, for each worker: a tenth of its core.
 SAVE_INTERVAL_PER_WORKER_S = 0.01
 
@@ -41,11 +39,6 @@ class _Save:
     manifest: bytes | None = None  # set when all hashes have arrived and agree
 
 
-def get_archive_interval(context: Context, job: Job) -> int:
-    default = max(MIN_DEFAULT_ARCHIVE_INTERVAL, job.steps // 10)
-    return context.run.options.archive_interval or default
-
-
 class SaveCollector:
     def __init__(
         self,
@@ -54,13 +47,12 @@ class SaveCollector:
         ledger: KnownLedger,
         *,
         number: int,
-        job: Job,
         workers: Sequence[Worker],
         held_chunks: Sequence[Sequence[int]],
     ) -> None:
         """number is the generation's; held_chunks[rank] are that worker's sorted chunk indices."""
         self._context, self._publisher, self._ledger = context, publisher, ledger
-        self._number, self._job = number, job
+        self._number = number
         self._workers, self._held_chunks = workers, held_chunks
         self.checked_step = -1  # the ledger entries up to it need not be requested
         self._save = _Save()
@@ -149,7 +141,7 @@ class SaveCollector:
         if save.manifest is None or save.durable_chunk_count < self._context.layout.chunk_count:
             return
         saved = save.reports[0]
-        step, is_archive = saved.step, self._is_archive(saved.step)
+        step, is_archive = saved.step, self._context.archives.includes_step(saved.step)
         is_written = len(save.durable_ranks) == len(self._workers)
         if step > self.checked_step or ((is_archive or saved.is_last) and not is_written):
             return
@@ -169,14 +161,6 @@ class SaveCollector:
     def _list_retained_steps(self) -> set[int]:
         histories = filter(None, (self._publisher.published, self._publisher.latest))
         return {item.step for history in histories for item in history.record.checkpoints}
-
-    def _is_archive(self, step: int) -> bool:
-        if step == 0:  # random initial weights can be recomputed, those of a warm start cannot
-            return self._job.model.warm_start_hash is not None
-        origin = self._context.run.origin
-        is_origin = origin is not None and step == origin.step
-        is_periodic = step % get_archive_interval(self._context, self._job) == 0
-        return is_origin or step == self._job.steps or is_periodic
 
     def _assemble_manifest(self) -> bytes:
         reports = self._save.reports

@@ -25,7 +25,7 @@ from exactring.locks import LOCK_TIMEOUT_S, DirectoryLock
 
 STOP_TIMEOUT_S = 120.0
 MAX_PORT = 65_535
-MAX_MACHINE_NAME_LENGTH = 255
+MAX_NAME_LENGTH = 255
 
 WorkerMain = Callable[[WorkerSettings], int]
 
@@ -116,11 +116,11 @@ def _supervise_workers(group: ProcessGroup) -> None:
 
 def _check_settings(settings: WorkerSettings) -> None:
     """Refuse what would otherwise make every worker fail and be restarted forever."""
-    name = settings.machine
-    if not (0 < len(name) <= MAX_MACHINE_NAME_LENGTH and name.isprintable()):
-        raise InputError(
-            f"machine name {name!r} must have 1 to {MAX_MACHINE_NAME_LENGTH} printable characters"
-        )
+    for kind, name in (("machine", settings.machine), ("zone", settings.zone)):
+        if name is not None and not (0 < len(name) <= MAX_NAME_LENGTH and name.isprintable()):
+            raise InputError(
+                f"{kind} name {name!r} must have 1 to {MAX_NAME_LENGTH} printable characters"
+            )
     check_listen_host(settings.host, settings.credentials)
     if settings.credentials is not None:
         load_client_context(settings.credentials)

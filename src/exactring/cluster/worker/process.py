@@ -125,6 +125,7 @@ class _WorkerProcess:
         settings, generation = self._resources.settings, self._training.generation
         return protocol.Hello(
             machine=self._machine,
+            zone=settings.zone,
             worker_index=settings.worker_index,
             machine_worker_count=settings.machine_worker_count,
             host=settings.advertised_host,

@@ -110,17 +110,14 @@ class StepLoop:
             is_last = overflow is not None or step == plan.last_step or Vote.HALT in votes
             if overflow is not None:  # the compute weights keep the step, so they cannot be checked
                 self._save(is_last, overflow)
-            elif Vote.END in votes and not (is_last or self._is_archive(step)):
+            elif Vote.END in votes and not (is_last or plan.archives.includes_step(step)):
                 self._ring.wait_for_peers(step)
                 if self._start.rank == 0:
                     self._send(GenerationEnded(self._start.generation))
                 return
-            elif is_last or self._is_archive(step) or is_save_due(votes):
+            elif is_last or plan.archives.includes_step(step) or is_save_due(votes):
                 self.check_weights()
                 self._save(is_last, check_time_s=time.monotonic() - started_at_s)
-
-    def _is_archive(self, step: int) -> bool:
-        return step > 0 and step % self._plan.archive_interval == 0
 
     def _save(self, is_last: bool, overflow: str | None = None, check_time_s: float = 0.0) -> None:
         step = self._retained_state.entries[-1].step
@@ -140,7 +137,7 @@ class StepLoop:
         self._retained_state.forget_entries(self._saver.published_step)
         self._saver.start_save(self._held_state, report, check_time_s)
         # Training past an unpublished archive would lose it if the generation ended meanwhile.
-        if is_last or self._is_archive(step):
+        if is_last or self._plan.archives.includes_step(step):
             self._saver.wait_until_published()
 
     def _run_step(self, step: int) -> tuple[str | None, Vote]:
