@@ -79,16 +79,6 @@ def check_plan(plan, tiling=None):
         sources = holders & computing | {reporter}
         gather = list_transfers(all_routes, "gather", chunk)
         assert check_broadcast(gather, sources) == computing | sources
-        appliers = list_ranks(all_routes, "applies_differences", chunk)
-        assert check_broadcast(list_transfers(all_routes, "differences", chunk), sources) >= set(
-            appliers
-        )
-        assert len(appliers) == all_routes[0].applier_count
-        if plan.shares_weights:
-            machines = [plan.members[rank].machine for rank in appliers]
-            assert machines == sorted({plan.members[rank].machine for rank in computing})
-        else:
-            assert appliers == sorted(computing)
 
 
 @pytest.mark.parametrize("machine_count", [*range(1, 20), 23, 37, 64, 67])
@@ -109,7 +99,7 @@ def test_uneven_machines_with_random_holders(seed):
     replica_count = generator.integers(1, min(4, len(members)) + 1)
     holders = [generator.choice(len(members), replica_count, replace=False) for _ in range(12)]
     collective = ("flat-ring", "ring", "direct", "ring")[seed % 4]
-    plan = build_plan(members, 12, 1, collective, shares_weights=seed % 3 == 0)
+    plan = build_plan(members, 12, 1, collective)
     plan = plan._replace(holders=np.array(holders, np.int32))
     check_plan(plan)
     if collective != "flat-ring":

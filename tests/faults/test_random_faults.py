@@ -48,7 +48,7 @@ def signal_process(pid, signal_number):
 @pytest.mark.scale
 @pytest.mark.parametrize("seed", range(4))
 def test_single_workers_fail_while_large_tables_move(start_cluster, seed):
-    """Signals land in prefetches, row fetches and writes to shared weights.
+    """Signals land in prefetches, row fetches and writes to the compute weights.
 
     The tables are too large to move before a generation, and a step changes many of their rows.
     """

@@ -27,7 +27,6 @@ class RingPlan(NamedTuple):
     # Machines per group for all hidden layers, or 0 for no factor exchange; for tests and
     # benchmarks. None chooses by cost (step/tiling.py).
     factor_group_size: int | None = None
-    shares_weights: bool = False  # the workers of a machine have one copy of the dense weights
 
     @property
     def has_many_links(self) -> bool:

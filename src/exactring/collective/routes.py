@@ -42,13 +42,10 @@ class Routes(NamedTuple):
     reduce: Phase
     replicate: Phase
     gather: Phase  # reaches every computing worker
-    differences: Phase  # the part of gather that reaches every worker that applies differences
     computes_sums: Mask
     is_root: Mask  # the reduction ends here
     is_holder: Mask
     is_reporter: Mask  # the one holder that hashes the chunk for the ledger
-    applies_differences: Mask
-    applier_count: int  # of each chunk, over all workers
     gather_keys: Int64Array  # chunks with equal rows have equal gather routes on all workers
 
 
@@ -245,15 +242,12 @@ def compute_routes(
 
     # An owner that holds nothing gets the differences from the reporter.
     is_proxied, first_stage = ~has_computing_holder, np.zeros_like(owners)
-    gather = differences = Phase(
+    gather = Phase(
         _select_hops(is_proxied & (owners == rank), reporters, first_stage),
         _select_hops(is_proxied & (reporters == rank), owners, first_stage),
     )
     reduce, computes = Phase([], []), np.full(len(holders), plan.members[rank].computes)
-    computes_sums, applies_differences, applier_count = computes, computes, len(topology.ranks)
-    sharing_topology = Topology(plan.members) if is_flat else topology
-    if plan.shares_weights:
-        applier_count = sharing_topology.machine_count
+    computes_sums = computes
     if plan.members[rank].computes:
         groups = _describe_group_tier(plan, topology, rank, tiling, roots)
         tiers = *_describe_tiers(plan, topology, rank, stripes, owners[:, None], ~is_tile), groups
@@ -267,26 +261,17 @@ def compute_routes(
             _skip_holders(_route_tier(tier, number, False), holders, is_holder)
             for number, tier in enumerate((machines, workers), 1)
         )
-        differences = _join_phases(differences, remote)
-        gather = _join_phases(differences, local)
-        if plan.shares_weights:
-            own_machines = np.full_like(owners, sharing_topology.machines[rank])
-            applies_differences = (
-                sharing_topology.find_gateways(own_machines, origins, preferred) == rank
-            )
+        gather = _join_phases(gather, remote, local)
     is_direct = not is_flat and holders.shape[1] <= MACHINE_GROUP_SIZE
     route_totals = _route_totals if is_direct else _route_total_chains
     return Routes(
         reduce=reduce,
         replicate=route_totals(rank, roots, _order_holders(holders, roots, member_count)),
         gather=gather,
-        differences=differences if plan.shares_weights else gather,
         computes_sums=computes_sums,
         is_root=roots == rank,
         is_holder=is_holder,
         is_reporter=reporters == rank,
-        applies_differences=applies_differences,
-        applier_count=applier_count,
         gather_keys=np.column_stack([holders, origins, gather_stripes]),
     )
 

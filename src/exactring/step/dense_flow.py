@@ -111,7 +111,7 @@ class DenseFlow:
         phases = (
             routes.reduce,
             _omit_chunks(routes.replicate, self._replicates_factors),
-            routes.differences,
+            routes.gather,
         )
         outgoing = {
             kind: self._add_receivers(kind, phase)
@@ -206,7 +206,7 @@ class DenseFlow:
             key = _TaskKey(Kind.DENSE_TOTAL, False, inputs, (_PRIORITY, wave, True))
             tasks.append((key, self._choose_update_actions(chunk)))
         inputs = self._list_events(Kind.DENSE_DIFFERENCES, chunk)
-        if inputs and routes.applies_differences[chunk]:
+        if inputs and self._context.computes:
             key = _TaskKey(Kind.DENSE_DIFFERENCES, False, inputs, (_PRIORITY + 1,))
             tasks.append((key, Action.GATHER | Action.ADD_DIFFERENCES))
         return tasks
@@ -223,7 +223,7 @@ class DenseFlow:
             Action.UPDATE
             | Action.REPORT * bool(routes.is_reporter[chunk])
             | Action.PACK_DIFFERENCES * ((Kind.DENSE_DIFFERENCES, chunk) in self._stages)
-            | Action.ADD_DIFFERENCES * bool(routes.applies_differences[chunk])
+            | Action.ADD_DIFFERENCES * self._context.computes
         )
 
     def _add_batches(self, key: _TaskKey, members: list[tuple[int, int]]) -> None:

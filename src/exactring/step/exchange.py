@@ -7,7 +7,6 @@ Failpoints, each hit once per segment or hop:
     ring.update      after updating some chunks    ring.result    before passing the result down
     ring.gather      before adding differences     ring.repair    before repairing compute weights
     ring.factors     before packing or unpacking factors
-    ring.share       before a machine's workers share their weights
 """
 
 import functools
@@ -37,7 +36,6 @@ from exactring.numerics.weights_hash import WeightsDigest
 from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
 from exactring.step.dense_flow import DenseFlow
 from exactring.step.row_requests import RowRequest
-from exactring.step.shared_weights import SharedWeights, should_share_weights
 from exactring.step.sparse_flow import SparseFlow
 from exactring.step.summary import Review, Summary, SummaryTree, share_member_values
 from exactring.step.synchronization import Synchronizer
@@ -52,7 +50,6 @@ _PHASES: dict[int, int] = {
     **dict.fromkeys([Kind.DENSE_PARTIAL, Kind.SPARSE_PARTIAL], 1),
     **dict.fromkeys([Kind.DENSE_TOTAL, Kind.SPARSE_TOTAL], 2),
     **dict.fromkeys([Kind.DENSE_DIFFERENCES, Kind.SPARSE_RETURN, Kind.REPAIR], 3),
-    Kind.WEIGHTS_BARRIER: 4,
     Kind.SUMMARY: 5,
     Kind.RESULT: 6,
 }
@@ -90,7 +87,6 @@ class Ring:
         pool: ThreadPool,
     ) -> None:
         """A holder-only worker never changes weights or runs trainer."""
-        plan = plan._replace(shares_weights=should_share_weights(plan))
         thread_count = 1 if plan.has_many_links else pool.thread_count
         self._dataflow = dataflow = Dataflow(pool, thread_count, lambda: self._links.interrupt())
         self._links = Links(endpoint, plan, rank, dataflow)
@@ -104,7 +100,7 @@ class Ring:
         )
         self._tree = SummaryTree(context)
         self._synchronizer = Synchronizer(context, self._tree)
-        self._sparse, self._shared_weights = SparseFlow(context), SharedWeights(context)
+        self._sparse = SparseFlow(context)
         self._ready_sources, self._ready_targets = _pair_holder_only_workers(plan, rank)
         self.review_reports: Review = share_member_values  # runs on rank 0, on all workers' reports
         computing_count = sum(member.computes for member in plan.members)
@@ -168,7 +164,7 @@ class Ring:
         repair, chunk_count = self._context.routes.gather, self._context.copied_chunk_count
         sources = list_all_peers(repair.incoming, chunk_count) | self._dense_sources
         targets = list_all_peers(repair.outgoing, chunk_count) | self._dense_targets
-        partners = {*self._tree.peers, *self._shared_weights.peers}
+        partners = self._tree.peers
         return (
             {*sources, *partners, *self._ready_sources, *self._sparse.sources},
             {*targets, *partners, *self._ready_targets, *self._sparse.targets},
@@ -186,9 +182,7 @@ class Ring:
         The first call repairs what differs. Later a difference is a ChecksumError.
         """
         with self._call_lock:
-            digest = self._synchronizer.synchronize(step)
-            self._shared_weights.start_sharing()
-            return digest
+            return self._synchronizer.synchronize(step)
 
     def fetch_rows(self, step: int, request: RowRequest | None) -> None:
         """Fetch rows outside a step's collective. A holder-only worker has no request."""
@@ -250,22 +244,16 @@ class Ring:
         self.abort()
         with self._call_lock:
             self._links.close(self._dataflow.finished_collective, wait_s)
-            self._shared_weights.stop_sharing()
 
     def _build_step_graph(self) -> Graph:
         context, graph = self._context, Graph(_DELIVERY_KINDS if self._overlaps_summary else ())
         keys = [FrameKey(Kind.READY, 0, peer) for peer in self._ready_sources]
         graph.add_task(self._announce_readiness, keys)
         self._dense_sources, self._dense_targets = DenseFlow(context, self._tiling).add_tasks(graph)
+        self._sparse.add_tasks(graph, updates=True)
+        self._tree.add_summary_barrier(graph, self._summarize_step)
         if self._overlaps_summary:
-            self._sparse.add_tasks(graph, updates=True)
-            self._tree.add_summary_barrier(graph, self._summarize_step)
-            self._shared_weights.add_tasks(graph)
             graph.add_barrier(lambda _: None)  # the next forward pass waits for it
-        else:
-            self._shared_weights.add_tasks(graph)
-            self._sparse.add_tasks(graph, updates=True)
-            self._tree.add_summary_barrier(graph, self._summarize_step)
         self._tree.add_round_trip(graph, False, lambda reports: self.review_reports(reports))
         return graph
 
@@ -336,7 +324,7 @@ class Ring:
     def _verify_checksums(self, step: int, checksums: list[int]) -> None:
         gradients, totals, replica_totals, differences, applied, rows, factors, tiles = checksums
         plan = self._context.plan
-        applier_count = self._context.routes.applier_count
+        applier_count = sum(member.computes for member in plan.members)
         for name, actual, expected in (
             ("exchanged factors", factors, 0),
             ("dense gradients against their factors", tiles, 0),

@@ -29,7 +29,6 @@ class Kind(IntEnum):
     SUMMARY = 9
     RESULT = 10
     REPAIR = 11
-    WEIGHTS_BARRIER = 12
     FACTORS = 20
 
 

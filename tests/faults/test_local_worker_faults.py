@@ -1,4 +1,4 @@
-"""One worker of a machine is killed or paused while it shares weights and fetches rows."""
+"""One worker of a machine is killed or paused while it relays weights and fetches rows."""
 
 import signal
 
@@ -16,20 +16,20 @@ WORKLOAD = Workload(
 
 
 @pytest.mark.parametrize("action", ["kill", "pause"])
-def test_one_worker_fails_while_its_machine_shares_weights(start_cluster, action):
+def test_one_worker_fails_while_the_others_of_its_machine_continue(start_cluster, action):
     """A paused worker resumes in the middle of its step, after the others have moved on."""
     cluster = start_cluster(
         WORKLOAD, machine_count=3, workers_per_machine=2, options=("--replicas", 2)
     )
     for failpoint in [
-        "ring.share@machine-1.0",
-        "ring.share@machine-1.1",
+        "recovery.connect@machine-1.0",
+        "recovery.connect@machine-1.1",
         "ring.update@machine-1.1",
         "ring.gather@machine-1.0",
         "ring.sparse@machine-1.1",
     ]:
         cluster.arm_failpoint(failpoint, action)
-        if failpoint.startswith("ring.share"):  # it runs only when a generation starts
+        if failpoint.startswith("recovery.connect"):  # it runs only when a generation starts
             trigger_failpoint(cluster, "step.before_commit@machine-0.0")
         cluster.wait_for_failpoint(failpoint)
         cluster.wait_for_progress()
