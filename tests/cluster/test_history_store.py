@@ -1,4 +1,5 @@
 import shutil
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
@@ -6,7 +7,10 @@ from msgspec.structs import replace
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import hash_chunk_state, hash_manifest
 from exactring.cluster.chunk_listing import ChunkListing
+from exactring.cluster.disk import history as history_module
+from exactring.cluster.disk import ledger_spool
 from exactring.cluster.disk.history import DamagedHistoryError, HistoryStore
+from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
 from exactring.cluster.protocol import Commit, Promise
 from exactring.cluster.record import CheckpointId, CommitRecord, MachineId, Retention
 from exactring.cluster.run_reader import DirectoryReader
@@ -106,6 +110,34 @@ def test_non_voter_refuses_a_damaged_or_stale_copy(store, non_voter):
     non_voter.store_promise(Promise(2, "successor"))
     assert not non_voter.store_delta(delta, "leader")
     assert non_voter.read_machine_state().record is None
+
+
+def test_long_ledger_is_copied_and_read_in_blocks(store, non_voter, monkeypatch):
+    monkeypatch.setattr(history_module, "BLOCK_BYTES", 700)
+    assert commit_entries(store, 2, LEDGER[5:9])
+    store.mark_published((1, 2))
+    assert commit_entries(store, 3, LEDGER[9:11])
+    blocks = [store.read_delta(0, "", ()).ledger]
+    while blocks[-1]:
+        blocks.append(store.read_delta(sum(map(len, blocks)), "", ()).ledger)
+    assert len(blocks) > 4 and decode_entries(b"".join(blocks)) == LEDGER[:11]
+    delta = store.read_delta(0, "", ())
+    assert not non_voter.store_delta(delta, "leader", blocks[2:])
+    assert not non_voter.store_delta(delta, "leader", blocks[1:2])
+    assert non_voter.store_delta(delta, "leader", blocks[1:])
+    assert non_voter.read_history(is_published=True).entries == LEDGER[:9]
+    assert store.read_history(is_published=True, is_head_only=True).entries == [LEDGER[8]]
+    assert [entry for page in store.read_ledger_pages(9) for entry in page] == LEDGER[:10]
+
+
+def test_commit_from_a_spool_on_disk_equals_one_from_a_list(non_voter, tmp_path, monkeypatch):
+    monkeypatch.setattr(ledger_spool, "MAX_MEMORY_BYTES", 1000)
+    with closing(LedgerSpool(tmp_path)) as spool:
+        for page in (LEDGER[:4], [], LEDGER[4:5], LEDGER[5:9]):
+            spool.append_page(encode_page(page), len(page))
+        assert [spool[index] for index in range(-9, 9)] == 2 * LEDGER[:9]
+        assert commit_entries(non_voter, 1, spool)
+    assert non_voter.read_history(is_published=False).entries == LEDGER[:9]
 
 
 def test_chunks_are_listed_without_their_manifest(non_voter):

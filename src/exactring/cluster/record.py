@@ -1,5 +1,6 @@
 """The commit record: what the machines of a run have agreed is saved."""
 
+from collections.abc import Sequence
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -124,7 +125,7 @@ class History(Struct, frozen=True):
     manifests: dict[str, bytes]  # by manifest hash
 
 
-def find_first_missing_step(stored: CommitRecord | None, entries: list[LedgerEntry]) -> int:
+def find_first_missing_step(stored: CommitRecord | None, entries: Sequence[LedgerEntry]) -> int:
     """Return the first of entries, which start at step 0, that the holder of stored lacks."""
     if stored is None or stored.step >= len(entries):
         return 0

@@ -1,11 +1,13 @@
 """A machine's side of the commit protocol: which records it stores."""
 
+from collections.abc import Sequence
+
 from exactring.cluster.protocol import Commit, MachineState
 from exactring.cluster.record import find_first_missing_step
 from exactring.ledger.entry import LedgerEntry, compute_chain_hash
 
 
-def accepts_commit(state: MachineState, commit: Commit, entries: list[LedgerEntry]) -> bool:
+def accepts_commit(state: MachineState, commit: Commit, entries: Sequence[LedgerEntry]) -> bool:
     """Accept only a newer record of the promised leader, with all that the machine lacks of it."""
     record, stored = commit.record, state.record
     if (record.epoch, commit.leader_id) != (state.promised_epoch, state.promised_leader_id):

@@ -165,6 +165,7 @@ class Leader:
             case protocol.DiskFailed(reason, is_reply):
                 if is_reply and machine.pending_request_worker is worker:
                     machine.pending_request_worker, machine.is_stale = None, True
+                    worker.take_pages()  # of a ReadHistory that failed midway
                 finding = Finding(machine.id, "unusable", f"its disk failed: {reason}")
                 self._roster.report_finding(finding)
             case protocol.EpochConfirmation():

@@ -4,11 +4,13 @@ One small state file is replaced atomically and refers to the rest by checksum, 
 either the old or the new history. Several processes may share a directory.
 """
 
+import itertools
 import secrets
 import zlib
-from collections.abc import Collection
-from contextlib import suppress
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from contextlib import closing, suppress
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 from msgspec.structs import replace
@@ -17,16 +19,24 @@ from exactring.checkpoint.manifest import hash_manifest
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.chunk_listing import encode_listing
 from exactring.cluster.control.acceptance import accepts_commit
-from exactring.cluster.protocol import Commit, MachineState, Promise
+from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
+from exactring.cluster.protocol import ENTRIES_PER_PAGE, Commit, MachineState, Promise
 from exactring.cluster.record import CommitRecord, History, Retention, find_first_missing_step
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
-from exactring.files import create_directory, sync_directory, sync_file, write_durably
+from exactring.files import (
+    create_directory,
+    replace_durably,
+    sync_directory,
+    sync_file,
+    write_durably,
+)
 from exactring.job.spec import Job, decode_job, hash_job
 from exactring.ledger.entry import LedgerEntry, decode_entries, encode_entries, find_broken_link
 from exactring.locks import wait_for_lock
 
 FORMAT_VERSION = 1
+BLOCK_BYTES = 2 << 20  # a ledger is read and sent in blocks of whole lines, of about this size
 
 
 class DamagedHistoryError(OSError):
@@ -39,7 +49,7 @@ class HistoryDelta(msgspec.Struct, frozen=True):
     record: CommitRecord
     job: Job | None
     manifests: list[bytes]
-    ledger: bytes  # JSON Lines from the requested offset on; they may go past the record
+    ledger: bytes  # one block of JSON Lines from the requested offset; it may go past the record
 
 
 class _Blob(msgspec.Struct, frozen=True):
@@ -83,7 +93,7 @@ class HistoryStore:
             try:
                 state = self._read_state()
                 for blob in filter(None, (state.job, state.ledger)):
-                    self._read_blob(blob)
+                    next(self._read_blocks(blob), None)
             except DamagedHistoryError:
                 if self._directory.exists():
                     self._directory.rename(f"{self._directory}.damaged-{secrets.token_hex(4)}")
@@ -126,7 +136,7 @@ class HistoryStore:
         manifests = self._read_manifests(record, manifest_hashes)
         with (self._directory / state.ledger.name).open("rb") as file:
             file.seek(ledger_offset)  # the receiver checks the chain instead of the checksum
-            ledger = file.read(max(0, state.ledger.byte_count - ledger_offset))
+            ledger = _read_block(file, state.ledger.byte_count)
         return HistoryDelta(record, job, list(manifests.values()), ledger)
 
     def read_published_record(self) -> CommitRecord | None:
@@ -150,13 +160,20 @@ class HistoryStore:
             if record is None or state.job is None or state.ledger is None:
                 return None
             job = self._read_job(state, record)
-            ledger = self._read_blob(state.ledger)
             if is_head_only:  # `status` has no time to decode a long ledger
-                ledger = ledger.split(b"\n")[record.step]
-            entries = decode_entries(ledger)[: record.step + 1]
+                entries = decode_entries(_find_line(self._read_blocks(state.ledger), record.step))
+            else:
+                pages = map(decode_entries, self._read_blocks(state.ledger))
+                entries = list(itertools.chain.from_iterable(pages))[: record.step + 1]
         except DamagedHistoryError:
             return None
         return History(record, job, entries, self._read_manifests(record))
+
+    def read_ledger_pages(self, last_step: int) -> Iterator[list[LedgerEntry]]:
+        """Yield the stored entries up to last_step."""
+        ledger = self._read_state().ledger
+        for block in self._read_blocks(ledger) if ledger else ():
+            yield [entry for entry in decode_entries(block) if entry.step <= last_step]
 
     def store_promise(self, promise: Promise) -> None:
         with wait_for_lock(self._lock_path):
@@ -170,7 +187,7 @@ class HistoryStore:
                 )
                 self._write_state(state)
 
-    def store_commit(self, commit: Commit, entries: list[LedgerEntry]) -> None:
+    def store_commit(self, commit: Commit, entries: Sequence[LedgerEntry]) -> None:
         """Store the record, unless it is stale or entries do not fit; the state shows which."""
         with wait_for_lock(self._lock_path):
             state = self._read_state()
@@ -189,19 +206,23 @@ class HistoryStore:
                 if frees_checkpoints:
                     self.delete_checkpoints(state.record.retention)
 
-    def store_delta(self, delta: HistoryDelta, leader_id: str) -> bool:
+    def store_delta(
+        self, delta: HistoryDelta, leader_id: str, later_blocks: Iterable[bytes] = ()
+    ) -> bool:
         """Store a published record as leader_id's commit would; return whether it was accepted.
 
+        later_blocks continue delta.ledger, and are consumed only as far as the record needs them.
         It deletes no checkpoint, because it may arrive long after the record's publication.
         """
+        with closing(LedgerSpool(self._directory.parent)) as entries:
+            blocks = itertools.chain([delta.ledger], later_blocks)
+            is_linked = _spool_linked_entries(blocks, delta.record.step, entries)
+            return is_linked and self._store_copy(delta, leader_id, entries)
+
+    def _store_copy(
+        self, delta: HistoryDelta, leader_id: str, entries: Sequence[LedgerEntry]
+    ) -> bool:
         record = delta.record
-        try:
-            entries = [entry for entry in decode_entries(delta.ledger) if entry.step <= record.step]
-        except DECODE_ERRORS:  # the offset was inside a line
-            return False
-        previous = entries[0] if entries and entries[0].step else None
-        if find_broken_link(previous, entries[1:] if previous else entries) is not None:
-            return False
         if delta.job is not None and hash_job(delta.job) != record.job_hashes[-1]:
             return False
         commit = Commit(record, leader_id, delta.job, delta.manifests)
@@ -243,7 +264,7 @@ class HistoryStore:
         state: _State,
         record: CommitRecord,
         job: Job | None,
-        entries: list[LedgerEntry],
+        entries: Sequence[LedgerEntry],
         manifests: list[bytes],
     ) -> _State:
         by_hash = {hash_manifest(manifest): manifest for manifest in manifests}
@@ -251,13 +272,13 @@ class HistoryStore:
             if checkpoint.manifest_hash in by_hash:
                 self.checkpoints.write_manifest(checkpoint.step, by_hash[checkpoint.manifest_hash])
         if job is not None:
-            state = replace(state, job=self._write_blob("job", ".json", msgspec.json.encode(job)))
+            state = replace(state, job=self._write_blob("job", ".json", [msgspec.json.encode(job)]))
         if state.ledger is None or (entries and entries[0].step == 0):
             state = replace(
-                state, ledger=self._write_blob("ledger", ".jsonl", encode_entries(entries))
+                state, ledger=self._write_blob("ledger", ".jsonl", _encode_blocks(entries))
             )
         elif entries:
-            state = replace(state, ledger=self._append_blob(state.ledger, encode_entries(entries)))
+            state = replace(state, ledger=self._append_blob(state.ledger, _encode_blocks(entries)))
         return replace(state, record=record)
 
     def _delete_superseded_manifests(self, old_state: _State, record: CommitRecord) -> None:
@@ -309,7 +330,7 @@ class HistoryStore:
 
     def _read_job(self, state: _State, record: CommitRecord) -> Job:
         if state.job and state.record and state.record.job_hashes[-1] == record.job_hashes[-1]:
-            return decode_job(self._read_blob(state.job), self._directory)
+            return decode_job(b"".join(self._read_blocks(state.job)), self._directory)
         return self._read_job_revision(record.job_hashes[-1])
 
     def _read_job_revision(self, job_hash: str) -> Job:
@@ -321,30 +342,83 @@ class HistoryStore:
                     return job
         raise DamagedHistoryError(f"{self._directory} has no job file with {job_hash=}")
 
-    def _read_blob(self, blob: _Blob) -> bytes:
+    def _read_blocks(self, blob: _Blob) -> Iterator[bytes]:
+        """Yield blob's lines in blocks. A damaged blob raises before the first."""
         path = self._directory / blob.name
         try:
-            content = path.read_bytes()[: blob.byte_count]
+            file = path.open("rb")
         except FileNotFoundError as error:
             raise DamagedHistoryError(f"{path} is missing") from error
-        if (len(content), zlib.crc32(content)) != (blob.byte_count, blob.checksum):
-            raise DamagedHistoryError(f"{path} does not match its checksum")
-        return content
+        with file:
+            checksum = 0
+            while block := _read_block(file, blob.byte_count):
+                checksum = zlib.crc32(block, checksum)
+            if (file.tell(), checksum) != (blob.byte_count, blob.checksum):
+                raise DamagedHistoryError(f"{path} does not match its checksum")
+            file.seek(0)
+            while block := _read_block(file, blob.byte_count):
+                yield block
 
-    def _write_blob(self, stem: str, suffix: str, content: bytes) -> _Blob:
-        name = f"{stem}-{secrets.token_hex(4)}{suffix}"
-        write_durably(self._directory / name, content)
-        return _Blob(name, len(content), zlib.crc32(content))
+    def _write_blob(self, stem: str, suffix: str, blocks: Iterable[bytes]) -> _Blob:
+        blob = _Blob(f"{stem}-{secrets.token_hex(4)}{suffix}")
+        with replace_durably(self._directory / blob.name) as file:
+            return _write_blocks(file, blob, blocks)
 
-    def _append_blob(self, blob: _Blob, content: bytes) -> _Blob:
+    def _append_blob(self, blob: _Blob, blocks: Iterable[bytes]) -> _Blob:
         path = self._directory / blob.name
         if not path.exists() or path.stat().st_size < blob.byte_count:
             raise DamagedHistoryError(f"{path} is missing or truncated")
         with path.open("r+b") as file:
             file.seek(file.truncate(blob.byte_count))
-            file.write(content)
+            blob = _write_blocks(file, blob, blocks)
             sync_file(file)
-        return _Blob(blob.name, blob.byte_count + len(content), zlib.crc32(content, blob.checksum))
+        return blob
+
+
+def _read_block(file: BinaryIO, stop_offset: int) -> bytes:
+    block = file.read(max(0, min(BLOCK_BYTES, stop_offset - file.tell())))
+    return block + file.readline(max(0, stop_offset - file.tell()))
+
+
+def _write_blocks(file: BinaryIO, blob: _Blob, blocks: Iterable[bytes]) -> _Blob:
+    """Return blob with blocks appended."""
+    for block in blocks:
+        file.write(block)
+        blob = _Blob(blob.name, blob.byte_count + len(block), zlib.crc32(block, blob.checksum))
+    return blob
+
+
+def _encode_blocks(entries: Iterable[LedgerEntry]) -> Iterator[bytes]:
+    iterator = iter(entries)
+    while block := encode_entries(itertools.islice(iterator, ENTRIES_PER_PAGE)):
+        yield block
+
+
+def _find_line(blocks: Iterable[bytes], index: int) -> bytes:
+    for block in blocks:
+        if index < (line_count := block.count(b"\n")):
+            return block.split(b"\n")[index]
+        index -= line_count
+    raise DamagedHistoryError("the ledger ends before its record's step")
+
+
+def _spool_linked_entries(blocks: Iterable[bytes], last_step: int, spool: LedgerSpool) -> bool:
+    """Append the entries of blocks up to last_step, and return whether they form a chain."""
+    previous = None
+    for block in blocks:
+        try:
+            entries = decode_entries(block)
+        except DECODE_ERRORS:  # the offset was inside a line
+            return False
+        page = unchecked = [entry for entry in entries if entry.step <= last_step]
+        if previous is None and page and page[0].step:  # accepts_commit checks that link
+            previous, unchecked = page[0], page[1:]
+        if find_broken_link(previous, unchecked) is not None:
+            return False
+        spool.append_page(encode_page(page), len(page))
+        if not page or (previous := page[-1]).step == last_step:
+            break
+    return True
 
 
 def _describe_state(state: _State) -> MachineState:

@@ -1,6 +1,7 @@
 """A non-voter's copy of the published history, which it fetches from a peer."""
 
 import logging
+from collections.abc import Iterator
 from contextlib import closing
 
 import msgspec
@@ -13,7 +14,7 @@ from exactring.decoding import DECODE_ERRORS
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import open_request_connection
 
-MAX_DELTA_BYTES = 1 << 32  # the first copy has the whole ledger
+MAX_DELTA_BYTES = 1 << 32  # the first copy has every archive's manifest
 
 _logger = logging.getLogger(__name__)
 
@@ -28,7 +29,10 @@ def copy_history(resources: Resources, request: protocol.CopyHistory, send: Send
         for offset in dict.fromkeys((store.read_ledger_size(), 0)):
             peer_request = HistoryRequest(offset, job_hash, state.manifest_hashes)
             delta = _fetch_delta(resources, request.source, peer_request)
-            if delta is None or store.store_delta(delta, request.leader_id):
+            if delta is None:
+                break
+            later_blocks = _fetch_later_blocks(resources, request.source, delta, offset)
+            if store.store_delta(delta, request.leader_id, later_blocks):
                 break
         published = store.read_published_record()
         order = published.order if published else order
@@ -45,6 +49,21 @@ def serve_history(resources: Resources, connection: Connection, request: History
     except DamagedHistoryError:  # or a commit has just replaced a file
         delta = None
     connection.send_frame(msgspec.msgpack.encode(delta))
+
+
+def _fetch_later_blocks(
+    resources: Resources, source: tuple[str, int], first: HistoryDelta, first_offset: int
+) -> Iterator[bytes]:
+    """Yield the blocks of the source's ledger that follow that of first."""
+    offset, record = first_offset + len(first.ledger), first.record
+    manifest_hashes = tuple(item.manifest_hash for item in record.checkpoints)
+    while True:
+        request = HistoryRequest(offset, record.job_hashes[-1], manifest_hashes)
+        delta = _fetch_delta(resources, source, request)
+        if delta is None or not delta.ledger:
+            return
+        yield delta.ledger
+        offset += len(delta.ledger)
 
 
 def _fetch_delta(

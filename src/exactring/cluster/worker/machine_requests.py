@@ -2,30 +2,31 @@
 
 import logging
 import os
+from contextlib import closing
 from typing import NoReturn
 
 from exactring import failpoints
 from exactring.cluster import protocol
 from exactring.cluster.disk.history import DamagedHistoryError
+from exactring.cluster.disk.ledger_spool import LedgerSpool
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.threads import RESTART_EXIT_CODE
-from exactring.ledger.entry import LedgerEntry
 
 _logger = logging.getLogger(__name__)
 
 
 def answer_request(
-    resources: Resources, request: protocol.MachineRequest, entries: list[LedgerEntry], send: Send
+    resources: Resources, request: protocol.MachineRequest, entries: LedgerSpool, send: Send
 ) -> None:
+    """Answer request, and close entries, which are those of the pages before it."""
     try:
-        with resources.watchdog.watch_operation():
-            replies = _perform_request(resources, request, entries)
+        with closing(entries), resources.watchdog.watch_operation():
+            reply = _perform_request(resources, request, entries, send)
     except DamagedHistoryError as error:
         restart_as_new_disk(error)
     except OSError as error:
-        replies = [protocol.DiskFailed(error.strerror or repr(error), is_reply=True)]
-    for reply in replies:
-        send(reply)
+        reply = protocol.DiskFailed(error.strerror or repr(error), is_reply=True)
+    send(reply)
 
 
 def read_promise(resources: Resources) -> tuple[int, str]:
@@ -44,8 +45,8 @@ def restart_as_new_disk(error: DamagedHistoryError) -> NoReturn:
 
 
 def _perform_request(
-    resources: Resources, request: protocol.MachineRequest, entries: list[LedgerEntry]
-) -> list[protocol.WorkerMessage]:
+    resources: Resources, request: protocol.MachineRequest, entries: LedgerSpool, send: Send
+) -> protocol.WorkerMessage:
     store = resources.history
     match request:
         case protocol.Promise():
@@ -57,9 +58,10 @@ def _perform_request(
         case protocol.MarkPublished(order, frees_checkpoints):
             store.mark_published(order, frees_checkpoints)
         case protocol.ReadHistory():
-            history = store.read_history(is_published=False)
+            history = store.read_history(is_published=False, is_head_only=True)
             if history is None:
                 raise DamagedHistoryError("the stored history is unreadable")
-            reply = protocol.HistoryReply(history.record, history.job, history.manifests)
-            return [*protocol.split_pages(history.entries), reply]
-    return [store.read_machine_state(has_listing=isinstance(request, protocol.Probe))]
+            for page in store.read_ledger_pages(history.record.step):
+                send(protocol.LedgerPage(page))
+            return protocol.HistoryReply(history.record, history.job, history.manifests)
+    return store.read_machine_state(has_listing=isinstance(request, protocol.Probe))

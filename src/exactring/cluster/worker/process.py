@@ -6,10 +6,12 @@ import logging
 import os
 import signal
 import time
+from functools import partial
 
 from exactring import failpoints
 from exactring.cluster import protocol
 from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
@@ -25,7 +27,6 @@ from exactring.cluster.worker.threads import RESTART_EXIT_CODE, SerialThread
 from exactring.cluster.worker.training_thread import TrainingThread
 from exactring.errors import InputError
 from exactring.kernels.threads import ThreadPool
-from exactring.ledger.entry import LedgerEntry
 
 LEAVE_TIMEOUT = 4  # failure timeouts that a worker waits for its save after SIGTERM
 _LEAVE_POLL_INTERVAL_S = 0.02
@@ -138,7 +139,8 @@ class _WorkerProcess:
 
     def _open_session(self, send: Send) -> Receive:
         self._send = send
-        entries: list[LedgerEntry] = []
+        directory = self._resources.settings.data_directory
+        entries = LedgerSpool(directory)
         plan_relay = self._training.plan_relay
         plan_relay.observe_message(None)
         self._training.cancel_preparation()
@@ -146,10 +148,12 @@ class _WorkerProcess:
         def receive(message: protocol.CoordinatorMessage) -> None:
             nonlocal entries
             if isinstance(message, protocol.LedgerPage):
-                entries += message.entries
+                page = encode_page(message.entries), len(message.entries)
+                self._history_thread.submit(partial(entries.append_page, *page))
             elif isinstance(message, protocol.MachineRequest):
-                arguments, entries = (self._resources, message, entries, send), []
-                self._history_thread.submit(lambda: answer_request(*arguments))
+                arguments = self._resources, message, entries, send
+                self._history_thread.submit(partial(answer_request, *arguments))
+                entries = LedgerSpool(directory)
             elif isinstance(message, protocol.RelayedStart):
                 plan_relay.expect_plan(message, send, lambda m: self._handle_message(m, send))
             elif isinstance(message, protocol.PlanContent):
