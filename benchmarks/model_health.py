@@ -49,7 +49,7 @@ def measure_active_shares(job: Job, weights: ComputeWeights, source: RecordSourc
     is_active, logits = False, np.empty(BLOCK_ROWS, np.int32)
     shape = BLOCK_COUNT, BLOCK_ROWS
     for indices in np.random.default_rng(0).integers(job.data.record_count, size=shape):
-        inputs = *source.read_batch(indices)[:2], np.uint64(0), 0
+        inputs = *source.read_batch(indices)[:2], np.uint64(0), indices
         run_forward_block(NO_THREAD_STATE, network, *inputs, activations, logits, counts)
         is_active |= activations.any(axis=1)
     sizes = enumerate(job.model.hidden_sizes, 1)

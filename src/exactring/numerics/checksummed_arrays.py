@@ -7,9 +7,12 @@ from numba import types
 from numpy.typing import NDArray
 
 from exactring.errors import CorruptionError
-from exactring.job.arrays import Bytes
+from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.kernels.jit import compile_kernel
+from exactring.kernels.lanes import LANE_COUNT
+from exactring.kernels.parallel import parallel_kernel
 from exactring.kernels.signatures import describe_input
+from exactring.kernels.vectors import broadcast_lanes, load_lanes, sum_lanes
 
 
 @compile_kernel(types.int64(describe_input(types.uint8, 1)))
@@ -22,6 +25,31 @@ def sum_words(data: Bytes) -> int:
     for index in range(word_bytes, len(data)):
         total += data[index]
     return total
+
+
+@parallel_kernel
+def _sum_region(
+    _thread_state_address: int,
+    index: int,
+    words: Int32Array,
+    starts: Int64Array,
+    sizes: Int64Array,
+    sums: Int64Array,
+) -> None:
+    lanes = broadcast_lanes(0)
+    for start in range(starts[index], starts[index] + sizes[index], LANE_COUNT):
+        lanes += load_lanes(words, start)
+    sums[index] = sum_lanes(lanes)
+
+
+@compile_kernel("i8[::1](i8, i4[::1], i8[::1], i8[::1])")
+def sum_regions(
+    thread_state_address: int, words: Int32Array, starts: Int64Array, sizes: Int64Array
+) -> Int64Array:
+    """Return the sum of each region of words, modulo 2**32. sizes are multiples of LANE_COUNT."""
+    sums = np.empty(len(starts), np.int64)
+    _sum_region(thread_state_address, len(sums), (words, starts, sizes, sums))
+    return sums
 
 
 class ChecksummedArrays:

@@ -7,11 +7,13 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from exactring.errors import InputError
+from exactring.errors import CorruptionError, InputError
 from exactring.job.arrays import Bytes, Int32Array, Int64Array, SparseRows
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
 from exactring.kernels.task_queue import NO_THREAD_STATE
+from exactring.kernels.threads import ThreadPool
+from exactring.numerics.checksummed_arrays import ChecksummedArrays, sum_regions
 from exactring.numerics.digest_trees import LEAF_VALUE_COUNT, DigestTrees
 from exactring.numerics.optimizer.coefficients import CoefficientTables
 from exactring.numerics.optimizer.initialization import initialize_master
@@ -40,6 +42,7 @@ _LEAF_SHIFT = LEAF_VALUE_COUNT.bit_length() - 1
 # A change of the held chunks copies the kept ones only if their size leaves this range.
 _MIN_ARENA_USAGE, _INITIAL_ARENA_USAGE = 0.3, 0.6
 _NO_DIFFERENCES = np.empty(0, np.uint8)
+_CHECKSUM_MASK = (1 << 32) - 1
 
 
 class _UndoRecord(NamedTuple):
@@ -69,6 +72,11 @@ class HeldState:
         # Where each chunk's state is with the pending update: a dense chunk's spare buffer.
         self._newest_offsets = self._placements[:, COMMITTED_OFFSET].copy()
         self.trees = DigestTrees(self._placements[:, SLOT].copy(), layout.chunk_value_counts)
+        # By chunk, the sum of the words of its state, without and with the pending update.
+        self._committed_checksums, self._newest_checksums = np.zeros(
+            (2, layout.chunk_count), np.int64
+        )
+        self._checksum_tables()
 
     def set_chunks(self, chunk_indices: Int64Array) -> None:
         """Hold exactly chunk_indices. Chunks that stay keep their state, and new ones are zero.
@@ -82,6 +90,7 @@ class HeldState:
             raise ValueError(f"chunk_indices must be below {self._layout.chunk_count}: {held}")
         if np.array_equal(held, self.chunk_indices):
             return
+        self._verify_tables()
         kept = np.intersect1d(held, self.chunk_indices)
         for chunk_index in np.setdiff1d(self.chunk_indices, held).tolist():
             self._free_chunk(chunk_index)
@@ -95,6 +104,7 @@ class HeldState:
         trees = DigestTrees(self._placements[:, SLOT].copy(), self._layout.chunk_value_counts)
         trees.copy_trees(self.trees, kept)
         self.trees = trees
+        self._checksum_tables()
 
     def initialize_chunk(self, chunk_index: int, master: Int32Array | None = None) -> None:
         """Set the state of step 0. master replaces the random weights, for a warm start."""
@@ -137,6 +147,7 @@ class HeldState:
             self._counts,
             self.trees.arrays.changed_leaves,
             self._newest_offsets,
+            self._newest_checksums,
         )
 
     def apply_dense(
@@ -197,10 +208,35 @@ class HeldState:
         """Return for each tensor (overflowing totals, updated weights at the constraint)."""
         return sum_counts(self._placements, self._counts, chunk_indices, len(self._layout.tensors))
 
+    def combine_checksums(self, coefficients: Int64Array) -> int:
+        """Return the sum over chunks of coefficient times checksum, with the pending update."""
+        return int((self._newest_checksums & _CHECKSUM_MASK) @ coefficients)
+
+    def verify_checksums(self, pool: ThreadPool) -> None:
+        """Raise CorruptionError if the state or a cached digest has changed by itself.
+
+        It reads the committed state of the dense chunks, and the newest of the embedding chunks.
+        """
+        self._verify_tables()
+        self.trees.verify_checksums()
+        held, placements = self.chunk_indices, self._placements
+        is_dense = held < self._layout.dense_chunk_count
+        expected = np.where(is_dense, self._committed_checksums[held], self._newest_checksums[held])
+        regions = placements[held, COMMITTED_OFFSET], 2 * placements[held, MOMENT_DISTANCE]
+        actual = sum_regions(pool.get_thread_state_address(), self._words, *regions)
+        if len(damaged := held[(actual - expected) & _CHECKSUM_MASK != 0]):
+            raise CorruptionError(f"the state of chunks {damaged} changed in memory")
+
     def commit(self) -> None:
+        """Raises CorruptionError if the tables that locate the state have changed by themselves."""
+        self._verify_tables()
         pending, placements = self._find_pending_dense_chunks(), self._placements
+        if (self._newest_offsets[pending] != placements[pending, SPARE_OFFSET]).any():
+            raise CorruptionError("the offset of a chunk's pending state changed in memory")
         placements[pending, SPARE_OFFSET] = placements[pending, COMMITTED_OFFSET]
         placements[pending, COMMITTED_OFFSET] = self._newest_offsets[pending]
+        self._committed_checksums[:] = self._newest_checksums
+        self._checksum_tables()
         self._forget_pending()
 
     def rollback(self) -> None:
@@ -210,7 +246,17 @@ class HeldState:
             restore_rows(self._words, 0, self._placements, *record)
             changed_chunks.append(np.unique(record.row_table[:, ROW_CHUNK]))
         self.trees.arrays.changed_leaves[self._placements[np.concatenate(changed_chunks), SLOT]] = 1
+        self._newest_checksums[:] = self._committed_checksums
         self._forget_pending()
+
+    def _checksum_tables(self) -> None:
+        trees = self.trees.arrays
+        self._checksummed_tables = ChecksummedArrays(
+            "tables of chunk offsets", self._placements, trees.slots, trees.leaf_counts
+        )
+
+    def _verify_tables(self) -> None:
+        self._checksummed_tables.verify_checksums()
 
     def _allocate_chunk(self, chunk_index: int) -> bool:
         """Return whether the arena had room for chunk_index."""
@@ -228,6 +274,7 @@ class HeldState:
             int(offsets[offsets >= 0].min()), int(self._region_sizes[chunk_index])
         )
         self._placements[chunk_index, [SLOT, COMMITTED_OFFSET, SPARE_OFFSET]] = -1
+        self._committed_checksums[chunk_index] = self._newest_checksums[chunk_index] = 0
 
     def _replace_arena(self, held: Int64Array, kept: Int64Array, word_count: int) -> None:
         """Allocate the chunks in held, of word_count words, and copy the state of those in kept."""
@@ -281,6 +328,8 @@ class HeldState:
         _check_size("master", master, self._layout.chunk_value_counts[chunk_index])
         state = self._get_state(chunk_index)
         state[0, : master.size], state[1, : master.size] = master, moments
+        checksum = int(np.sum(master, dtype=np.int32)) + int(np.sum(moments, dtype=np.int32))
+        self._committed_checksums[chunk_index] = self._newest_checksums[chunk_index] = checksum
         self.trees.arrays.changed_leaves[self._placements[chunk_index, SLOT]] = 1
 
     def _forget_pending(self) -> None:

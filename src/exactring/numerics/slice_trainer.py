@@ -6,13 +6,14 @@ from collections.abc import Callable
 import numpy as np
 
 from exactring.errors import CorruptionError
-from exactring.job.arrays import Batch, Int64Array, SparseRows
+from exactring.job.arrays import Batch, Bytes, Int64Array, SparseRows
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.buffers import allocate_arrays
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.checksummed_arrays import ChecksummedArrays
 from exactring.numerics.model.backward_sampler import BackwardSampler, KeptRows
+from exactring.numerics.model.checked_rows import count_checked_rows
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.embedding_gradients import NO_ROWS, EmbeddingGradients, merge_row_sums
 from exactring.numerics.model.formats import describe_dropout
@@ -31,6 +32,7 @@ from exactring.numerics.model.weight_gradients import (
     store_all_gradients,
 )
 from exactring.numerics.model.weight_sums import add_up_sums, list_sum_segments
+from exactring.numerics.row_checker import RowChecker
 
 ReadBatch = Callable[[int, int], Batch]
 
@@ -75,9 +77,11 @@ class SliceTrainer:
             list_sum_segments(layout, first_sums),
             network.weight_sums,
         )
-        self._micro_batch = MicroBatch(job, layout, network, pool)
+        is_sampled = bool(job.optimizer.backward_sampling)
+        self._micro_batch = MicroBatch(job, layout, network, pool, takes_kept_rows=is_sampled)
+        self._row_checker, self._weights = RowChecker(job, layout, network, pool), weights
         self._sampler = None
-        if job.optimizer.backward_sampling:
+        if is_sampled:
             self._sampler = BackwardSampler(job, layout, network, pool)
         smallest, largest = _MICRO_BATCH_SIZE_RANGE
         row_count = _MICRO_BATCH_BYTES * pool.thread_count // self._micro_batch.packed_bytes_per_row
@@ -85,6 +89,7 @@ class SliceTrainer:
         self._dense_sums = _NO_SUMS  # of all micro-batches but the last
         self._embeddings = EmbeddingGradients(layout, pool, 0)
         self._embedding_lock = threading.Lock()
+        self._step = 0
         self._reset(sample_count=0)
 
     @property
@@ -99,9 +104,9 @@ class SliceTrainer:
     def start_slice(self, step: int, start: int, stop: int, read_batch: ReadBatch) -> None:
         """Start the positions start to stop of a step's batch."""
         self._reset(stop - start)
-        if start < stop:
-            add_up_sums(*self._weight_sums)
-        if self._level_tables.width and start < stop:
+        self._step = step
+        add_up_sums(*self._weight_sums)  # also for an empty slice, since check_rows needs both
+        if self._level_tables.width:
             build_entries(self._level_tables)
             self._checksummed_entries = ChecksummedArrays(
                 "level tables", self._level_tables.entries
@@ -111,8 +116,8 @@ class SliceTrainer:
             return
         count = -(-(stop - start) // self._micro_batch_size)
         for index in range(count):
-            positions = range(*(start + (stop - start) * i // count for i in (index, index + 1)))
-            rows = ForwardRows(positions, read_batch(positions.start, positions.stop))
+            span = [start + (stop - start) * i // count for i in (index, index + 1)]
+            rows = ForwardRows(np.arange(*span), read_batch(*span))
             self._start_micro_batch(step, rows, is_last=index == count - 1)
 
     def run_layers(self, layer_index: int) -> None:
@@ -167,6 +172,28 @@ class SliceTrainer:
             )
         return statistics
 
+    def select_checked_rows(self) -> Bytes:
+        """Return the inputs and the digests of a few of each thread's rows that ran backward.
+
+        Call it after run_layers(0), and before the embedding rows change.
+        """
+        self._check_layer_finished(0)
+        return np.concatenate([*self._checked_rows, self._select_micro_batch_rows()])
+
+    def check_rows(self, records: Bytes) -> list[int]:
+        """Recompute any worker's select_checked_rows; return the positions whose results differ.
+
+        Call it after run_layers(0) of the same step, and before the dense weights change. It may
+        run beside the computation of the gradients.
+        """
+        self._check_layer_finished(0)
+        self._weights.verify_vector_checksum()
+        return self._row_checker.find_mismatches(self._step, records)
+
+    def _select_micro_batch_rows(self) -> Bytes:
+        samples_per_thread = self._sample_count // self._pool.thread_count
+        return self._micro_batch.select_checked_rows(count_checked_rows(samples_per_thread))
+
     def _reset(self, sample_count: int) -> None:
         self._sample_count, self._micro_batch_size = sample_count, self._max_micro_batch_size
         if self.keeps_factors:
@@ -174,6 +201,7 @@ class SliceTrainer:
         if not sample_count:
             self._micro_batch.clear_gradients()
         self._has_dense_sums = False
+        self._checked_rows: list[Bytes] = []  # of all micro-batches but the last
         self._statistics = np.zeros(get_statistic_count(self._layout), np.int64)
         self._embedding_sums, self._embedding_total = NO_ROWS, 0
         self._checksummed_entries = ChecksummedArrays("level tables")
@@ -226,6 +254,7 @@ class SliceTrainer:
             self._pool.get_thread_state_address(), self.describe_gradients(0), self._dense_sums
         )
         self._statistics += self._micro_batch.get_statistics()
+        self._checked_rows.append(self._select_micro_batch_rows())
         self._has_dense_sums = True
 
     def _reserve_embedding_deltas(self, sample_count: int) -> int:

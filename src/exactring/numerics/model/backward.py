@@ -43,6 +43,7 @@ from exactring.numerics.model.statistics import (
     FIRST_OVERFLOW_INDEX,
     LAYER_STRIDE,
     ROW_DIGEST_INDEX,
+    TRACE_DIGEST,
 )
 from exactring.numerics.model.weight_gradients import PackedOperands, pack_operands
 
@@ -63,6 +64,7 @@ class Workspace(NamedTuple):
 class Block(NamedTuple):
     positions: Int64s1D  # of each row in the step's batch
     errors: Int32s1D
+    traces: Int64s2D
     first_row: Integer  # in Workspace.activations
     first_sample: Integer  # its first row in EmbeddingDeltas
     rounding_key: Integer  # the step's keys, as signed numbers
@@ -127,6 +129,7 @@ def _round_lower_deltas(
         for row in range(row_count):
             delta_sum = np.int64(deltas.mantissa_sums[row]) << deltas.exponents[row]
             statistics[EMBEDDING_TOTAL_INDEX] += delta_sum
+            block.traces[row, TRACE_DIGEST] += delta_sum
     else:
         statistics[BALANCE_INDEX] += 2 * deltas.mantissa_sums.sum() + deltas.exponents.sum()
         bias_sums = workspace.vector_sums[network.layers[layer_index - 1].first_unit :]
@@ -164,7 +167,7 @@ def _run_input_columns(
         scales = deltas.exponents, deltas.mantissa_sums, layer.weight_fraction
         # run_blocks subtracts what it finds in the level sums.
         statistics[DENSE_TOTAL_INDEX] += add_level_deltas(
-            network.level_tables, levels, totals, *scales, workspace.level_sums
+            network.level_tables, levels, totals, *scales, workspace.level_sums, block.traces
         )
     distance = embeddings.first_column - first_column
     # round_deltas accounts for the columns from embeddings.first_column on.
@@ -198,8 +201,9 @@ def _record_used_factors(
             balance += 3 * mantissa_sum - deltas.mantissa_sums[row] + deltas.exponents[row]
             delta_sum = np.int64(mantissa_sum) << deltas.exponents[row]
         dense_total += delta_sum * (input_sum + 1)
-        row_bits = draw_bits(np.uint64(position), input_sum)
-        digest += np.int64(mix_bits(row_bits + np.uint64(delta_sum)))
+        row_bits = draw_bits(np.uint64(block.traces[row, TRACE_DIGEST] + position), input_sum)
+        block.traces[row, TRACE_DIGEST] = np.int64(mix_bits(row_bits + np.uint64(delta_sum)))
+        digest += block.traces[row, TRACE_DIGEST]
     workspace.statistics[BALANCE_INDEX] -= balance
     workspace.statistics[DENSE_TOTAL_INDEX] += dense_total
     workspace.statistics[ROW_DIGEST_INDEX] += digest

@@ -18,6 +18,7 @@ from exactring.kernels.memory import copy_bytes, fetch_and_add, get_address
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import Stream, derive_signed_key
 from exactring.kernels.signatures import (
+    Bytes1D,
     Bytes3D,
     Bytes4D,
     Int8s2D,
@@ -48,6 +49,9 @@ from exactring.numerics.model.statistics import (
     BACKWARD_COUNT_INDEX,
     BACKWARD_DIGEST_INDEX,
     BALANCE_INDEX,
+    TRACE_COLUMN_COUNT,
+    TRACE_DIGEST,
+    TRACE_FORWARD_THREAD,
     get_statistic_count,
 )
 from exactring.numerics.sampling.step_samples import compute_index_digest
@@ -60,8 +64,11 @@ class KeptRows(NamedTuple):
 
     positions: Int64s1D
     errors: Int32s1D  # divided by the keep probability
+    traces: Int64s2D
     levels: Int8s2D
     categories: Int32s2D
+    labels: Bytes1D  # these two only for recomputation
+    sample_weights: Int32s1D
     activations: Bytes3D  # [layer, row, column]: the layer's input; the last row stays zero
 
 
@@ -121,9 +128,8 @@ class BackwardSampler:
 
     def get_rows(self) -> KeptRows:
         """Return the kept rows, valid until clear_rows."""
-        rows, kept = slice(self.row_count), self._rows
-        arrays = kept.positions[rows], kept.errors[rows], kept.levels[rows], kept.categories[rows]
-        return KeptRows(*arrays, kept.activations)
+        arrays = [array[: self.row_count] for array in self._rows[:-1]]
+        return KeptRows._make([*arrays, self._rows.activations])
 
     def get_statistics(self) -> Int64Array:
         """Return the statistics of the forward passes since clear_rows."""
@@ -141,8 +147,11 @@ class BackwardSampler:
                 [
                     ((capacity,), np.int64),
                     ((capacity,), np.int32),
+                    ((capacity, TRACE_COLUMN_COUNT), np.int64),
                     ((capacity, network.numeric_column_count), np.int8),
                     ((capacity, len(network.table_widths)), np.int32),
+                    ((capacity,), np.uint8),
+                    ((capacity,), np.int32),
                     ((len(network.layers) + 1, capacity + 1, network.row_stride), np.uint8),
                 ]
             )
@@ -196,19 +205,22 @@ def _run_thread(
         np.empty(activations.shape[1], np.int32),
     )
     kept_rows = np.empty(len(errors), np.int64)
+    traces = np.empty((len(errors), TRACE_COLUMN_COUNT), np.int64)
     while True:
         block_index = fetch_and_add(run.counters, _NEXT_BLOCK, 1)
         if block_index >= len(run.block_starts) - 1:
             return
         start, stop = run.block_starts[block_index], run.block_starts[block_index + 1]
         position, block_logits = run.first_position + start, logits[: stop - start]
-        inputs = levels[start:stop], categories[start:stop], np.uint64(run.dropout_key), position
+        positions = np.arange(position, position + stop - start)
+        inputs = levels[start:stop], categories[start:stop], np.uint64(run.dropout_key), positions
         if not run_forward_block(
             thread_state_address, network, *inputs, activations, block_logits, statistics
         ):
             fetch_and_add(run.counters, _FAILURE_COUNT, 1)
             return
-        compute_errors(block_logits, labels[start:], sample_weights[start:], errors, statistics)
+        targets = labels[start:], sample_weights[start:]
+        compute_errors(block_logits, *targets, errors, traces, statistics)
         count, key = 0, np.uint64(run.sampling_key)
         for row in range(stop - start):
             errors[row] = sample_error(int(errors[row]), run.threshold, key, position + row)
@@ -218,6 +230,10 @@ def _run_thread(
         for index in range(count):
             target, row = first_target + index, kept_rows[index]
             kept.positions[target], kept.errors[target] = position + row, errors[row]
+            kept.traces[target, TRACE_DIGEST] = traces[row, TRACE_DIGEST]
+            kept.traces[target, TRACE_FORWARD_THREAD] = thread_index
+            kept.labels[target] = labels[start + row]
+            kept.sample_weights[target] = sample_weights[start + row]
             source = get_address(levels, (start + row, 0))
             copy_bytes(get_address(kept.levels, (target, 0)), source, levels.shape[1])
             for table in range(categories.shape[1]):

@@ -11,8 +11,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from exactring.errors import CorruptionError
 from exactring.job.arrays import Bytes, Int8Array, Int32Array, Int64Array, SparseRows
 from exactring.job.layout import Layout, Tensor
+from exactring.kernels.atomics import add_to_word
 from exactring.kernels.buffers import allocate_arrays, round_up
 from exactring.kernels.gemm import PANEL_WIDTH, QUAD_BYTES, UNSIGNED_OFFSET, pack_quads
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
@@ -39,6 +41,7 @@ _SCATTER_LIMIT = 768  # more changed weights in a chunk touch most of its cache 
 # panel stride is stored as its plain compute bytes at _OFFSET.
 _BYTE_COUNT, _COLUMN_COUNT, _OFFSET, _STRIDE, _BACKWARD_OFFSET, _BACKWARD_STRIDE = range(6)
 _COLUMN_SUMS, _ROW_SUMS = 6, 7  # of a matrix chunk, as offsets in int32
+_BYTE_SUM = 6  # of any other chunk: the byte offset of the int64 that follows the sum of its bytes
 
 
 class ComputeWeights:
@@ -57,14 +60,20 @@ class ComputeWeights:
                 *(_describe_panels(t.column_count, t.row_count) for t in reversed(matrices)),
                 *(_describe_plain(tensor) for tensor in plain_tensors[:vector_count]),
                 ((int(sum_counts.sum()),), np.int32),
+                ((1,), np.int64),
                 ((mmap.PAGESIZE,), np.uint8),  # no page has both dense weights and a table
+                ((1,), np.int64),
                 *(_describe_plain(tensor) for tensor in plain_tensors[vector_count:]),
             ],
             is_mapping=True,
         )
         count = len(matrices)
         self.chunk_sums: Int32Array = arrays.pop(2 * count + vector_count)  # see weight_sums.py
-        padding = arrays.pop(2 * count + vector_count)
+        # The sums of the bytes of all dense tensors but the matrices, and of all embedding tables.
+        self._vector_sum, padding, self._table_sum = (
+            arrays.pop(2 * count + vector_count) for _ in range(3)
+        )
+        self._is_table_sum_valid = False
         self.forward_panels: list[Int32Array] = arrays[:count]
         self.backward_panels: list[Int32Array] = arrays[count : 2 * count][::-1]
         self._add_unsigned_offsets()
@@ -85,6 +94,15 @@ class ComputeWeights:
         self.locations = self._locate_chunks(dict(zip(plain_tensors, plain_arrays, strict=True)))
         sum_starts = sum_counts.cumsum().reshape(sum_counts.shape) - sum_counts
         self.locations[:, _COLUMN_SUMS:] = self.get_offset(self.chunk_sums) // 4 + sum_starts
+        is_table = np.arange(layout.chunk_count) >= layout.dense_chunk_count
+        self.locations[self.locations[:, _STRIDE] == 0, _BYTE_SUM] = self.get_offset(
+            self._vector_sum
+        )
+        self.locations[is_table, _BYTE_SUM] = self.get_offset(self._table_sum)
+        self._vector_bytes = self.storage[
+            self.get_offset(plain_arrays[0]) : self.get_offset(self.chunk_sums)
+        ]
+        self._table_bytes = self.storage[self.get_offset(self._table_sum) + CACHE_LINE_BYTES :]
         # Embedding table t is row-major at storage[embedding_offsets[t]].
         table_chunks = layout.tensor_chunk_starts[layout.dense_tensor_count : -1]
         self.embedding_offsets: Int64Array = self.locations[table_chunks, _OFFSET].copy()
@@ -129,11 +147,29 @@ class ComputeWeights:
     def add_embedding_differences(self, differences: SparseRows) -> None:
         rows, values = differences
         row_starts, widths = self._layout.embedding_row_starts, self._layout.embedding_widths
-        if not _add_to_rows(self.storage, self.embedding_offsets, row_starts, widths, rows, values):
+        tables = self.storage, self._table_sum, self.embedding_offsets, row_starts, widths
+        if not _add_to_rows(*tables, rows, values):
             raise ValueError(
                 f"{len(rows)} embedding rows are unsorted, out of range, or do not match "
                 f"{len(values)} values"
             )
+
+    def verify_vector_checksum(self) -> None:
+        """Raise CorruptionError if a dense weight outside the matrices has changed by itself."""
+        if _sum_bytes(self._vector_bytes) != self._vector_sum[0]:
+            raise CorruptionError("a bias, an output weight or a level table changed in memory")
+
+    def verify_table_checksum(self, keeps_tables: bool) -> None:
+        """Raise CorruptionError if an embedding weight has changed by itself since the last call.
+
+        keeps_tables says that until the next call, only this object's methods write to the tables.
+        """
+        if self._is_table_sum_valid or keeps_tables:
+            byte_sum = _sum_bytes(self._table_bytes)
+            if self._is_table_sum_valid and byte_sum != self._table_sum[0]:
+                raise CorruptionError("a copied embedding table changed in memory")
+            self._table_sum[0] = byte_sum
+        self._is_table_sum_valid = keeps_tables
 
     def _add_unsigned_offsets(self) -> None:
         """Deltas and first-layer inputs are signed, so the weights that they meet are unsigned."""
@@ -188,13 +224,28 @@ def _copy_bytes(target: Bytes, start: int, source: Bytes, source_start: int, cou
 
 
 @inline_kernel
-def _add_bytes(target: Bytes, start: int, source: Bytes, source_start: int, count: int) -> None:
-    vector_count = count - count % LANE_COUNT
+def _add_bytes(target: Bytes, start: int, source: Bytes, source_start: int, count: int) -> int:
+    """Return by how much the sum of the bytes of target has grown."""
+    vector_count, changes = count - count % LANE_COUNT, broadcast_lanes(0)
     for index in range(0, vector_count, LANE_COUNT):
-        total = load_lanes(target, start + index) + load_lanes(source, source_start + index)
+        previous = load_lanes(target, start + index)
+        total = previous + load_lanes(source, source_start + index) & 0xFF
         store_lanes(target, start + index, total)
+        changes += total - previous
+    change = np.int64(sum_lanes(changes))
     for index in range(vector_count, count):
+        change -= target[start + index]
         target[start + index] += source[source_start + index]
+        change += target[start + index]
+    return int(change)
+
+
+@compile_kernel("i8(u1[::1])")
+def _sum_bytes(data: Bytes) -> int:
+    total = 0
+    for index in range(len(data)):
+        total += data[index]
+    return total
 
 
 @helper_kernel
@@ -289,7 +340,8 @@ def add_to_chunks(
         byte_count, column_count = location[_BYTE_COUNT], location[_COLUMN_COUNT]
         row_count = byte_count // column_count
         if location[_STRIDE] == 0:
-            _add_bytes(storage, location[_OFFSET], differences, start, byte_count)
+            change = _add_bytes(storage, location[_OFFSET], differences, start, byte_count)
+            add_to_word(get_address(storage, location[_BYTE_SUM]), change)
         elif _scatter_to_matrix(storage, location, differences[start : start + byte_count]):
             pass
         elif row_count % LANE_COUNT == 0 and column_count % _BLOCK_COLUMNS == 0:
@@ -328,11 +380,12 @@ def _read_chunks(storage: Bytes, locations: Int64Array, compute_bytes: Bytes) ->
 
 
 @compile_kernel(
-    "b1(u1[::1], i8[::1], i8[::1], i8[::1], "
+    "b1(u1[::1], i8[::1], i8[::1], i8[::1], i8[::1], "
     "Array(i8, 1, 'C', readonly=True), Array(u1, 1, 'C', readonly=True))"
 )
 def _add_to_rows(
     storage: Bytes,
+    byte_sum: Int64Array,
     offsets: Int64Array,
     row_starts: Int64Array,
     widths: Int64Array,
@@ -340,15 +393,16 @@ def _add_to_rows(
     differences: Bytes,
 ) -> bool:
     """Return false, without writing out of bounds, if rows and differences are inconsistent."""
-    index = start = 0
+    index = start = change = 0
     for table, width in enumerate(widths):
         base = offsets[table] - row_starts[table] * width
         while index < len(rows) and row_starts[table] <= rows[index] < row_starts[table + 1]:
             if start + width > len(differences):
-                return False
+                break
             later_row = rows[min(index + _PREFETCH_ROW_DISTANCE, len(rows) - 1)]
             prefetch(get_address(storage, base + later_row * width))
-            _add_bytes(storage, base + rows[index] * width, differences, start, width)
+            change += _add_bytes(storage, base + rows[index] * width, differences, start, width)
             index += 1
             start += width
+    add_to_word(get_address(byte_sum, 0), change)
     return index == len(rows) and start == len(differences)

@@ -43,7 +43,12 @@ from exactring.numerics.model.formats import (
 from exactring.numerics.model.forward import draw_unit_words
 from exactring.numerics.model.loss import SIGMOID_TABLE, SOFTPLUS_TABLE
 from exactring.numerics.model.network import Layer, Network, choose_task_width
-from exactring.numerics.model.statistics import BALANCE_INDEX, CLIPPED_LOGITS_INDEX, LOSS_INDEX
+from exactring.numerics.model.statistics import (
+    BALANCE_INDEX,
+    CLIPPED_LOGITS_INDEX,
+    LOSS_INDEX,
+    TRACE_DIGEST,
+)
 
 
 class Deltas(NamedTuple):
@@ -65,15 +70,20 @@ def compute_errors(
     labels: Bytes,
     sample_weights: Int32Array,
     errors: Int32Array,
+    traces: Int64Array,
     statistics: Int64Array,
 ) -> None:
-    """Write the weighted error of each logit; add the loss and the clipped logits to statistics."""
+    """Write the weighted error of each logit, and start the digest of its trace with its loss.
+
+    Add the losses and the count of clipped logits to statistics.
+    """
     loss_sum = clipped_count = 0
     for row in range(len(logits)):
         logit = min(max(logits[row], -LOGIT_LIMIT), LOGIT_LIMIT)
         clipped_count += logit != logits[row]
         loss = SOFTPLUS_TABLE[LOGIT_LIMIT + (-logit if labels[row] else logit)]
-        loss_sum += _apply_sample_weight(loss, sample_weights[row])
+        traces[row, TRACE_DIGEST] = loss = _apply_sample_weight(loss, sample_weights[row])
+        loss_sum += loss
         error = SIGMOID_TABLE[LOGIT_LIMIT + logit] - (1 << ERROR_FRACTION if labels[row] else 0)
         errors[row] = _apply_sample_weight(error, sample_weights[row])
     statistics[LOSS_INDEX] += loss_sum

@@ -68,7 +68,7 @@ def _encode_inputs(
     levels: Int8Array,
     categories: Int32Array,
     dropout_key: np.uint64,
-    first_position: int,
+    positions: Int64Array,
     input_bytes: Bytes,
     input_sums: Int32Array,
 ) -> bool:
@@ -101,7 +101,7 @@ def _encode_inputs(
             column += width
         store_lanes(inputs, (row, column), broadcast_lanes(0))
         if network.column_drop_limit:
-            fill_dropped_columns(network, dropout_key, first_position + row, inputs[row], 0)
+            fill_dropped_columns(network, dropout_key, positions[row], inputs[row], 0)
         sums = broadcast_lanes(0)
         for index in range(0, column, LANE_COUNT):
             sums += load_lanes(inputs, (row, index))
@@ -119,7 +119,7 @@ def _run_hidden_columns(
     inputs: Bytes,
     input_sums: Int32Array,
     dropout_key: np.uint64,
-    first_position: int,
+    positions: Int64Array,
     outputs: Bytes,
     statistics: Int64Array,
 ) -> None:
@@ -166,7 +166,7 @@ def _run_hidden_columns(
                     if is_residual:
                         totals += load_lanes(inputs, (row, column)) << weight_fraction
                     if keep_limit < formats.UNIT_DROPOUT_SCALE:
-                        sample_bits = draw_bits(dropout_key, first_position + row)
+                        sample_bits = draw_bits(dropout_key, positions[np.uint64(row)])
                         totals = scale_lanes(totals, dropout_scale, DROPOUT_FRACTION)
                         dropout_bits = _draw_dropout_bits(sample_bits, column)
                         totals = keep_where_below(totals, dropout_bits, keep_limit)
@@ -210,7 +210,7 @@ def _run_output_layer(
         describe_input(types.int8, 2),
         describe_input(types.int32, 2),
         types.uint64,
-        types.int64,
+        types.int64[::1],
         types.uint8[:, :, ::1],
         types.int32[::1],
         types.int64[::1],
@@ -222,18 +222,18 @@ def run_forward_block(
     levels: Int8Array,
     categories: Int32Array,
     dropout_key: np.uint64,
-    first_position: int,
+    positions: Int64Array,
     activations: Bytes,
     logits: Int32Array,
     statistics: Int64Array,
 ) -> bool:
     """Fill logits, fill activations[i] with the input of layer i, and add to statistics.
 
-    activations has whole tiles of rows, each of network.row_stride bytes. Return false for a
-    category out of range.
+    positions are those of the rows in the step's batch; only dropout reads them. activations has
+    whole tiles of rows, each of network.row_stride bytes. Return false for a category out of range.
     """
     input_sums = np.empty(len(logits), np.int32)
-    samples = levels, categories, dropout_key, first_position
+    samples = levels, categories, dropout_key, positions
     if not _encode_inputs(network, *samples, activations[0], input_sums):
         return False
     statistics[BALANCE_INDEX] += input_sums.sum()
@@ -243,7 +243,7 @@ def run_forward_block(
             network, layer, activations[index], len(logits)
         )
         width = choose_task_width(len(logits), layer.fan_in)
-        inputs = activations[index], input_sums, draw_bits(dropout_key, index), first_position
+        inputs = activations[index], input_sums, draw_bits(dropout_key, index), positions
         outputs = (
             activations[index + 1],
             statistics[FIRST_SATURATION_INDEX + LAYER_STRIDE * index :],

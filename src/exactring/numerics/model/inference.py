@@ -23,6 +23,8 @@ from exactring.numerics.model.statistics import get_statistic_count
 
 __all__ = ["Predictor", "compute_logits", "compute_probabilities"]
 
+_NO_POSITIONS = np.empty(0, np.int64)  # only dropout reads them
+
 
 class Predictor:
     """The forward pass without dropout. weights must not change while it is used. Thread-safe."""
@@ -52,7 +54,7 @@ class Predictor:
             )
             for rows in blocks[thread_index::thread_count]:
                 block = slice(rows.start, rows.stop)
-                inputs = batch.levels[block], batch.categories[block], np.uint64(0), rows.start
+                inputs = batch.levels[block], batch.categories[block], np.uint64(0), _NO_POSITIONS
                 outputs = activations, logits[block], counts
                 if not run_forward_block(NO_THREAD_STATE, network, *inputs, *outputs):
                     raise build_category_error(network)

@@ -50,6 +50,7 @@ from exactring.kernels.vectors import (
     take_minimum,
 )
 from exactring.numerics.model.formats import MISSING_BASIS
+from exactring.numerics.model.statistics import TRACE_DIGEST
 
 SEGMENT_LEVEL_COUNT = LEVEL_COUNT // LEVEL_SEGMENT_COUNT
 OFFSET_THRESHOLD = 32  # an offset of at most this magnitude has no effect
@@ -198,14 +199,16 @@ def add_level_deltas(
     mantissa_sums: Int32Array,
     weight_fraction: int,
     sums: Int64Array,
+    traces: Int64Array,
 ) -> int:
     """Add the deltas of the numeric inputs to sums, by column, and return the total added.
 
     totals are the products of layer 0's mantissas with its unsigned weights; exponents and
-    mantissa_sums belong to those mantissas. The sums of unused channels are never read.
+    mantissa_sums belong to those mantissas. The sums of unused channels are never read. Each row's
+    deltas of the other channels are also added to the digest in its trace.
     """
     shift = weight_fraction + DELTA_FRACTION - LEVEL_DELTA_FRACTION
-    checksums = _allocate_checksums()
+    checksums, previous_total = _allocate_checksums(), 0
     for row in range(len(levels)):
         offset, exponent = UNSIGNED_OFFSET * mantissa_sums[row], exponents[row]
         for column in range(levels.shape[1]):
@@ -222,6 +225,12 @@ def add_level_deltas(
                 index % SEGMENT_LEVEL_COUNT,
                 checksums,
             )
+        used_total = 0
+        for channel in range(MAX_LEVEL_TABLE_WIDTH):
+            lanes = checksums[channel] + checksums[MAX_LEVEL_TABLE_WIDTH + channel]
+            used_total += lanes if channel < tables.width else 0
+        traces[row, TRACE_DIGEST] += used_total - previous_total
+        previous_total = used_total
     total: int = checksums[_OFFSET_CHANNEL]  # its deltas are also added by level
     for lane in range(_SEGMENT_SUM_COUNT):
         total += checksums[lane]

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactring.job.arrays import Batch, Int64Array
+from exactring.job.arrays import Batch, Bytes, Int64Array
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.buffers import allocate_arrays, compute_row_stride, round_up
@@ -13,27 +13,31 @@ from exactring.kernels.random import Stream, derive_signed_key
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model import weight_gradients
 from exactring.numerics.model.backward_sampler import KeptRows
+from exactring.numerics.model.checked_rows import select_rows
 from exactring.numerics.model.embedding_gradients import EmbeddingDeltas
 from exactring.numerics.model.forward import build_category_error, check_batch_shapes
+from exactring.numerics.model.keep_probability import compute_threshold
 from exactring.numerics.model.level_tables import SUM_COUNT_PER_COLUMN
 from exactring.numerics.model.network import Network, find_block_starts
 from exactring.numerics.model.row_blocks import LayerRun, Workspaces, run_blocks
-from exactring.numerics.model.statistics import get_statistic_count
+from exactring.numerics.model.statistics import TRACE_COLUMN_COUNT, get_statistic_count
 from exactring.numerics.model.tile_operands import allocate_operands
 
 _NO_ACTIVATIONS = np.empty((0, 0, 0), np.uint8)
-_NO_TARGETS = np.empty(0, np.uint8), np.empty(0, np.int32)  # labels and sample weights
 
 
 class ForwardRows(NamedTuple):
-    positions: range
+    positions: Int64Array
     batch: Batch
 
 
 class MicroBatch:
     """Threads take blocks of rows. Blocks are independent, so no layer needs a barrier."""
 
-    def __init__(self, job: Job, layout: Layout, network: Network, pool: ThreadPool) -> None:
+    def __init__(
+        self, job: Job, layout: Layout, network: Network, pool: ThreadPool, takes_kept_rows: bool
+    ) -> None:
+        """start takes KeptRows if takes_kept_rows, and otherwise ForwardRows."""
         self._seed, self._layout, self._pool = job.seed, layout, pool
         self._network = network
         top = self._network.layers[-1]
@@ -41,7 +45,8 @@ class MicroBatch:
         self._input_count = int(top["first_input"]) + round_up(int(top["fan_in"]), PANEL_WIDTH)
         self.packed_bytes_per_row = self._unit_count + self._input_count
         self.workspace_bytes_per_row = (layout.layer_count + 2) * self._network.row_stride
-        self._is_sampled = bool(job.optimizer.backward_sampling)
+        self._takes_kept_rows = takes_kept_rows
+        self._threshold = compute_threshold(job) if job.optimizer.backward_sampling else 0
         self.lowest_layer = 0  # the layers from this one up are finished
         self._active_count = 0  # of workspaces
         # The sums of the biases and the output layer, and then those of the level tables.
@@ -64,14 +69,16 @@ class MicroBatch:
         If is_layered, the hidden layers wait for run_layers, and every block keeps a workspace.
         Otherwise each thread reuses one workspace, which stays in its cache.
         """
-        assert isinstance(rows, KeptRows) == self._is_sampled
+        assert isinstance(rows, KeptRows) == self._takes_kept_rows
+        positions, sampling_key = rows.positions, 0
         if isinstance(rows, KeptRows):
-            positions, errors, levels, categories, kept_activations = rows
-            self._batch = Batch(levels, categories, *_NO_TARGETS)
+            errors, traces, kept_activations = rows.errors, rows.traces, rows.activations
+            self._batch = Batch(rows.levels, rows.categories, rows.labels, rows.sample_weights)
         else:
             check_batch_shapes(self._network, rows.batch, len(rows.positions))
-            positions = np.arange(rows.positions.start, rows.positions.stop)
             errors, kept_activations = np.empty(len(positions), np.int32), _NO_ACTIVATIONS
+            traces = np.empty((len(positions), TRACE_COLUMN_COUNT), np.int64)
+            sampling_key = derive_signed_key(self._seed, Stream.BACKWARD_SAMPLING, step)
             self._batch = rows.batch
         block_starts = find_block_starts(self._network, len(positions), self._pool.thread_count)
         self._reserve_buffers((block_starts[1:] - block_starts[:-1]).tolist(), is_layered)
@@ -79,10 +86,13 @@ class MicroBatch:
         self._run = LayerRun(
             positions=positions,
             errors=errors,
+            traces=traces,
             kept_activations=kept_activations,
             first_sample=first_sample,
             rounding_key=derive_signed_key(self._seed, Stream.DELTA_ROUNDING, step),
             dropout_key=derive_signed_key(self._seed, Stream.DROPOUT, step),
+            sampling_key=sampling_key,
+            threshold=self._threshold,
             top_layer=self.lowest_layer,
             bottom_layer=self.lowest_layer,
             workspace_count=self._active_count,
@@ -105,6 +115,20 @@ class MicroBatch:
         ):
             raise build_category_error(self._network)
         self.lowest_layer = layer_index
+
+    def get_traces(self) -> Int64Array:
+        """Return the trace of each row, once layer 0 has finished."""
+        return self._run.traces
+
+    def select_checked_rows(self, rows_per_thread: int) -> Bytes:
+        """Return the records of a few rows, once layer 0 has finished; see checked_rows.py."""
+        if not self._active_count:
+            return np.empty(0, np.uint8)
+        network, run = self._network, self._run
+        quota = run.rounding_key, run.thread_count, rows_per_thread
+        tables = network.storage, network.table_offsets, network.table_widths
+        arguments = *quota, run.positions, run.traces, *self._batch, *tables
+        return select_rows(*arguments)
 
     def describe_gradients(self, earlier_sums: Int64Array) -> weight_gradients.GradientInputs:
         """Return what compute_gradients needs for the finished layers, until the next start."""
@@ -150,7 +174,7 @@ class MicroBatch:
         self._workspace_rows = row_count
         row_count += 1  # a zero row pads quads, and a row of totals holds the column sums
         row_stride = self._network.row_stride
-        layer_count = 0 if self._is_sampled else self._layout.layer_count  # see KeptRows
+        layer_count = 0 if self._takes_kept_rows else self._layout.layer_count
         totals_shape = row_count, compute_row_stride(4 * row_stride) // 4
         level_sums_shape = len(self._network.level_tables.entries), SUM_COUNT_PER_COLUMN
         thread_count = min(count, self._pool.thread_count)

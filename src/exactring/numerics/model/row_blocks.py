@@ -27,9 +27,15 @@ from exactring.numerics.model.block_checksums import sum_samples
 from exactring.numerics.model.deltas import compute_errors
 from exactring.numerics.model.embedding_gradients import EmbeddingDeltas
 from exactring.numerics.model.forward import run_forward_block
+from exactring.numerics.model.keep_probability import sample_error
 from exactring.numerics.model.level_tables import store_level_gradients
 from exactring.numerics.model.network import NETWORK_TYPE, Network
-from exactring.numerics.model.statistics import BALANCE_INDEX, DENSE_TOTAL_INDEX
+from exactring.numerics.model.statistics import (
+    BALANCE_INDEX,
+    DENSE_TOTAL_INDEX,
+    TRACE_BACKWARD_THREAD,
+    TRACE_FORWARD_THREAD,
+)
 from exactring.numerics.model.weight_gradients import PackedOperands, plan_passes
 
 _NEXT_BLOCK, _FAILURE_COUNT = range(2)
@@ -53,12 +59,15 @@ class LayerRun(NamedTuple):
     kept activations.
     """
 
-    positions: Int64s1D  # of each row in the step's batch; consecutive if it goes forward
+    positions: Int64s1D  # of each row in the step's batch
     errors: Int32s1D  # the forward pass writes them
+    traces: Int64s2D
     kept_activations: Bytes3D  # those of KeptRows; empty if it goes forward
     first_sample: Integer  # the first row in EmbeddingDeltas
     rounding_key: Integer  # the step's keys, as signed numbers
     dropout_key: Integer
+    sampling_key: Integer
+    threshold: Integer  # of sample_error, for rows that go forward; 0 keeps every error
     top_layer: Integer  # the call runs top_layer down to bottom_layer, both included
     bottom_layer: Integer
     workspace_count: Integer  # one per block, or else one per thread
@@ -99,6 +108,7 @@ def _run_thread(
             workspaces.level_sums[thread_index],
         )
         positions, errors = run.positions[start:stop], run.errors[start:stop]
+        traces = run.traces[start:stop]
         inputs = levels[start:stop], categories[start:stop]
         if run.top_layer == len(network.layers) and not is_sampled:
             logits, key = np.empty(stop - start, np.int32), np.uint64(run.dropout_key)
@@ -108,7 +118,7 @@ def _run_thread(
                 network,
                 *inputs,
                 key,
-                positions[0],
+                positions,
                 activations,
                 logits,
                 statistics,
@@ -116,10 +126,18 @@ def _run_thread(
                 fetch_and_add(counters, _FAILURE_COUNT, 1)
                 return
             targets = labels[start:], sample_weights[start:]
-            compute_errors(logits, *targets, errors, statistics)
+            compute_errors(logits, *targets, errors, traces, statistics)
+            for row, position in enumerate(positions):
+                error, key = int(errors[row]), np.uint64(run.sampling_key)
+                errors[row] = sample_error(error, run.threshold, key, position)
+                traces[row, TRACE_FORWARD_THREAD] = thread_index
+        for row in range(len(traces)):
+            traces[row, TRACE_BACKWARD_THREAD] = thread_index
         first_rows = start if is_sampled else 0, run.first_sample + start
         keys = run.rounding_key, run.dropout_key
-        block = Block(positions, errors, *first_rows, *keys, run.top_layer, run.bottom_layer)
+        block = Block(
+            positions, errors, traces, *first_rows, *keys, run.top_layer, run.bottom_layer
+        )
         totals = workspaces.totals[thread_index]
         run_backward_block(
             thread_state_address, network, workspace, operands, embeddings, block, *inputs, totals

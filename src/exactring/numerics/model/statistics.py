@@ -22,6 +22,10 @@ DENSE_TOTAL_INDEX = -2  # the sum of all dense gradient sums, predicted from the
 EMBEDDING_TOTAL_INDEX = -3  # the same for the embedding gradient sums
 ROW_DIGEST_INDEX = -4  # of the inputs and deltas of each backward row in each layer
 CHECK_STATISTIC_COUNT = 4
+# The columns of a row's trace: a digest of its loss, inputs and deltas, and the indices of the
+# threads that ran it forward and backward. See checked_rows.py.
+TRACE_COLUMN_COUNT = 3
+TRACE_DIGEST, TRACE_FORWARD_THREAD, TRACE_BACKWARD_THREAD = range(TRACE_COLUMN_COUNT)
 
 
 class StepStatistics(NamedTuple):

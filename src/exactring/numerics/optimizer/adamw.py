@@ -130,7 +130,9 @@ def _build_update(is_streaming: bool) -> Any:
     def define(
         typing_context: Any, addresses: Any, index: Any, value_count: Any, coefficients: Any
     ) -> Any:
-        """Update at most value_count values from index on; count (overflows, constrained).
+        """Update at most value_count values from index on.
+
+        Return (overflow count, constrained count, sum of the new state's words modulo 2**32).
 
         addresses locates six arrays: int64 totals, old masters, old moments, new masters, new
         moments, and the differences of int8 compute values, which address 0 omits.
@@ -154,7 +156,8 @@ def _build_update(is_streaming: bool) -> Any:
             master, is_constrained = _update_master(
                 old_master, first, code, coefficients, can_wrap=not is_streaming
             )
-            for lanes, address in (master, new_masters), (code << 16 | first & 0xFFFF, new_moments):
+            moments = code << 16 | first & 0xFFFF
+            for lanes, address in (master, new_masters), (moments, new_moments):
                 if is_streaming:
                     lanes.store_streaming(address)
                 else:
@@ -164,11 +167,12 @@ def _build_update(is_streaming: bool) -> Any:
                 difference = _round_shift(master, shift) - _round_shift(old_master, shift)
                 difference.resize(8).store_masked(differences, mask)
             counts = [is_overflow.count_set_lanes(), is_constrained.count_set_lanes()]
+            counts.append(builder.zext(mask.select(master + moments, 0).reduce("add"), index.type))
             return context.make_tuple(builder, signature.return_type, counts)
 
         address_type = types.UniTuple(types.int64, 6)
         coefficient_type = types.UniTuple(types.int64, COEFFICIENT_COUNT)
-        count_type = types.UniTuple(types.int64, 2)
+        count_type = types.UniTuple(types.int64, 3)
         return count_type(address_type, types.int64, types.int64, coefficient_type), generate
 
     return intrinsic(define)

@@ -58,27 +58,30 @@ class StateArrays(NamedTuple):
     counts: Int64s2D  # by chunk: overflowing totals, and updated weights at the constraint
     changed_leaves: Bytes2D  # by slot
     newest_offsets: Int64s1D  # by chunk: where its state is with the pending update
+    checksums: Int64s1D  # by chunk: the sum of the words of that state; the low 32 bits count
 
 
 STATE_ARRAYS_TYPE = describe_tuple(StateArrays)
 
 
 @helper_kernel
-def _update_values(addresses: Any, value_count: int, coefficients: Any) -> tuple[int, int]:
+def _update_values(addresses: Any, value_count: int, coefficients: Any) -> tuple[int, int, int]:
     tail_start = value_count - value_count % STREAMING_LANE_COUNT
     if coefficients[_MASTER_LIMIT] > MAX_STREAMING_MASTER_LIMIT:
         tail_start = 0
-    overflows = constrained = 0
+    overflows = constrained = checksum = 0
     for index in range(0, tail_start, STREAMING_LANE_COUNT):
         for line in range(0, 4 * STREAMING_LANE_COUNT, CACHE_LINE_BYTES):
             prefetch(addresses[1] + 4 * index + line + _PREFETCH_BYTES)
             prefetch(addresses[2] + 4 * index + line + _PREFETCH_BYTES)
         added = update_vector_streaming(addresses, index, STREAMING_LANE_COUNT, coefficients)
         overflows, constrained = overflows + added[0], constrained + added[1]
+        checksum += added[2]
     for index in range(tail_start, value_count, LANE_COUNT):
         added = update_vector(addresses, index, value_count - index, coefficients)
         overflows, constrained = overflows + added[0], constrained + added[1]
-    return overflows, constrained
+        checksum += added[2]
+    return overflows, constrained, checksum
 
 
 @helper_kernel
@@ -103,7 +106,7 @@ def update_chunks(
     Return the required sizes of totals and differences, or -1 if a chunk is not dense or not held.
     Nothing is written unless the arguments fit. All bookkeeping is here, outside the GIL.
     """
-    words, placements, coefficient_table, counts, changed_leaves, newest_offsets = state
+    words, placements, coefficient_table, counts, changed_leaves, newest_offsets, checksums = state
     value_count = byte_count = 0
     for chunk_index in chunk_indices:
         if not 0 <= chunk_index < len(placements) or placements[chunk_index, SPARE_OFFSET] < 0:
@@ -131,7 +134,7 @@ def update_chunks(
         if len(differences) and is_wide:
             shift = coefficients[_COMPUTE_SHIFT]
             _write_wide_differences(words, placement, shift, differences, byte_start)
-        counts[chunk_index, 0], counts[chunk_index, 1] = added
+        counts[chunk_index, 0], counts[chunk_index, 1], checksums[chunk_index] = added
         changed_leaves[placement[SLOT], :] = 1
         newest_offsets[chunk_index] = new
         value_start += placement[VALUE_COUNT]
@@ -177,8 +180,9 @@ def _update_row_group(
     old_state: Int32Array,
     leaf_shift: int,
 ) -> None:
-    words, placements, coefficient_table, counts, changed_leaves, _ = state_arrays
+    words, placements, coefficient_table, counts, changed_leaves, _, checksums = state_arrays
     row_table = all_rows[group_index * _ROWS_PER_TASK : (group_index + 1) * _ROWS_PER_TASK]
+    checksum_change, changed_chunk = 0, row_table[0, ROW_CHUNK]
     for index in range(len(row_table)):
         ahead = min(index + _PREFETCH_ROW_COUNT, len(row_table) - 1)
         chunk_index = row_table[ahead, ROW_CHUNK]
@@ -191,14 +195,19 @@ def _update_row_group(
         row_offset, width = row_table[index, ROW_OFFSET], placements[chunk_index, COLUMN_COUNT]
         masters = placements[chunk_index, COMMITTED_OFFSET] + row_offset
         moments = masters + placements[chunk_index, MOMENT_DISTANCE]
-        total_bits = 0
+        total_bits = old_sum = 0
         for column in range(width):
             old_state[0, np.uint64(start + column)] = words[np.uint64(masters + column)]
             old_state[1, np.uint64(start + column)] = words[np.uint64(moments + column)]
+            old_sum += words[np.uint64(masters + column)] + words[np.uint64(moments + column)]
             total_bits |= totals[np.uint64(start + column)]
         if total_bits == 0:
             continue
 
+        if chunk_index != changed_chunk:
+            fetch_and_add(checksums, changed_chunk, checksum_change)
+            checksum_change, changed_chunk = 0, chunk_index
+        checksum_change -= old_sum
         tensor_index = placements[chunk_index, TENSOR]
         coefficients = to_fixed_tuple(coefficient_table[tensor_index], COEFFICIENT_COUNT)
         state = get_address(words, masters), get_address(words, moments)
@@ -206,11 +215,13 @@ def _update_row_group(
         addresses = (get_address(totals, start), *state, *state, difference_address)
         for column in range(0, width, LANE_COUNT):
             added = update_vector(addresses, column, width - column, coefficients)
+            checksum_change += added[2]
             if added[0] | added[1]:
                 fetch_and_add(counts, (chunk_index, 0), added[0])
                 fetch_and_add(counts, (chunk_index, 1), added[1])
         for leaf in range(row_offset >> leaf_shift, ((row_offset + width - 1) >> leaf_shift) + 1):
             changed_leaves[placements[chunk_index, SLOT], leaf] = 1
+    fetch_and_add(checksums, changed_chunk, checksum_change)
 
 
 @compile_kernel(

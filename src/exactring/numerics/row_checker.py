@@ -1,0 +1,65 @@
+"""Recomputes single rows of another worker's slice from their records (model/checked_rows.py)."""
+
+import numpy as np
+
+from exactring.job.arrays import Batch, Bytes
+from exactring.job.layout import Layout
+from exactring.job.spec import Job
+from exactring.kernels.buffers import allocate_arrays
+from exactring.kernels.threads import ThreadPool
+from exactring.numerics.model.checked_rows import count_record_bytes, unpack_records
+from exactring.numerics.model.embedding_gradients import EmbeddingGradients
+from exactring.numerics.model.micro_batch import ForwardRows, MicroBatch
+from exactring.numerics.model.network import Network
+from exactring.numerics.model.statistics import TRACE_DIGEST
+
+_GROUP_ROW_COUNT = 256  # rows that run together
+
+
+class RowChecker:
+    """Runs the training kernels on buffers of its own, and discards the gradients."""
+
+    def __init__(self, job: Job, layout: Layout, network: Network, pool: ThreadPool) -> None:
+        """network is a trainer's, which keeps its level tables and weight sums current."""
+        widths, level_count = layout.embedding_widths, network.numeric_column_count
+        self._record_bytes = count_record_bytes(layout, level_count)
+        self._digests, self._positions, levels, categories, *targets, storage = allocate_arrays(
+            [
+                *[((_GROUP_ROW_COUNT,), np.int64)] * 2,
+                ((_GROUP_ROW_COUNT, level_count), np.int8),
+                ((_GROUP_ROW_COUNT, len(widths)), np.int32),
+                ((_GROUP_ROW_COUNT,), np.uint8),
+                ((_GROUP_ROW_COUNT,), np.int32),
+                ((_GROUP_ROW_COUNT * int(widths.sum()),), np.uint8),
+            ]
+        )
+        # The records' embedding rows form tables of their own, in which record i has category i.
+        categories[:] = np.arange(_GROUP_ROW_COUNT)[:, None]
+        self._batch = Batch(levels, categories, *targets)
+        self._tables = storage, _GROUP_ROW_COUNT * (widths.cumsum() - widths), widths
+        network = network._replace(
+            storage=storage,
+            table_offsets=self._tables[1],
+            table_row_starts=_GROUP_ROW_COUNT * np.arange(len(widths) + 1),
+        )
+        self._micro_batch = MicroBatch(job, layout, network, pool, takes_kept_rows=False)
+        self._deltas = EmbeddingGradients(layout, pool, _GROUP_ROW_COUNT * bool(len(widths))).deltas
+
+    def find_mismatches(self, step: int, records: Bytes) -> list[int]:
+        """Return the positions of the records whose digests differ from this worker's."""
+        table, positions = records.reshape(-1, self._record_bytes), []
+        for start in range(0, len(table), _GROUP_ROW_COUNT):
+            positions += self._check_group(step, table[start : start + _GROUP_ROW_COUNT])
+        return positions
+
+    def _check_group(self, step: int, records: Bytes) -> list[int]:
+        row_count = len(records)
+        digests, positions = self._digests[:row_count], self._positions[:row_count]
+        batch = Batch._make([array[:row_count] for array in self._batch])
+        inputs = batch.levels, batch.labels, batch.weights
+        unpack_records(records, digests, positions, *inputs, *self._tables)
+        rows = ForwardRows(positions, batch)
+        self._micro_batch.start(step, rows, self._deltas, first_sample=0, is_layered=False)
+        is_different = self._micro_batch.get_traces()[:, TRACE_DIGEST] != digests
+        mismatches: list[int] = positions[is_different].tolist()
+        return mismatches
