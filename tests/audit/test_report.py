@@ -12,9 +12,9 @@ from exactring.audit.replay import RESULT_NAME, replay_bundle
 from exactring.audit.report.page import write_report
 from exactring.data.batches import allocate_batch
 from exactring.errors import InputError, MismatchError
+from exactring.ingest.histograms import ColumnHistograms
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.checksums import hash_file
-from exactring.scoring.stability import ColumnHistograms
 from tests.support.bundles import edit_summary, forge_ledger
 
 

@@ -49,7 +49,7 @@ def test_ordinary_new_rows_are_accepted(preparer):
     preparer.prepare_inputs(pa.table(TRAINING | {"employer": employers[:400]}))
     later = [day.replace(year=2025, day=1) for day in HOLDOUT["opened"]]
     preparer.encode_inputs(pa.table(HOLDOUT | {"employer": employers[400:], "opened": later}))
-    assert any("column 'employer': " in warning for warning in preparer.warnings)
+    assert preparer.warnings == []
     with pytest.raises(InputError, match="no column 'employee'"):
         preparer.encode_inputs(pa.table(HOLDOUT), allow_unknown=["employee"])
 

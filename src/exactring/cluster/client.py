@@ -84,9 +84,9 @@ class CoordinatorClient:
         """Return the dataset's manifest or vocabulary whose SHA-256 is file_hash."""
         return self._request_with_retries("GET", f"/v1/preprocessing/{file_hash}")
 
-    def read_notation(self, dataset_hash: str) -> bytes:
-        """Return the dataset's notation.json, or no bytes if it has none."""
-        return self._request_with_retries("GET", f"/v1/notation/{dataset_hash}")
+    def read_sidecar(self, dataset_hash: str, kind: str) -> bytes:
+        """Return the dataset's file SIDECAR_NAMES[kind], or no bytes if it has none."""
+        return self._request_with_retries("GET", f"/v1/{kind}/{dataset_hash}")
 
     def read_lineage(self, settings_hash: str) -> bytes:
         """Return the lineage of the job with that hash_job_settings, or no bytes if it has none."""

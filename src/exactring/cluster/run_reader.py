@@ -17,8 +17,8 @@ from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.preprocessing_files import (
     find_dataset_path,
     find_lineage,
-    find_notation,
     find_preprocessing_file,
+    find_sidecar,
 )
 from exactring.cluster.disk.run_directory import (
     COORDINATOR_DIRECTORY,
@@ -133,8 +133,8 @@ class DirectoryReader:
             "running the job again copies it from the dataset"
         )
 
-    def read_notation(self, dataset_hash: str) -> bytes:
-        return find_notation(self._coordinator_directory, dataset_hash)
+    def read_sidecar(self, dataset_hash: str, kind: str) -> bytes:
+        return find_sidecar(self._coordinator_directory, dataset_hash, kind)
 
     def read_lineage(self, settings_hash: str) -> bytes:
         return find_lineage(self._coordinator_directory, settings_hash)

@@ -26,9 +26,11 @@ from exactring.data.manifest import (
 )
 from exactring.data.stored_notation import read_notation
 from exactring.errors import InputError
+from exactring.ingest.drift import DriftCheck, TrainingProfile
 from exactring.ingest.features import FeatureParser, Features
 from exactring.ingest.fitting.quantiles import LevelTables
 from exactring.ingest.fitting.vocabulary import Vocabularies
+from exactring.ingest.histograms import read_histograms
 from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.parallel import OrderedPool
@@ -40,7 +42,6 @@ from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Inputs, Warn, list_sources
 from exactring.ingest.tables.targets import parse_labels, parse_weights
 from exactring.ingest.tables.text import DEFAULT_MISSING_VALUES, build_text_array, parse_texts
-from exactring.ingest.unknown_values import UnknownValues
 from exactring.job.arrays import Batch
 
 _logger = logging.getLogger(__name__)
@@ -50,7 +51,7 @@ class Encoder:
     """Applies preprocessing. Thread-safe.
 
     vocabularies has the keys of each categorical column, or their hashes if are_hashed is true.
-    unknown_values, given for rows that are not those of the vocabularies, counts them.
+    drift_check is given for rows that are not those of the vocabularies, and receives them.
     """
 
     def __init__(
@@ -58,20 +59,18 @@ class Encoder:
         preprocessing: Preprocessing,
         vocabularies: Sequence[pa.Array],
         are_hashed: bool = False,
-        unknown_values: UnknownValues | None = None,
+        drift_check: DriftCheck | None = None,
     ) -> None:
         self._tables = LevelTables(preprocessing.numeric_columns)
-        self._vocabularies, self._unknown_values = Vocabularies(vocabularies), unknown_values
+        self._vocabularies, self._drift_check = Vocabularies(vocabularies), drift_check
         names = [column.name for column in preprocessing.categorical_columns]
         self._hashed_names = build_text_array(names) if are_hashed else None
-        self._aliases = (
-            None if are_hashed or unknown_values is None else _build_aliases(vocabularies)
-        )
+        self._aliases = None if are_hashed or drift_check is None else _build_aliases(vocabularies)
 
-    def replace_counter(self, unknown_values: UnknownValues) -> "Encoder":
-        """Return an encoder with the same tables that counts in unknown_values."""
+    def replace_check(self, drift_check: DriftCheck) -> "Encoder":
+        """Return an encoder with the same tables that adds its rows to drift_check."""
         encoder = copy.copy(self)
-        encoder._unknown_values = unknown_values
+        encoder._drift_check = drift_check
         return encoder
 
     def encode_features(self, features: Features) -> Batch:
@@ -80,18 +79,18 @@ class Encoder:
         batch = allocate_batch(row_count, numeric_count, len(features.codes))
         batch.labels[:] = 0
         self._tables.write_levels(features.values, batch.levels)
+        keys = features.keys
         if self._hashed_names is not None:
-            names = self._hashed_names.take(features.key_columns)
-            features = features._replace(keys=hash_keys(names, features.keys))
-        self._vocabularies.write_categories(features, batch.categories)
+            keys = hash_keys(self._hashed_names.take(features.key_columns), keys)
+        self._vocabularies.write_categories(features._replace(keys=keys), batch.categories)
         if self._aliases is not None:
             aliased = np.empty_like(batch.categories)
             self._aliases.write_categories(
                 features._replace(keys=_canonicalize_keys(features.keys)), aliased
             )
             np.copyto(batch.categories, aliased, where=batch.categories == OTHER_CATEGORY)
-        if self._unknown_values is not None:
-            self._unknown_values.add_rows(features.values, batch.categories)
+        if self._drift_check is not None:
+            self._drift_check.add_rows(features, batch)
         return batch
 
 
@@ -116,14 +115,14 @@ def load_encoder(
     format_version: int,
     directory: Path,
     pool: OrderedPool,
-    unknown_values: UnknownValues | None = None,
+    drift_check: DriftCheck | None = None,
 ) -> Encoder:
     """Return the encoder of preprocessing, whose vocabulary files are in directory."""
     vocabularies = pool.map_items(
         lambda item: read_vocabulary(directory / get_vocabulary_name(item[0]), item[1]),
         enumerate(preprocessing.categorical_columns),
     )
-    return Encoder(preprocessing, list(vocabularies), format_version > 1, unknown_values)
+    return Encoder(preprocessing, list(vocabularies), format_version > 1, drift_check)
 
 
 def get_feature_kinds(preprocessing: Preprocessing) -> dict[str, ColumnKind]:
@@ -154,13 +153,13 @@ class InputEncoder:
         preprocessing = self._preprocessing = manifest.preprocessing
         self._rules = get_reading_rules(preprocessing, manifest.format_version)
         self._pool, self._notation = pool, read_notation(directory)
-        self._unknown_values = UnknownValues(preprocessing, None)
+        self.profile = TrainingProfile(manifest, read_histograms(directory, manifest))
         self._encoder = load_encoder(
             preprocessing,
             manifest.format_version,
             directory,
             pool,
-            self._unknown_values,
+            DriftCheck(self.profile, None),
         )
         self._parser = FeatureParser(
             {column.name: column.kind for column in preprocessing.numeric_columns},
@@ -183,12 +182,11 @@ class InputEncoder:
 
         Only the features and copied_names are read, the label if with_labels is true, and the
         weight if with_weights is true; otherwise weights are 1. After the last row, it raises
-        InputError if a column outside allow_unknown had far more unknown values than in training.
-        None allows every feature.
+        InputError if DriftCheck refuses a column outside allow_unknown. None allows every feature.
         """
         preprocessing, rules = self._preprocessing, self._rules
-        unknown_values = UnknownValues(preprocessing, allow_unknown, self._unknown_values)
-        encoder = self._encoder.replace_counter(unknown_values)
+        drift_check = DriftCheck(self.profile, allow_unknown)
+        encoder = self._encoder.replace_check(drift_check)
         label = [preprocessing.label] if with_labels else []
         weight = [preprocessing.weight] if with_weights and preprocessing.weight is not None else []
         request = ReadRequest(
@@ -205,7 +203,7 @@ class InputEncoder:
             for name in label:
                 column = chunk.get_column(name, rules)
                 batch.labels[:], _ = parse_labels(
-                    column, preprocessing.positive_labels, unknown_values.negative_labels
+                    column, preprocessing.positive_labels, drift_check.negative_labels
                 )
             for name in weight:
                 batch.weights[:] = parse_weights(chunk.get_column(name, rules))
@@ -217,7 +215,7 @@ class InputEncoder:
             get_feature_kinds(preprocessing) | dict.fromkeys(weight, "number")
         )
         yield from self._pool.map_items(encode_chunk, reader.read_chunks())
-        unknown_values.check_counts(warn)
+        drift_check.report_findings(warn)
 
 
 def encode_inputs(

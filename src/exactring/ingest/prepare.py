@@ -18,11 +18,13 @@ from exactring.data.manifest import (
     encode_manifest,
     hash_manifest,
 )
+from exactring.data.stored_distributions import DISTRIBUTIONS_NAME, encode_distributions
 from exactring.data.stored_lineage import LINEAGE_NAME
 from exactring.data.stored_notation import NOTATION_NAME, encode_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.dataset_output import stage_dataset
+from exactring.ingest.drift import DriftCheck
 from exactring.ingest.encoding import Encoder, get_feature_kinds, get_reading_rules, load_encoder
 from exactring.ingest.fitting.fit import FittedColumns, fit_columns
 from exactring.ingest.fitting.kind_checks import UncertainKindError
@@ -32,6 +34,7 @@ from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.reuse import StoredFeatures
 from exactring.ingest.fitting.schema import Schema
 from exactring.ingest.fitting.writer import DatasetWriter
+from exactring.ingest.histograms import summarize_sample
 from exactring.ingest.lineage import LineageRecorder
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.parallel import OrderedPool
@@ -39,7 +42,6 @@ from exactring.ingest.tables.chunk import CellError
 from exactring.ingest.tables.dates import STRPTIME_EARLIEST_YEAR
 from exactring.ingest.tables.sources import Inputs, list_sources
 from exactring.ingest.tables.text import canonicalize_text
-from exactring.ingest.unknown_values import UnknownValues
 from exactring.object_store import parse_path
 
 
@@ -103,14 +105,16 @@ def _write_dataset(
     directory: Path,
     spill_directory: Path,
 ) -> Manifest:
-    unknown_values = None
+    drift_check = None
     if stored is not None:
-        unknown_values = UnknownValues(stored.preprocessing, data.options.allow_unknown)
+        drift_check = DriftCheck(
+            stored.profile, data.options.allow_unknown, are_keys_renumbered=True
+        )
         if (data.label, data.positive_labels) == (
             stored.preprocessing.label,
             stored.preprocessing.positive_labels,
         ):
-            data.negative_labels = unknown_values.negative_labels
+            data.negative_labels = drift_check.negative_labels
     passes, fitted = _run_first_pass(data, schema, stored, directory, spill_directory)
     schema.report_inferences()
     _check_exclusions(data, fitted.record_count)
@@ -129,16 +133,17 @@ def _write_dataset(
     )
     if fitted.vocabularies is None:
         encoder = load_encoder(
-            preprocessing, data.format_version, directory, data.pool, unknown_values
+            preprocessing, data.format_version, directory, data.pool, drift_check
         )
     else:
         encoder = Encoder(preprocessing, fitted.vocabularies)
     writer = DatasetWriter(passes, preprocessing, encoder, fitted.record_count, directory)
     manifest = writer.write_files()
     _check_label_counts(data, manifest)
-    if unknown_values is not None:
-        unknown_values.check_counts(data.warn)
-    for index, auc in find_label_leaks(writer.get_sample()).items():
+    if drift_check is not None:
+        drift_check.report_findings(data.warn)
+    sample = writer.get_sample()
+    for index, auc in find_label_leaks(sample).items():
         spelling = schema.spellings[preprocessing.list_feature_names()[index]]
         data.warn(
             f"column {spelling!r} alone predicts the label (AUC {auc:.2f}); if it is recorded "
@@ -148,6 +153,8 @@ def _write_dataset(
         write_durably(
             directory / NOTATION_NAME, encode_notation(data.reader.notations.summarize_decisions())
         )
+        if distributions := summarize_sample(manifest, sample):
+            write_durably(directory / DISTRIBUTIONS_NAME, encode_distributions(distributions))
     write_durably(directory / MANIFEST_NAME, encode_manifest(manifest))
     return manifest
 

@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES
 from exactring.cluster.record import CheckpointId, History
 from exactring.cluster.run_reader import DirectoryReader, is_url, open_run
 from exactring.cluster.status import Status
 from exactring.data.manifest import MANIFEST_NAME, list_preprocessing_files, read_manifest
-from exactring.data.stored_notation import NOTATION_NAME
 from exactring.errors import InputError, MismatchError
 from exactring.files import create_directory, write_durably
 from exactring.job.arrays import Int32Array
@@ -85,7 +85,12 @@ class BundleSource:
 
     @contextmanager
     def open_preprocessing(self, job: Job) -> Iterator[Path]:
-        yield self.bundle.directory / PREPROCESSING_NAME
+        directory = self.bundle.directory / PREPROCESSING_NAME
+        for name in SIDECAR_NAMES.values():  # the dataset hash covers the other files
+            relative_path = f"{PREPROCESSING_NAME}/{name}"
+            if relative_path in self.bundle.checksums or (directory / name).exists():
+                self.bundle.read_file(relative_path)
+        yield directory
 
 
 class ClusterSource:
@@ -187,8 +192,9 @@ class ClusterSource:
         for name, expected_hash in list_preprocessing_files(read_manifest(directory)).items():
             if name != MANIFEST_NAME:
                 self._copy_file(name, expected_hash, directory)
-        if notation := self._reader.read_notation(job.data.dataset_hash):
-            write_durably(directory / NOTATION_NAME, notation)
+        for kind, name in SIDECAR_NAMES.items():
+            if content := self._reader.read_sidecar(job.data.dataset_hash, kind):
+                write_durably(directory / name, content)
 
     @contextmanager
     def open_preprocessing(self, job: Job) -> Iterator[Path]:

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from exactring.data.manifest import RESERVED_CATEGORY_COUNT, Preprocessing
 from exactring.data.stored_lineage import SourceRecord
+from exactring.ingest.histograms import ColumnHistograms
 from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.tables.sources import Inputs
@@ -12,7 +13,6 @@ from exactring.job.arrays import Batch
 from exactring.scoring.metrics import Evaluation, ScoreHistogram, Segment
 from exactring.scoring.prediction import Model
 from exactring.scoring.segments import SegmentHistograms
-from exactring.scoring.stability import ColumnHistograms
 
 # Without --by, only large groups are named, so that the page shows no individual's key.
 MAX_DEFAULT_KEY_COUNT = 20

@@ -19,10 +19,11 @@ from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.disk.preprocessing_files import (
+    SIDECAR_NAMES,
     find_dataset_path,
     find_lineage,
-    find_notation,
     find_preprocessing_file,
+    find_sidecar,
 )
 from exactring.cluster.protocol import WORKER_PATH
 from exactring.cluster.record import History
@@ -35,6 +36,7 @@ JSON_LINES_TYPE = "application/x-ndjson"
 ENTRIES_PER_WRITE = 500  # about 5 ms of encoding, after which heartbeats get their turn
 STOP_WAIT_S = 3.0  # below a follower's read timeout; the client repeats the request
 MAX_STEP_DIGITS = 19
+_SIDECAR_PATH = "/v1/{kind:" + "|".join(SIDECAR_NAMES) + "}/{hash:[0-9a-f]{64}}"
 
 LeaderHandler = Callable[[web.Request, LeaderDriver], Awaitable[web.StreamResponse]]
 
@@ -70,7 +72,7 @@ class HttpApi:
                 web.get("/v1/events", route(self._get_events)),
                 web.get("/v1/preprocessing/{hash:[0-9a-f]{64}}", self._get_preprocessing_file),
                 web.get("/v1/dataset-path/{hash:[0-9a-f]{64}}", self._get_dataset_path),
-                web.get("/v1/notation/{hash:[0-9a-f]{64}}", self._get_notation),
+                web.get(_SIDECAR_PATH, self._get_sidecar),
                 web.get("/v1/lineage/{hash:[0-9a-f]{64}}", self._get_lineage),
                 web.get("/v1/own-events", self._get_own_events),
                 web.post("/v1/stop", route(self._post_stop)),
@@ -131,9 +133,11 @@ class HttpApi:
             body=await asyncio.to_thread(find_dataset_path, directory, dataset_hash)
         )
 
-    async def _get_notation(self, request: web.Request) -> web.Response:
+    async def _get_sidecar(self, request: web.Request) -> web.Response:
         directory, dataset_hash = self._settings.run_directory, request.match_info["hash"]
-        return web.Response(body=await asyncio.to_thread(find_notation, directory, dataset_hash))
+        kind = request.match_info["kind"]
+        content = await asyncio.to_thread(find_sidecar, directory, dataset_hash, kind)
+        return web.Response(body=content)
 
     async def _get_lineage(self, request: web.Request) -> web.Response:
         directory, settings_hash = self._settings.run_directory, request.match_info["hash"]

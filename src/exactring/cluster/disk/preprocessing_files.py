@@ -8,12 +8,24 @@ import os
 from pathlib import Path
 
 from exactring.cluster.settings import RunSettings
-from exactring.data.manifest import list_preprocessing_files, read_manifest, read_verified_file
-from exactring.data.stored_notation import encode_notation, read_notation
+from exactring.data.manifest import (
+    hash_manifest,
+    list_preprocessing_files,
+    read_manifest,
+    read_verified_file,
+)
+from exactring.data.stored_distributions import (
+    DISTRIBUTIONS_NAME,
+    encode_distributions,
+    read_distributions,
+)
+from exactring.data.stored_notation import NOTATION_NAME, encode_notation, read_notation
 from exactring.files import create_directory, write_durably
 from exactring.job.spec import hash_job_settings
 
 PREPROCESSING_DIRECTORY = "preprocessing"
+# By kind, the files of a dataset that scoring uses and that its hash does not cover.
+SIDECAR_NAMES = {"notation": NOTATION_NAME, "distributions": DISTRIBUTIONS_NAME}
 
 
 def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
@@ -27,13 +39,14 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
         if find_preprocessing_file(run_directory, file_hash) is None:
             content = read_verified_file(dataset / name, file_hash)
             write_durably(run_directory / PREPROCESSING_DIRECTORY / file_hash, content)
+    dataset_hash, contents = hash_manifest(manifest), {}
     if manifest.format_version > 1:
-        notation_path = (
-            run_directory / PREPROCESSING_DIRECTORY / f"{run.job.data.dataset_hash}.notation"
-        )
-        write_durably(notation_path, encode_notation(read_notation(dataset)))
-    hint_path = run_directory / PREPROCESSING_DIRECTORY / f"{run.job.data.dataset_hash}.path"
-    write_durably(hint_path, os.fsencode(str(dataset.absolute())))
+        contents["notation"] = encode_notation(read_notation(dataset))
+    if distributions := read_distributions(dataset, dataset_hash):
+        contents["distributions"] = encode_distributions(distributions)
+    contents["path"] = os.fsencode(str(dataset.absolute()))
+    for kind, content in contents.items():
+        write_durably(run_directory / PREPROCESSING_DIRECTORY / f"{dataset_hash}.{kind}", content)
 
 
 def _store_lineage(run: RunSettings, run_directory: Path) -> None:
@@ -58,9 +71,9 @@ def find_dataset_path(run_directory: Path, dataset_hash: str) -> bytes:
         return b""
 
 
-def find_notation(run_directory: Path, dataset_hash: str) -> bytes:
-    """Return the dataset's notation.json, which no hash names; empty if there is none."""
-    return _read_optional_file(run_directory, f"{dataset_hash}.notation")
+def find_sidecar(run_directory: Path, dataset_hash: str, kind: str) -> bytes:
+    """Return the dataset's file SIDECAR_NAMES[kind]; empty if there is none."""
+    return _read_optional_file(run_directory, f"{dataset_hash}.{kind}")
 
 
 def _read_optional_file(run_directory: Path, name: str) -> bytes:

@@ -13,8 +13,10 @@ from exactring.data.manifest import (
 from exactring.data.stored_notation import read_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
+from exactring.ingest.drift import TrainingProfile
 from exactring.ingest.fitting.fit import FittedColumns
 from exactring.ingest.fitting.passes import Passes
+from exactring.ingest.histograms import read_histograms
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.tables.text import get_text_rules
 
@@ -30,6 +32,8 @@ class StoredFeatures:
         self._manifest = read_manifest(self._directory)
         self.preprocessing: Preprocessing = self._manifest.preprocessing
         self.notation = read_notation(self._directory)
+        histograms = read_histograms(self._directory, self._manifest)
+        self.profile = TrainingProfile(self._manifest, histograms)
 
     def adopt_options(self, options: PrepareOptions, rules: ValueRules) -> PrepareOptions:
         """Refuse options that contradict the stored features, and default the others to theirs."""

@@ -1,0 +1,45 @@
+"""The histogram of each column in training, for comparisons and as the reference of reason codes.
+
+The file is outside the dataset hash, so the same rows keep the hash of earlier releases.
+"""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from exactring.decoding import DECODE_ERRORS
+from exactring.errors import InputError
+from exactring.job.spec import Spec
+
+DISTRIBUTIONS_NAME = "distributions.json"
+BIN_COUNT = 256
+
+BinIndex = Annotated[int, Meta(ge=0, lt=BIN_COUNT)]
+BinCount = Annotated[int, Meta(ge=1, lt=2**31)]
+
+
+class StoredDistributions(Spec, frozen=True, kw_only=True):
+    """Counts of an even sample of the included records. docs/data-formats.md defines the bins."""
+
+    dataset_hash: str
+    columns: dict[str, Annotated[dict[BinIndex, BinCount], Meta(min_length=1)]]
+
+
+def encode_distributions(distributions: StoredDistributions) -> bytes:
+    return msgspec.json.encode(distributions) + b"\n"
+
+
+def read_distributions(directory: Path, dataset_hash: str) -> StoredDistributions | None:
+    """Return None for format 1, and for a dataset of a release that did not write the file."""
+    path = directory / DISTRIBUTIONS_NAME
+    try:
+        distributions = msgspec.json.decode(path.read_bytes(), type=StoredDistributions)
+    except FileNotFoundError:
+        return None
+    except (OSError, *DECODE_ERRORS) as error:
+        raise InputError(f"cannot read {path}: {error}") from error
+    if distributions.dataset_hash != dataset_hash:
+        raise InputError(f"{path} is of dataset {distributions.dataset_hash}, not {dataset_hash}")
+    return distributions

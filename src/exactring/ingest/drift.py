@@ -1,0 +1,324 @@
+"""Comparing each column of new rows with its distribution in training (journal/drift.md).
+
+A difference that a broken file explains best is refused: far more missing or unknown values, or
+another unit. Any other significant difference is a warning, because a segment has one too.
+"""
+
+import math
+import threading
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from exactring.data.manifest import OTHER_CATEGORY, CategoricalColumn, Manifest, NumericColumn
+from exactring.errors import InputError
+from exactring.ingest.calendar_ranges import are_period_keys, find_year_length
+from exactring.ingest.features import Features, Float32Array
+from exactring.ingest.histograms import MISSING_BIN, ColumnHistograms, allocate_histograms
+from exactring.ingest.options import normalize_name
+from exactring.ingest.tables.request import build_missing_column_error
+from exactring.ingest.tables.sources import Warn
+from exactring.job.arrays import MISSING_LEVEL, Batch, Int32Array, Int64Array
+from exactring.kernels.jit import compile_kernel
+
+Float64Array = NDArray[np.float64]
+
+MIN_REFUSED_COUNT = 10  # a few rows, such as one application, may all have a new key
+LARGE_PSI = 0.25  # the customary limit
+_MAX_CHECKED_SHARE = 0.9  # above it, most values were missing or unknown in training too
+_MIN_DIVERGENCE = math.log(1000)  # by Chernoff's bound, chance then explains under 1 in 1,000
+_FAR_SPAN_COUNT = 2  # lengths of the range of training, beyond which a value is far from it
+_LATER_YEAR_COUNT = 25
+_MIN_UNIT_OCTAVES = 3  # a factor of 8: a month for a year has 12
+_MIN_ESTIMATED_UNIT_OCTAVES = 5  # without histograms, the magnitude of training is approximate
+_MAX_INSPECTED_KEY_COUNT = 64
+_OCTAVE = 1 << 23  # the bits of a positive float32 are a piecewise linear logarithm
+_MAGNITUDE_SHIFT = 15  # keeps the sum of 2**47 magnitudes in an int64
+_FLOAT32_MAX = float(np.finfo(np.float32).max)
+# The rows of the statistics of numeric columns
+_OUTSIDE, _FAR, _BELOW_MAXIMUM, _NONZERO, _MAGNITUDE_SUM = range(5)
+
+
+@compile_kernel("void(float32[:, ::1], int32[:, ::1], float32[:, ::1], int64[:, ::1])")
+def _add_values(
+    values: Float32Array, bits: Int32Array, limits: Float32Array, statistics: Int64Array
+) -> None:
+    """bits is a view of values. A row of limits has the far and the known range, low to high."""
+    for column in range(len(values)):
+        far_low, low, high, far_high = limits[column]
+        outside_count = far_count = below_count = nonzero_count = magnitude_sum = 0
+        for row in range(values.shape[1]):
+            value = values[column, row]  # NaN fails every comparison
+            outside_count += (value < low) | (value > high)
+            far_count += (value < far_low) | (value > far_high)
+            below_count += value < high
+            is_nonzero = abs(value) > 0
+            nonzero_count += is_nonzero
+            magnitude_sum += is_nonzero * ((bits[column, row] & 0x7FFFFFFF) >> _MAGNITUDE_SHIFT)
+        statistics[_OUTSIDE, column] += outside_count
+        statistics[_FAR, column] += far_count
+        statistics[_BELOW_MAXIMUM, column] += below_count
+        statistics[_NONZERO, column] += nonzero_count
+        statistics[_MAGNITUDE_SUM, column] += magnitude_sum
+
+
+class _Finding(NamedTuple):
+    text: str
+    is_refused: bool = False
+
+
+class TrainingProfile:
+    """What training expects of each column, numeric ones first.
+
+    histograms is None for a dataset that does not record them. Its missing shares are then unknown.
+    """
+
+    def __init__(self, manifest: Manifest, histograms: ColumnHistograms | None) -> None:
+        preprocessing = self.preprocessing = manifest.preprocessing
+        numeric = preprocessing.numeric_columns
+        self.names, self.histograms = preprocessing.list_feature_names(), histograms
+        self.can_refuse = manifest.format_version > 1  # format 1 stores no ranges or shares
+        self.is_calendar = [find_year_length(column) is not None for column in numeric]
+        self.limits = np.array(list(map(_compute_limits, numeric)), np.float32).reshape(-1, 4)
+        columns: tuple[NumericColumn | CategoricalColumn, ...] = (
+            *numeric,
+            *preprocessing.categorical_columns,
+        )
+        self.unknown_shares = np.array([column.unknown_share or 0.0 for column in columns])
+        self.missing_shares = np.full(len(columns), _MAX_CHECKED_SHARE)
+        self.sample_count = max(1, manifest.included_count)
+        if histograms is not None:
+            counts = histograms.counts
+            self.sample_count = int(counts.sum(axis=1).max(initial=1))
+            self.missing_shares = counts[:, MISSING_BIN] / self.sample_count
+            # With reused vocabularies, the manifest has the shares of an earlier dataset.
+            key_counts, shares = counts[len(numeric) :], self.unknown_shares[len(numeric) :]
+            present_counts = np.maximum(1, self.sample_count - key_counts[:, MISSING_BIN])
+            np.maximum(shares, key_counts[:, OTHER_CATEGORY] / present_counts, out=shares)
+        moments = [
+            (math.nan, math.nan)
+            if self.is_calendar[index]
+            else _estimate_magnitude(column, histograms.counts[index] if histograms else None)
+            for index, column in enumerate(numeric)
+        ]
+        self.magnitudes, self.magnitude_deviations = np.reshape(moments, (-1, 2)).T
+
+
+class DriftCheck:
+    """Collects the new rows of one input. Thread-safe.
+
+    allowed_names are the columns of --allow-unknown, which are never refused; None allows all.
+    are_keys_renumbered is true if the rows' categories may differ from those of profile.
+    """
+
+    def __init__(
+        self,
+        profile: TrainingProfile,
+        allowed_names: Sequence[str] | None,
+        are_keys_renumbered: bool = False,
+    ) -> None:
+        preprocessing, self._profile = profile.preprocessing, profile
+        names = [preprocessing.label, *profile.names]
+        if isinstance(allowed_names, str):
+            raise InputError(f"allow_unknown = {allowed_names!r} must not be a single string")
+        for name in allowed_names or ():
+            if normalize_name(name) not in names:
+                source_name = "--allow-unknown: the model"
+                raise build_missing_column_error(source_name, name, {n: n for n in names})
+        self._allowed_names = set(
+            names if allowed_names is None else map(normalize_name, allowed_names)
+        )
+        labels = preprocessing.negative_labels
+        allows_labels = preprocessing.label in map(normalize_name, allowed_names or ())
+        self.negative_labels = labels if isinstance(labels, tuple) and not allows_labels else None
+        self._histograms = allocate_histograms(preprocessing)
+        numeric_count = self._numeric_count = self._histograms.numeric_count
+        self._statistics = np.zeros((_MAGNITUDE_SUM + 1, numeric_count), np.int64)
+        self._first_values = np.full(numeric_count, np.nan, np.float32)
+        self._is_varied = np.zeros(numeric_count, np.bool_)
+        self._has_only_new_periods = np.ones(len(preprocessing.categorical_columns), np.bool_)
+        self._compared_count = numeric_count if are_keys_renumbered else len(profile.names)
+        self._row_count = 0
+        self._lock = threading.Lock()
+
+    def add_rows(self, features: Features, batch: Batch) -> None:
+        """batch has the records of features."""
+        histograms, values = allocate_histograms(self._profile.preprocessing), features.values
+        histograms.add_rows(batch)
+        statistics = np.zeros_like(self._statistics)
+        _add_values(values, values.view(np.int32), self._profile.limits, statistics)
+        unknown_counts = histograms.counts[self._numeric_count :, OTHER_CATEGORY]
+        for column in np.flatnonzero(self._has_only_new_periods & (unknown_counts > 0)):
+            codes = features.codes[column][batch.categories[:, column] == OTHER_CATEGORY]
+            keys = features.keys.take(np.unique(codes)[:_MAX_INSPECTED_KEY_COUNT])
+            if not are_period_keys(keys.to_pylist()):
+                self._has_only_new_periods[column] = False
+        with self._lock:
+            self._histograms.counts += histograms.counts
+            self._statistics += statistics
+            self._row_count += len(batch.levels)
+            if len(batch.levels) > 0 and not self._is_varied.all():
+                minima = np.fmin(self._first_values, np.fmin.reduce(values, axis=1))
+                maxima = np.fmax(self._first_values, np.fmax.reduce(values, axis=1))
+                self._first_values, self._is_varied = minima, self._is_varied | (minima < maxima)
+
+    def report_findings(self, warn: Warn) -> None:
+        """Warn of each column that differs, and raise InputError for those that are refused."""
+        findings: dict[int, _Finding] = {}
+        for column, finding in (
+            *self._compare_missing_shares(),
+            *self._compare_unknown_shares(),
+            *self._compare_magnitudes(),
+            *self._compare_histograms(),
+        ):
+            if column not in findings or finding.is_refused > findings[column].is_refused:
+                findings[column] = finding
+        problems = []
+        for column, (text, is_refused) in sorted(findings.items()):
+            name = self._profile.names[column]
+            if is_refused and self._profile.can_refuse and name not in self._allowed_names:
+                problems.append(f"column {name!r}: {text}")
+            else:
+                warn(f"column {name!r}: {text}")
+        if problems:
+            raise InputError(
+                f"{'. '.join(problems)}. Check the spelling, type and unit against the training "
+                "files, or pass --allow-unknown COLUMN"
+            )
+
+    def _compare_missing_shares(self) -> Iterator[tuple[int, _Finding]]:
+        profile, counts, total = self._profile, self._histograms.counts, self._row_count
+        for column in np.flatnonzero(
+            counts[:, MISSING_BIN] > profile.missing_shares * total
+        ).tolist():
+            count, share = int(counts[column, MISSING_BIN]), profile.missing_shares[column]
+            state = "missing"
+            if profile.histograms is None:
+                if count >= MIN_REFUSED_COUNT:
+                    text = _describe_count(count, total, state)
+                    yield column, _Finding(f"{text}; the model does not record training's share")
+            elif finding := self._compare_share(count, total, share, state):
+                yield column, finding
+
+    def _compare_unknown_shares(self) -> Iterator[tuple[int, _Finding]]:
+        counts, statistics = self._histograms.counts, self._statistics
+        unknown_counts = np.concatenate(
+            [statistics[_OUTSIDE], counts[self._numeric_count :, OTHER_CATEGORY]]
+        )
+        for column in np.flatnonzero(unknown_counts).tolist():
+            count, share = int(unknown_counts[column]), self._profile.unknown_shares[column]
+            total = self._row_count - int(counts[column, MISSING_BIN])
+            if column >= self._numeric_count:
+                is_later = self._has_only_new_periods[column - self._numeric_count]
+                state = (
+                    "unknown periods, scored like any unknown key" if is_later else "unknown keys"
+                )
+                finding = self._compare_share(count, total, share, state)
+            else:
+                # A count of periods, such as months 37 to 42 after 1 to 36
+                far_count = int(statistics[_FAR, column])
+                is_later = not (far_count or statistics[_BELOW_MAXIMUM, column])
+                is_later &= bool(self._is_varied[column]) or self._has_unit_step(column)
+                finding = self._compare_share(count, total, share, "outside the range of training")
+                state = "far outside the range of training"
+                finding = finding or self._compare_share(far_count, total, 0.0, state)
+            if finding is not None:
+                yield column, _Finding(finding.text) if is_later else finding
+
+    def _has_unit_step(self, column: int) -> bool:
+        """Return whether a constant column is just above training, unlike a code such as 999."""
+        _, low, high, _ = self._profile.limits[column].tolist()
+        return bool(self._first_values[column] - high <= max(1, (high - low) / 5))
+
+    def _compare_share(self, count: int, total: int, share: float, state: str) -> _Finding | None:
+        """Compare count of total values with the share that training expects."""
+        text = _describe_count(count, total, state)
+        text += f"; training expects {share:.1%}" if self._profile.can_refuse else ""
+        # The square root is at least two standard deviations of the count.
+        limit = min(2 * share + 0.2, (1 + share) / 2) * total + math.sqrt(total)
+        if count >= MIN_REFUSED_COUNT and count > limit and share <= _MAX_CHECKED_SHARE:
+            return _Finding(text, is_refused=True)
+        highest_share = share + 4 * math.sqrt(share * (1 - share) / self._profile.sample_count)
+        is_material = count / total > max(highest_share, min(1.5 * share, (1 + share) / 2) + 0.01)
+        if (
+            is_material
+            and total * _compute_divergence(count / total, highest_share) > _MIN_DIVERGENCE
+        ):
+            return _Finding(text)
+        return None
+
+    def _compare_magnitudes(self) -> Iterator[tuple[int, _Finding]]:
+        """Compare the geometric means of the values other than 0, which a unit multiplies."""
+        profile, counts = self._profile, np.maximum(1, self._statistics[_NONZERO])
+        octaves = self._statistics[_MAGNITUDE_SUM] / counts / (_OCTAVE >> _MAGNITUDE_SHIFT)
+        octaves -= profile.magnitudes
+        limits = 4 * profile.magnitude_deviations / np.sqrt(counts)
+        limits += _MIN_UNIT_OCTAVES if profile.histograms else _MIN_ESTIMATED_UNIT_OCTAVES
+        for column in np.flatnonzero((abs(octaves) > limits) & self._is_varied).tolist():
+            count = int(self._statistics[_NONZERO, column])
+            ratio = float(f"{2 ** abs(octaves[column]):.2g}")
+            text = (
+                f"{count} of {self._row_count} values are on average about {ratio:g} times "
+                f"{'larger' if octaves[column] > 0 else 'smaller'} than in training"
+            )
+            yield column, _Finding(text, count >= MIN_REFUSED_COUNT)
+
+    def _compare_histograms(self) -> Iterator[tuple[int, _Finding]]:
+        profile, training = self._profile, self._profile.histograms
+        if training is None or self._row_count < MIN_REFUSED_COUNT:
+            return
+        for column in range(self._compared_count):
+            if column < self._numeric_count and profile.is_calendar[column]:
+                continue
+            psi, bin_count = self._histograms.compare_column(training, column)
+            # Without a shift, the index is chi-squared times this sum. Laurent and Massart's bound
+            # on that exceeds the limit with a probability below exp(-_MIN_DIVERGENCE).
+            chi_squared = bin_count + 2 * (math.sqrt(bin_count * _MIN_DIVERGENCE) + _MIN_DIVERGENCE)
+            if psi > LARGE_PSI + chi_squared * (1 / self._row_count + 1 / profile.sample_count):
+                text = f"the distribution differs from training's (stability index {psi:.2f})"
+                yield column, _Finding(text)
+
+
+def _describe_count(count: int, total: int, state: str) -> str:
+    return f"{count} of {total} values are {state} ({count / total:.1%})"
+
+
+def _compute_divergence(actual_share: float, expected_share: float) -> float:
+    """Return the Kullback-Leibler divergence of two Bernoulli distributions; actual is higher."""
+    if expected_share == 0:
+        return math.inf
+    pairs = (actual_share, expected_share), (1 - actual_share, 1 - expected_share)
+    return sum(actual * math.log(actual / expected) for actual, expected in pairs if actual)
+
+
+def _compute_limits(column: NumericColumn) -> list[float]:
+    """Return the far and the known range. Calendar time gets margins, mostly for the future."""
+    if not column.value_range:
+        return [-_FLOAT32_MAX, -_FLOAT32_MAX, _FLOAT32_MAX, _FLOAT32_MAX]
+    low, high = column.value_range
+    span = high - low
+    if year_length := find_year_length(column):
+        low, high = low - max(span, year_length), high + max(span, _LATER_YEAR_COUNT * year_length)
+    limits = low - _FAR_SPAN_COUNT * span, low, high, high + _FAR_SPAN_COUNT * span
+    return [min(max(limit, -_FLOAT32_MAX), _FLOAT32_MAX) for limit in limits]
+
+
+def _estimate_magnitude(column: NumericColumn, counts: Int64Array | None) -> tuple[float, float]:
+    """Return mean and deviation, in octaves, of the values other than 0; NaN if there is none.
+
+    Each level stands for its lowest value. The first one, unless it starts at 0, stands for its
+    highest. Without counts, by bin, the levels are taken as equally frequent.
+    """
+    if not column.edges:
+        return math.nan, math.nan
+    lowest = column.value_range[0] if column.value_range else 0
+    values = np.abs(np.array([lowest and column.edges[0], *column.edges], np.float32))
+    bins = np.array(column.levels) - MISSING_LEVEL
+    weights = (values > 0) * (1 if counts is None else counts[bins])
+    if not weights.any():
+        return math.nan, math.nan
+    octaves = values.view(np.int32) / _OCTAVE
+    mean = float(np.average(octaves, weights=weights))
+    return mean, math.sqrt(np.average((octaves - mean) ** 2, weights=weights))

@@ -1,0 +1,128 @@
+"""Histograms of encoded columns, and the population stability index (PSI) between two of them."""
+
+import math
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from exactring.data.manifest import (
+    MISSING_CATEGORY,
+    RESERVED_CATEGORY_COUNT,
+    Manifest,
+    Preprocessing,
+    hash_manifest,
+)
+from exactring.data.stored_distributions import (
+    BIN_COUNT,
+    DISTRIBUTIONS_NAME,
+    StoredDistributions,
+    read_distributions,
+)
+from exactring.errors import InputError
+from exactring.job.arrays import MISSING_LEVEL, Batch, Int8Array, Int32Array, Int64Array
+from exactring.kernels.jit import compile_kernel
+
+QUANTILE_BIN_COUNT = 10
+KEY_BIN_COUNT = 20  # the most frequent keys, whose bin is their category
+MISSING_BIN = MISSING_CATEGORY  # of either kind of column
+RARE_KEY_BIN = RESERVED_CATEGORY_COUNT + KEY_BIN_COUNT  # the other keys of the vocabulary
+_MIN_KEY_COUNT = 5  # in training; a rarer key's share is mostly sampling error
+_PSEUDOCOUNT = 0.5  # keeps the index finite if only one set has values in a bin
+
+
+@compile_kernel(
+    "void(Array(int8, 2, 'A', readonly=True), Array(int32, 2, 'A', readonly=True), int64[:, ::1])"
+)
+def _count_bins(levels: Int8Array, categories: Int32Array, counts: Int64Array) -> None:
+    numeric_count = levels.shape[1]
+    for row in range(len(levels)):
+        for column in range(numeric_count):
+            counts[column, np.uint8(levels[row, column] - MISSING_LEVEL)] += 1
+        for column in range(categories.shape[1]):
+            category = min(categories[row, column], RARE_KEY_BIN)
+            counts[numeric_count + column, np.uint8(category)] += 1
+
+
+class Stability(NamedTuple):
+    psi: float
+    bin_count: int  # of the bins that either set has values in
+
+
+class ColumnHistograms:
+    """counts is indexed by column, numeric ones first, and by level - MISSING_LEVEL or key bin."""
+
+    def __init__(self, numeric_count: int, categorical_count: int) -> None:
+        self.numeric_count = numeric_count
+        self.counts = np.zeros((numeric_count + categorical_count, BIN_COUNT), np.int64)
+
+    def add_rows(self, batch: Batch) -> None:
+        _count_bins(batch.levels, batch.categories, self.counts)
+
+    def compute_stability(self, training: "ColumnHistograms") -> list[float]:
+        """Return each column's index against training."""
+        return [self.compare_column(training, column).psi for column in range(len(self.counts))]
+
+    def compare_column(self, training: "ColumnHistograms", column: int) -> Stability:
+        """The bins are the deciles or the frequent keys of training, and the missing value."""
+        pair = training.counts[column], self.counts[column]
+        bins = (_assign_deciles if column < self.numeric_count else _assign_key_bins)(pair[0])
+        totals = np.array([np.bincount(bins, counts) for counts in pair])
+        totals = totals[:, totals.any(axis=0)] + _PSEUDOCOUNT
+        expected, actual = totals / totals.sum(axis=1, keepdims=True)
+        return Stability(math.fsum((actual - expected) * np.log(actual / expected)), len(actual))
+
+
+def allocate_histograms(preprocessing: Preprocessing) -> ColumnHistograms:
+    return ColumnHistograms(
+        len(preprocessing.numeric_columns), len(preprocessing.categorical_columns)
+    )
+
+
+def summarize_sample(manifest: Manifest, sample: Batch) -> StoredDistributions | None:
+    """Return the histograms of sample, which has records of manifest, or None if it is empty."""
+    histograms = allocate_histograms(manifest.preprocessing)
+    histograms.add_rows(sample)
+    names = manifest.preprocessing.list_feature_names()
+    columns = {
+        name: {index: count for index, count in enumerate(counts) if count}
+        for name, counts in zip(names, histograms.counts.tolist(), strict=True)
+    }
+    distributions = StoredDistributions(dataset_hash=hash_manifest(manifest), columns=columns)
+    return distributions if len(sample.labels) > 0 else None
+
+
+def read_histograms(directory: Path, manifest: Manifest) -> ColumnHistograms | None:
+    """Return the histograms of training, or None if directory does not record them."""
+    if (stored := read_distributions(directory, hash_manifest(manifest))) is None:
+        return None
+    names = manifest.preprocessing.list_feature_names()
+    if stored.columns.keys() != set(names):
+        raise InputError(f"{directory / DISTRIBUTIONS_NAME} has other columns than the manifest")
+    histograms = allocate_histograms(manifest.preprocessing)
+    for counts, name in zip(histograms.counts, names, strict=True):
+        counts[list(stored.columns[name])] = list(stored.columns[name].values())
+    for counts, column in zip(
+        histograms.counts[histograms.numeric_count :],
+        manifest.preprocessing.categorical_columns,
+        strict=True,
+    ):
+        if counts[min(column.cardinality, RARE_KEY_BIN + 1) :].any():
+            raise InputError(
+                f"{directory / DISTRIBUTIONS_NAME} counts keys that column {column.name!r} lacks"
+            )
+    return histograms
+
+
+def _assign_deciles(counts: Int64Array) -> Int64Array:
+    """Return bin 0 for the missing level, and for the others 1 + the decile of the middle rank."""
+    present = counts[1:]
+    doubled_ranks = 2 * present.cumsum() - present
+    deciles = doubled_ranks * QUANTILE_BIN_COUNT // max(1, 2 * int(present.sum()))
+    return np.concatenate([[0], 1 + np.minimum(deciles, QUANTILE_BIN_COUNT - 1)])
+
+
+def _assign_key_bins(counts: Int64Array) -> Int64Array:
+    bins = np.where(counts < _MIN_KEY_COUNT, RARE_KEY_BIN, np.arange(len(counts)))
+    bins[MISSING_BIN] = MISSING_BIN
+    return bins
