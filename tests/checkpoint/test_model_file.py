@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
-from exactring.checkpoint.model_file import read_master_chunk, write_model_file
+from exactring.checkpoint.model_file import ModelFile, write_model_file
 from exactring.errors import InputError
 from exactring.job.layout import Layout
 from tests.support.jobs import build_job
@@ -28,10 +28,11 @@ def test_the_library_and_the_chunk_reader_return_the_written_values(tmp_path, hi
     for tensor, expected in zip(layout.tensors, tensors, strict=True):
         np.testing.assert_array_equal(loaded[tensor.name], expected)
     for chunk_index, expected in enumerate(masters):
-        np.testing.assert_array_equal(read_master_chunk(tmp_path, layout, chunk_index), expected)
+        (actual,) = ModelFile(tmp_path, layout).read_chunks([chunk_index])
+        np.testing.assert_array_equal(actual, expected)
 
 
 def test_a_model_with_other_shapes_is_refused(tmp_path):
     write_random_model(tmp_path, Layout(build_job(hidden_sizes=(8, 9))))
     with pytest.raises(InputError, match="tensor shapes"):
-        read_master_chunk(tmp_path, Layout(build_job(hidden_sizes=(9, 8))), 0)
+        ModelFile(tmp_path, Layout(build_job(hidden_sizes=(9, 8))))

@@ -1,7 +1,6 @@
 """Datasets, bundles and outputs in a real S3 server, and the shard caches of the machines."""
 
 import json
-import re
 import subprocess
 import sys
 import time
@@ -66,21 +65,11 @@ def running_server(directory):
 
 @pytest.fixture
 def server(running_server, monkeypatch):
-    for name, value in running_server.environment.items():
-        monkeypatch.setenv(name, value)
-    running_server.is_down, running_server.throttle_interval = False, 0
-    running_server.read_requests.clear()
-    return running_server
+    return running_server.configure_clients(monkeypatch)
 
 
 def list_shards(data_directory):
     return sorted((data_directory / "shards").glob("*.shard"))
-
-
-def count_record_bytes_read(server):
-    requests = [request for request in server.read_requests if "records.bin" in request]
-    ranges = [re.search(r"bytes=(\d+)-(\d+)", request).groups() for request in requests]
-    return sum(int(last) + 1 - int(first) for first, last in ranges)
 
 
 def start_cluster(stack, tmp_path, *worker_options):
@@ -149,7 +138,7 @@ def test_a_throttled_read_of_a_few_bytes_is_retried(server):
         f"print([parse_path('s3://{BUCKET}/ready').read_text() for _ in range(3)])"
     )
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "['1', '1', '1']\n"
-    assert len(server.read_requests) == 5
+    assert [item.kind for item in server.requests].count("GET") == 6
 
 
 @requires_s3
@@ -200,7 +189,7 @@ def test_machines_cache_their_share_and_survive_damage_and_outages(server, direc
         wait_until(lambda: sum(list_cached_bytes()) == record_bytes)
         wait_for_progress(url)
         assert max(list_cached_bytes()) < record_bytes / 2
-        assert count_record_bytes_read(server) == record_bytes
+        assert server.count_read_bytes("records.bin") == record_bytes
 
         server.is_down = True  # full caches need no store, also after a restart
         machines[1].kill()

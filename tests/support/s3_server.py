@@ -2,49 +2,95 @@
 
 import json
 import secrets
-import select
 import shutil
 import socket
-import socketserver
 import subprocess
 import threading
-from contextlib import suppress
+from contextlib import closing, suppress
+from http.client import HTTPConnection, HTTPException
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import NamedTuple
+from urllib.parse import parse_qsl, unquote, urlsplit
 
+import boto3
 import pytest
-from pyarrow import fs
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
 
 from tests.support.waiting import wait_until
 
 requires_s3 = pytest.mark.skipif(not shutil.which("weed"), reason="SeaweedFS is not installed")
 BUCKET = "loans"
 ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-key"
-_ERROR = b"<Error><Code>SlowDown</Code><Message>Reduce your request rate.</Message></Error>"
-_SLOW_DOWN = b"HTTP/1.1 503 Slow Down\r\nContent-Length: %d\r\n\r\n%s" % (len(_ERROR), _ERROR)
 
 
-class _ProxyHandler(socketserver.BaseRequestHandler):
+class Request(NamedTuple):
+    kind: str  # HEAD, GET, LIST, PUT, CREATE, PART, COMPLETE, ABORT or DELETE
+    bucket: str
+    key: str  # the prefix, for LIST
+    byte_count: int  # of a GET's range
+
+
+def _parse_request(method, target, headers):
+    url = urlsplit(target)
+    bucket, _, key = unquote(url.path)[1:].partition("/")
+    query = dict(parse_qsl(url.query, keep_blank_values=True))
+    kind = {"POST": "CREATE"}.get(method, method)
+    if "uploadId" in query:
+        kind = {"PUT": "PART", "POST": "COMPLETE", "DELETE": "ABORT"}[method]
+    elif "list-type" in query:
+        kind, key = "LIST", query.get("prefix", "")
+    first, _, last = headers.get("Range", "bytes=1-0").removeprefix("bytes=").partition("-")
+    return Request(kind, bucket, key, int(last) + 1 - int(first))
+
+
+class _ProxyHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
     def handle(self):
+        self._upstream = HTTPConnection("127.0.0.1", self.server.s3_server.s3_port)
+        with suppress(OSError, HTTPException), closing(self._upstream):
+            super().handle()
+
+    def log_message(self, *_):
+        pass
+
+    def forward_request(self):
         server = self.server.s3_server
-        with suppress(OSError), socket.create_connection(("127.0.0.1", server.s3_port)) as upstream:
-            peers = {self.request: upstream, upstream: self.request}
-            for stream in peers:
-                stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while True:
-                stream = select.select(peers, [], [])[0][0]
-                data = stream.recv(1 << 20)
-                if not data or server.is_down:
-                    return
-                if stream is self.request and data.startswith(b"GET /"):
-                    server.read_requests.append(data.decode())
-                    interval = server.throttle_interval
-                    if interval and len(server.read_requests) % interval == 0:
-                        stream.sendall(_SLOW_DOWN)
-                        continue
-                peers[stream].sendall(data)
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        request = _parse_request(self.command, self.path, self.headers)
+        fault = server.choose_fault(request)
+        if isinstance(fault, tuple):
+            content = f"<Error><Code>{fault[1]}</Code><Message>Injected.</Message></Error>".encode()
+            return self._send_response(fault[0], {"Content-Length": len(content)}, content)
+        if fault != "drop_request":
+            headers = {name: value for name, value in self.headers.items() if name != "Expect"}
+            self._upstream.request(self.command, self.path, body, headers)
+            response = self._upstream.getresponse()
+            content, headers = response.read(), dict(response.getheaders())
+            if headers.pop("Transfer-Encoding", None):
+                headers["Content-Length"] = len(content)
+            if request.kind == "HEAD" and response.status == 404 and server.allowed_prefix:
+                response.status = 403  # the policy's ListBucket has a condition that HEAD lacks
+            if fault != "drop_response":
+                stop = len(content) // 2 if fault == "truncate_body" else None
+                self._send_response(response.status, headers, content[:stop])
+        self.close_connection = fault is not None
+        return None
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward_request
+
+    def _send_response(self, http_status, headers, content):
+        self.send_response_only(http_status)
+        for name, value in headers.items():
+            self.send_header(name, value)
+        self.end_headers()
+        if self.command != "HEAD":
+            self.wfile.write(content)
 
 
-class _Proxy(socketserver.ThreadingTCPServer):
-    daemon_threads = True
+class _Proxy(ThreadingHTTPServer):
     request_queue_size = 256
 
 
@@ -63,9 +109,36 @@ class S3Server:
 
     def __init__(self, directory):
         self._directory = directory
+        self.reset_faults()
+
+    def reset_faults(self):
         self.is_down = False
-        self.throttle_interval = 0  # each GET with a multiple of this number gets SlowDown
-        self.read_requests = []  # the head of each GET
+        self.throttle_interval = 0  # each request with a multiple of this number gets SlowDown
+        self.allowed_prefix = ""  # as in a policy: other keys and listings are denied
+        # From a Request to None, (HTTP status, error code), "drop_request", "drop_response" or
+        # "truncate_body".
+        self.inject_fault = lambda request: None
+        self.requests = []
+
+    def choose_fault(self, request):
+        if self.is_down:
+            return "drop_request"
+        self.requests.append(request)
+        if self.throttle_interval and len(self.requests) % self.throttle_interval == 0:
+            return 503, "SlowDown"
+        if not request.key.startswith(self.allowed_prefix):
+            return 403, "AccessDenied"
+        return self.inject_fault(request)
+
+    def count_read_bytes(self, file_name):
+        return sum(item.byte_count for item in self.requests if item.key.endswith(file_name))
+
+    def configure_clients(self, monkeypatch):
+        """Direct this process and its children to the proxy, and remove all faults."""
+        for name, value in self.environment.items():
+            monkeypatch.setenv(name, value)
+        self.reset_faults()
+        return self
 
     def __enter__(self):
         self._directory.mkdir(parents=True, exist_ok=True)
@@ -92,7 +165,16 @@ class S3Server:
             "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
             "AWS_REGION": "us-east-1",
             "AWS_EC2_METADATA_DISABLED": "true",
+            "AWS_CONFIG_FILE": "/dev/null",
+            "AWS_SHARED_CREDENTIALS_FILE": "/dev/null",
         }
+        with pytest.MonkeyPatch.context() as patch:
+            self.configure_clients(patch)
+            self.client = boto3.Session().client(
+                "s3",
+                endpoint_url=f"http://127.0.0.1:{self.s3_port}",
+                config=Config(retries={"total_max_attempts": 1}),
+            )
         try:
             wait_until(self._create_bucket, 120, 0.2)
         except BaseException:
@@ -107,27 +189,17 @@ class S3Server:
         self._process.wait()
 
     def _create_bucket(self):
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-            self.file_system = fs.S3FileSystem(
-                access_key=ACCESS_KEY,
-                secret_key=SECRET_KEY,
-                region="us-east-1",
-                endpoint_override=f"http://127.0.0.1:{self.s3_port}",
-                allow_bucket_creation=True,
-            )
+        with suppress(BotoCoreError, ClientError):
+            self.client.create_bucket(Bucket=BUCKET)
         try:
-            self.file_system.create_dir(BUCKET)
             self.write_object("ready", b"1")
-        except OSError:
+        except (BotoCoreError, ClientError):
             return False
         return True
 
     def write_object(self, key, content):
         """Store content under key in BUCKET, without the proxy."""
-        with self.file_system.open_output_stream(f"{BUCKET}/{key}", compression=None) as file:
-            file.write(content)
+        self.client.put_object(Bucket=BUCKET, Key=key, Body=bytes(content))
 
     def read_object(self, key):
-        with self.file_system.open_input_file(f"{BUCKET}/{key}") as file:
-            return file.read()
+        return self.client.get_object(Bucket=BUCKET, Key=key)["Body"].read()

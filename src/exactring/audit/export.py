@@ -34,7 +34,7 @@ from exactring.saved_state.bundle import (
 )
 from exactring.saved_state.checksums import CHECKSUMS_NAME, SIGNER_NAME, hash_file, write_checksums
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
-from exactring.saved_state.outputs import write_output_directory
+from exactring.saved_state.outputs import write_bundle_directory
 from exactring.saved_state.sources import (
     BundleSource,
     ClusterSource,
@@ -61,7 +61,7 @@ def export_bundle(
     signing_key, source = load_signing_key(signing_key_path), open_saved_run(run, credentials, step)
     if isinstance(source, BundleSource) and source.step != source.bundle.summary.step:
         raise InputError(f"--step {step}: a bundle is copied whole; export that step from the run")
-    with write_output_directory(output_directory, CHECKSUMS_NAME) as directory:
+    with write_bundle_directory(output_directory) as directory:
         if isinstance(source, BundleSource):
             original = verify_bundle(source.bundle.directory)
             _copy_files(source.bundle.directory, directory)

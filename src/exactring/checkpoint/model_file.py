@@ -7,7 +7,7 @@ does not specify its key order or padding.
 import itertools
 import json
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +16,7 @@ from exactring.errors import InputError
 from exactring.files import replace_durably
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import MASTER_FRACTION, Layout
+from exactring.object_store import S3Path
 
 MODEL_FILE_NAME = "model.safetensors"
 MODEL_FORMAT_VERSION = 1
@@ -41,28 +42,39 @@ class ModelFile:
         header = _encode_header(layout)
         self._offsets = [len(header) + offset for offset in _compute_offsets(layout)]
         try:
-            with self._path.open("rb") as file:
+            if isinstance(self._path, S3Path):
+                self._path = self._path.pin_version()
+            with self._path.open("rb", buffering=0) as file:
                 actual = file.read(len(header)), self._path.stat().st_size
         except OSError as error:
             raise InputError(f"cannot read the model file: {error}") from error
         if actual != (header, self._offsets[-1]):
             raise InputError(f"{self._path} does not have the tensor shapes of the job")
 
-    def read_chunk(self, chunk_index: int) -> Int32Array:
-        """Return the chunk's master weights, flat and row-major."""
-        chunk = self._layout.chunks[chunk_index]
-        width = self._layout.tensors[chunk.tensor_index].column_count
-        offset = self._offsets[chunk.tensor_index] + chunk.row_start * width * _MASTER_TYPE.itemsize
-        with self._path.open("rb") as file:
-            file.seek(offset)
-            content = file.read(chunk.row_count * width * _MASTER_TYPE.itemsize)
-        rows = np.frombuffer(content, _MASTER_TYPE).reshape(chunk.row_count, width)
-        return np.array(rows[:, chunk.slices[1]], np.int32).reshape(-1)
+    def read_chunks(self, chunk_indices: Iterable[int]) -> Iterator[Int32Array]:
+        """Yield each chunk's master weights, flat and row-major. The caller checks their hash.
+
+        Consecutive chunks of one band share a read. Thread-safe.
+        """
+        for band in group_by_band(self._layout, chunk_indices):
+            first = self._layout.chunks[band[0]]
+            width = self._layout.tensors[first.tensor_index].column_count
+            row_bytes = width * _MASTER_TYPE.itemsize
+            with self._path.open("rb", buffering=0) as file:
+                file.seek(self._offsets[first.tensor_index] + first.row_start * row_bytes)
+                content = file.read(first.row_count * row_bytes)
+            rows = np.frombuffer(content, _MASTER_TYPE).reshape(first.row_count, width)
+            for index in band:
+                yield np.array(rows[:, self._layout.chunks[index].slices[1]], np.int32).reshape(-1)
 
 
-def read_master_chunk(bundle_directory: Path, layout: Layout, chunk_index: int) -> Int32Array:
-    """Return one chunk of a bundle's model. The caller checks the weights hash."""
-    return ModelFile(bundle_directory, layout).read_chunk(chunk_index)
+def group_by_band(layout: Layout, chunk_indices: Iterable[int]) -> list[list[int]]:
+    """Split chunk_indices into runs of chunks that cover the same rows of one tensor."""
+
+    def get_band(chunk_index: int) -> tuple[int, int]:
+        return layout.chunks[chunk_index].tensor_index, layout.chunks[chunk_index].row_start
+
+    return [list(band) for _, band in itertools.groupby(chunk_indices, get_band)]
 
 
 def _compute_offsets(layout: Layout) -> list[int]:

@@ -29,7 +29,8 @@ def stage_dataset(output: Path) -> Iterator[Path]:
         if isinstance(target, S3Path):
             with tempfile.TemporaryDirectory(prefix="exactring-") as name:
                 yield Path(name)
-                _check_existing_dataset(output, Path(name))
+                if not _check_existing_dataset(output, Path(name)):
+                    target.delete_leftovers(Path(name), _DATASET_FILE_NAME)
                 target.upload_directory(Path(name), MANIFEST_NAME)
             return
         with stage_directory(target) as staging:
@@ -47,12 +48,9 @@ def stage_dataset(output: Path) -> Iterator[Path]:
 
 def _has_other_content(target: Path) -> bool:
     """An interrupted upload leaves files of a dataset without its manifest."""
-    if not target.is_dir():
-        return target.exists()
-    is_remote = isinstance(target, S3Path)
-    return any(
-        not (is_remote and _DATASET_FILE_NAME.fullmatch(path.name)) for path in target.iterdir()
-    )
+    if isinstance(target, S3Path):
+        return not all(_DATASET_FILE_NAME.fullmatch(path.name) for path in target.iterdir())
+    return any(target.iterdir()) if target.is_dir() else target.exists()
 
 
 def _check_existing_dataset(output: Path, staging: Path) -> bool:

@@ -66,6 +66,7 @@ class LineageRecorder:
                     byte_count += size
         except OSError as error:
             raise InputError(f"cannot read {source.name}: {error}") from error
+        source.check_version()
         name = os.fsencode(str(source.path.absolute())).decode(errors="backslashreplace")
         return SourceRecord(name=name, byte_count=byte_count, sha256=digest.hexdigest())
 

@@ -48,7 +48,7 @@ def read_bundle_masters(bundle: Bundle, layout: Layout, head: LedgerEntry) -> It
         model_file = ModelFile(bundle.directory, layout)
     except InputError as error:
         raise MismatchError(str(error)) from error
-    masters = map(model_file.read_chunk, range(layout.chunk_count))
+    masters = model_file.read_chunks(range(layout.chunk_count))
     return check_masters(layout, head, masters, MODEL_FILE_NAME)
 
 

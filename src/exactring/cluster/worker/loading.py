@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from exactring import failpoints
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import split_hashes
-from exactring.checkpoint.model_file import read_master_chunk
+from exactring.checkpoint.model_file import ModelFile, group_by_band
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.network.chunk_transfer import (
     DiskRequest,
@@ -93,17 +93,18 @@ class ChunkLoader:
         plan = self._plan
         if plan.job.model.warm_start_hash and plan.warm_start_path is None:
             raise InputError("step 0 needs the bundle that model.warm_start names")
+        bands, model_file = [[chunk] for chunk in chunks], None
+        if plan.job.model.warm_start_hash and plan.warm_start_path:
+            model_file = ModelFile(parse_path(plan.warm_start_path), layout)
+            bands = group_by_band(layout, chunks)
 
-        def initialize_chunk(position: int) -> None:
-            master = None
-            if plan.job.model.warm_start_hash and plan.warm_start_path:
-                master = read_master_chunk(
-                    parse_path(plan.warm_start_path), layout, chunks[position]
-                )
-            held_state.initialize_chunk(chunks[position], master)
-            self._resources.watchdog.count_progress()
+        def initialize_band(index: int) -> None:
+            masters = model_file.read_chunks(bands[index]) if model_file else [None]
+            for chunk, master in zip(bands[index], masters, strict=True):
+                held_state.initialize_chunk(chunk, master)
+                self._resources.watchdog.count_progress()
 
-        self._resources.pool.run_tasks(initialize_chunk, len(chunks))
+        self._resources.pool.run_tasks(initialize_band, len(bands))
 
     def _read_states(self, fetch: Fetch) -> Iterator[bytes | None]:
         resources, plan = self._resources, self._plan

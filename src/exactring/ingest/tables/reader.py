@@ -59,6 +59,8 @@ class TableReader:
                 )
                 yield replace(chunk, table=table, notation=notation, first_index=first_index)
                 first_index += chunk.row_count
+        for source in self._sources:
+            source.check_version()
         for source in empty_sources.values():
             self._request.warn(f"{source.name} has no rows")
 

@@ -12,6 +12,7 @@ from urllib.parse import unquote
 import pyarrow as pa
 
 from exactring.errors import InputError
+from exactring.ingest.tables.commit_logs import CommitLogs
 from exactring.ingest.tables.table_formats import check_table_formats
 from exactring.object_store import S3Path, parse_path
 
@@ -33,10 +34,17 @@ class Source:
     partition_values: dict[str, str | None] = field(default_factory=dict)
     # The partition columns of directories at or above the path that the user named.
     outer_partition_names: set[str] = field(default_factory=set)
+    # The version of the file when it was listed: a pinned object, or a local file's identity.
+    version: S3Path | tuple[int, int, int] | None = None
 
     @property
     def path(self) -> Path:
-        return parse_path(self.name)
+        return self.version if isinstance(self.version, S3Path) else parse_path(self.name)
+
+    def check_version(self) -> None:
+        """Raise InputError if a local file has changed. Each read of an object checks that."""
+        if isinstance(self.version, tuple) and _read_version(self.path) != self.version:
+            raise InputError(f"{self.name} was changed while it was in use; run the command again")
 
 
 def list_sources(inputs: Inputs, warn: Warn) -> list[Source]:
@@ -53,6 +61,8 @@ def list_sources(inputs: Inputs, warn: Warn) -> list[Source]:
                 raise InputError(f"cannot read input: {error}") from error
         else:
             sources.append(Source(f"table {number}", "table", _convert_to_table(item, number)))
+    if not sources and (not is_sequence or inputs):
+        raise InputError("none of the input files was committed by its writer")
     paths = [source.path.resolve() for source in sources if source.table is None]
     if len(set(paths)) < len(paths):
         warn("a file is named more than once, so its rows are repeated")
@@ -76,22 +86,35 @@ def _list_files(path: Path, warn: Warn) -> list[Source]:
     elif path.suffix.lower() in _UNSUPPORTED_SUFFIXES:
         raise InputError(f"{path} has an unsupported format; save it as Parquet or CSV")
     else:
-        root, files = path.parent, [path]
+        root, files = path.parent, [path.pin_version() if isinstance(path, S3Path) else path]
     outer, sources = _parse_partition_values(_list_outer_partitions(root)), []
+    commit_logs = CommitLogs(listings)
     for file in files:
+        if cause := commit_logs.explain_uncommitted_file(file, is_named=not is_directory):
+            warn(f"{file} is skipped: {cause}")
+            continue
         is_parquet = _is_parquet(file)
         if is_parquet or not is_directory or _CSV_NAME.fullmatch(file.name):
             inner = _parse_partition_values(file.parts[len(root.parts) : -1])
             source_format: Literal["csv", "parquet"] = "parquet" if is_parquet else "csv"
-            sources.append(
-                Source(str(file), source_format, None, outer | inner, outer.keys() - inner)
-            )
+            partitions = outer | inner, outer.keys() - inner
+            sources.append(Source(str(file), source_format, None, *partitions, _read_version(file)))
         else:
             warn(f"{file} is skipped: it is not Parquet, and is not named *.csv or *.tsv")
-    if not sources:
-        raise InputError(f"directory {path} has no Parquet or CSV file")
+    if is_directory and not sources:
+        raise InputError(f"directory {path} has no Parquet or CSV file that is committed")
     check_table_formats((item.path for item in sources if item.format == "parquet"), listings)
     return sources
+
+
+def _read_version(path: Path) -> S3Path | tuple[int, int, int]:
+    if isinstance(path, S3Path):
+        return path.pin_version()
+    try:
+        status = path.stat()
+    except OSError:  # the reader reports the cause
+        return 0, 0, 0
+    return status.st_ino, status.st_size, status.st_mtime_ns
 
 
 def _list_objects(directory: S3Path) -> dict[Path, list[Path]]:
@@ -99,6 +122,8 @@ def _list_objects(directory: S3Path) -> dict[Path, list[Path]]:
     listings: dict[Path, list[Path]] = {directory: []}
     for path in directory.rglob("*"):
         listings.setdefault(path.parent, []).append(path)
+        if path.is_dir():
+            listings.setdefault(path, [])
     return listings
 
 
@@ -112,7 +137,7 @@ def _walk_directory(
     for path in sorted(children, key=_build_natural_key):
         if path.name.startswith(".") or (path.name.startswith("_") and "=" not in path.name):
             continue
-        if path in listings or (not listings and path.is_dir()):
+        if path.is_dir():
             yield from _walk_directory(path, (*ancestors, directory.resolve()), listings)
         else:
             yield path

@@ -1,46 +1,78 @@
 """Refusing the data files of a table format, of which only its metadata knows the live rows."""
 
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 from exactring.errors import InputError
-from exactring.object_store import S3Path, StoreUnavailableError
+from exactring.object_store import AccessDeniedError
 
-# The metadata directory in the table's root, and the pattern of a file in it.
-_MARKERS = {
-    "Delta Lake": ("_delta_log", "*"),
-    "Hudi": (".hoodie", "*"),
-    "Iceberg": ("metadata", "*.metadata.json*"),
-    "Paimon": ("snapshot", "snapshot-*"),
-}
+Listings = Mapping[Path, Sequence[Path]]  # the children of the directories that were listed
 
 
-def check_table_formats(paths: Iterable[Path], listings: Mapping[Path, Sequence[Path]]) -> None:
+class _TableFormat(NamedTuple):
+    name: str
+    metadata_directory: str  # in the table's root
+    metadata_pattern: str  # of a file in metadata_directory
+    data_pattern: str  # of a data file's path, relative to the root
+
+
+_FORMATS = (
+    _TableFormat("Delta Lake", "_delta_log", "*", r"([^/]+=[^/]*/|\w\w/)+part-\d{5}-[^/]+"),
+    _TableFormat("Hudi", ".hoodie", "*", r".+_\d+-\d+-\d+_\d{14,}\.parquet"),
+    _TableFormat("Iceberg", "metadata", "*.metadata.json*", r"data/(.+/)?\d{5}-\d+-[^/]+"),
+    _TableFormat("Paimon", "snapshot", "snapshot-*", r"(.+/)?bucket-\d+/data-[^/]+"),
+)
+
+
+def check_table_formats(paths: Iterable[Path], listings: Listings) -> None:
     """Raise InputError if one of the Parquet files in paths is anywhere inside such a table.
 
-    listings has the children of the directories that were listed already.
+    Where a policy hides a directory's metadata, a file that such a table would have is refused.
     """
     directories = {
-        directory: path
+        directory: (file, path)
         for path in paths
         for file in (path.parent.resolve() / path.name, path.resolve())
-        for directory in file.parents[: -2 if isinstance(file, S3Path) else None]
+        for directory in file.parents
     }
-    for directory, path in directories.items():
-        for table_format, (name, pattern) in _MARKERS.items():
-            may_exist = directory not in listings or directory / name in listings[directory]
-            if may_exist and _has_file(directory / name, pattern):
-                raise InputError(
-                    f"{path} belongs to the {table_format} table {directory}, whose files include "
-                    "deleted and superseded rows; export the table to plain Parquet, or read it "
-                    "with its own library and pass the Arrow table to the Python API"
-                )
+    for directory, (file, path) in directories.items():
+        for table_format in _FORMATS:
+            metadata = directory / table_format.metadata_directory
+            if directory in listings and metadata not in listings[directory]:
+                continue
+            try:
+                if any(metadata.glob(table_format.metadata_pattern)):
+                    raise InputError(
+                        f"{path} belongs to the {table_format.name} table {directory}, whose files "
+                        "include deleted and superseded rows; export the table to plain Parquet, "
+                        "or read it with its own library and pass the Arrow table to the Python API"
+                    )
+            except AccessDeniedError as error:
+                if _is_possible_data_file(table_format, file.relative_to(directory), path):
+                    raise InputError(
+                        f"{path} may belong to the {table_format.name} table {directory}, whose "
+                        f"files include deleted rows; allow s3:ListBucket for {metadata}/, so "
+                        "that this can be checked"
+                    ) from error
 
 
-def _has_file(directory: Path, pattern: str) -> bool:
+def _is_possible_data_file(table_format: _TableFormat, relative_path: Path, path: Path) -> bool:
+    if re.fullmatch(table_format.data_pattern, relative_path.as_posix()):
+        return True
+    # Iceberg's writers name their files in many ways, but all must give each column an ID.
+    is_in_data_directory = table_format.name == "Iceberg" and relative_path.parts[0] == "data"
+    return is_in_data_directory and _has_field_ids(path)
+
+
+def _has_field_ids(path: Path) -> bool:
     try:
-        return any(directory.glob(pattern))
-    except StoreUnavailableError as error:
-        if "ACCESS_DENIED" in str(error):  # a policy may allow only the prefix of the input
-            return False
-        raise
+        with path.open("rb", buffering=0) as file:
+            schema = pq.read_schema(file)
+    except pa.ArrowException:  # the reader reports the cause
+        return False
+    return all(b"PARQUET:field_id" in (field.metadata or {}) for field in schema)

@@ -1,0 +1,114 @@
+"""Finding the files that a failed or running writer left among those that it committed."""
+
+import functools
+import re
+from collections import defaultdict
+from pathlib import Path
+from typing import TypeVar
+from urllib.parse import unquote
+
+import msgspec
+
+from exactring.decoding import DECODE_ERRORS
+from exactring.errors import InputError
+from exactring.ingest.tables.table_formats import Listings
+from exactring.object_store import AccessDeniedError
+
+_SPARK_LOG_NAME = "_spark_metadata"
+_SPARK_BATCH_NAME = re.compile(r"(\d+)(\.compact)?")
+_SPARK_FILE_NAME = re.compile(r"part-\d{5}-.+")
+_TRANSACTION_ID = re.compile(r"-tid-(\d+)-")
+# Writers such as Flume, Flink and `hadoop fs -put` rename a file when they commit it.
+_TEMPORARY_NAME = re.compile(r".+\.(tmp|pending|in-?progress(\.[\w-]+)?|_COPYING_)", re.IGNORECASE)
+
+Entry = TypeVar("Entry")
+
+
+class _SparkEntry(msgspec.Struct):
+    path: str  # the URI at which the file was written
+    action: str = "add"
+
+
+class _Transaction(msgspec.Struct):
+    added: frozenset[str] = frozenset()
+    removed: frozenset[str] = frozenset()
+
+
+class CommitLogs:
+    """Reads the logs of Spark's streaming file sink and of Databricks' transactional writes."""
+
+    def __init__(self, listings: Listings) -> None:
+        self._listings = listings
+        self._read_spark_log = functools.cache(self._read_spark_log)  # type: ignore[method-assign]
+        self._read_markers = functools.cache(self._read_markers)  # type: ignore[method-assign]
+
+    def explain_uncommitted_file(self, path: Path, is_named: bool) -> str | None:
+        """Return why path is not part of its table, or None. is_named: it is itself an input."""
+        if not is_named and _TEMPORARY_NAME.fullmatch(path.name):
+            return "its name marks it as not committed by its writer"
+        file = path.parent.resolve() / path.name
+        if match := _TRANSACTION_ID.search(path.name):
+            started_ids, transactions, removed_names = self._read_markers(file.parent)
+            transaction = transactions.get(match[1])
+            if path.name in removed_names:
+                return "a later transaction removed it"
+            if path.name not in transaction.added if transaction else match[1] in started_ids:
+                return f"transaction {match[1]} did not commit it"
+        for root in file.parents:
+            try:
+                if (uris := self._read_spark_log(root)) is not None:
+                    suffix = f"/{file.relative_to(root).as_posix()}"  # the table may have moved
+                    if any(uri.endswith(suffix) for uri in uris.get(path.name, ())):
+                        return None
+                    return f"{root / _SPARK_LOG_NAME} does not list it as committed"
+            except AccessDeniedError:
+                if root != file.parent and _SPARK_FILE_NAME.fullmatch(path.name):
+                    raise InputError(
+                        f"{path} may be uncommitted output of a streaming writer; allow "
+                        f"s3:ListBucket for {root / _SPARK_LOG_NAME}/, so that this can be checked"
+                    ) from None
+            if "=" not in root.name:  # only partitions lie between a sink's root and its files
+                break
+        return None
+
+    def _read_spark_log(self, root: Path) -> dict[str, set[str]] | None:
+        """Return the URIs of the committed files by their name, or None if root has no log."""
+        directory = root / _SPARK_LOG_NAME
+        if root in self._listings and directory not in self._listings[root]:
+            return None
+        paths = list(directory.glob("*"))
+        if not paths and not directory.is_dir():
+            return None
+        matches = ((_SPARK_BATCH_NAME.fullmatch(path.name), path) for path in paths)
+        batches = sorted((int(match[1]), path) for match, path in matches if match)
+        first_id = max((batch_id for batch_id, path in batches if path.suffix), default=0)
+        batches = [item for item in batches if item[0] >= first_id]
+        if [item[0] for item in batches] != list(range(first_id, first_id + len(batches))):
+            raise InputError(f"the commit log {directory} lacks a batch after {first_id}")
+        uris: dict[str, set[str]] = defaultdict(set)
+        for _, path in batches:
+            version, *lines = path.read_bytes().splitlines() or [b""]
+            if version != b"v1":
+                raise InputError(f"the commit log {path} has version {version[:20]!r}, not v1")
+            for entry in (_decode_entry(path, line, _SparkEntry) for line in lines if line):
+                uri = f"/{unquote(entry.path)}"
+                same_name = uris[uri.rpartition("/")[2]]
+                (same_name.discard if entry.action == "delete" else same_name.add)(uri)
+        return uris
+
+    def _read_markers(self, directory: Path) -> tuple[set[str], dict[str, _Transaction], set[str]]:
+        """Return the IDs of started transactions, the committed ones, and the removed files."""
+        started_ids, transactions = set(), {}
+        for path in self._listings.get(directory) or directory.iterdir():
+            if path.name.startswith("_started_"):
+                started_ids.add(path.name.removeprefix("_started_"))
+            elif match := re.fullmatch(r"_committed_(\w+)", path.name):
+                transactions[match[1]] = _decode_entry(path, path.read_bytes(), _Transaction)
+        return started_ids, transactions, {n for t in transactions.values() for n in t.removed}
+
+
+def _decode_entry(path: Path, content: bytes, entry_type: type[Entry]) -> Entry:
+    try:
+        return msgspec.json.decode(content, type=entry_type)
+    except DECODE_ERRORS as error:
+        raise InputError(f"the commit log {path} is malformed: {error}") from error

@@ -1,0 +1,17 @@
+"""Objects in S3 as paths, so that readers treat s3://BUCKET/PATH like a local path."""
+
+from exactring.object_store.client import (
+    AccessDeniedError,
+    RequestRefusedError,
+    StoreUnavailableError,
+)
+from exactring.object_store.paths import S3Path, join_path, parse_path
+
+__all__ = [
+    "AccessDeniedError",
+    "RequestRefusedError",
+    "S3Path",
+    "StoreUnavailableError",
+    "join_path",
+    "parse_path",
+]

@@ -1,0 +1,130 @@
+"""The boto3 client of this process, and the translation of its errors.
+
+The standard AWS_* variables and ~/.aws configure it. boto3 is imported at the first request.
+"""
+
+import errno
+import os
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from exactring.errors import ExactringError, InputError
+
+MAX_ATTEMPT_COUNT = 6  # with the client's backoff, a request outlasts seconds of throttling
+READ_TIMEOUT_S = 10.0
+WRITE_TIMEOUT_S = 60.0  # a store may join the parts of an upload before it answers
+_CONNECT_TIMEOUT_S = 10.0
+_MAX_IDLE_CONNECTION_COUNT = 32
+_CREDENTIAL_RELOAD_INTERVAL_S = 30.0
+
+
+class StoreUnavailableError(ExactringError):
+    """A request failed although the object may exist. It says nothing about the data.
+
+    It is no OSError, because readers take those to mean that a file is missing or damaged.
+    """
+
+
+class RequestRefusedError(StoreUnavailableError):
+    """The store works, and refuses the request: for its credentials, bucket or policy."""
+
+
+class AccessDeniedError(RequestRefusedError):
+    """The store's policy does not allow the request."""
+
+
+class PreconditionError(InputError):
+    """The object is not the version that the request names."""
+
+    def __init__(self, url: str) -> None:
+        super().__init__(f"{url} was replaced while it was in use; run the command again")
+
+
+class _ClientCache:
+    def __init__(self) -> None:
+        self.clear()
+        # A forked child must share neither its parent's connections nor a held lock.
+        os.register_at_fork(after_in_child=self.clear)
+
+    def clear(self) -> None:
+        self._lock = threading.Lock()
+        self._clients: dict[tuple[object, ...], Any] = {}
+        self._creation_time = 0.0
+
+    def get_client(self, timeout_s: float) -> Any:
+        variables = ((name, os.environ[name]) for name in os.environ if name.startswith("AWS_"))
+        key = timeout_s, *variables
+        with self._lock:
+            if key not in self._clients:
+                self._clients[key] = _create_client(timeout_s)
+                self._creation_time = time.monotonic()
+            return self._clients[key]
+
+    def reload_credentials(self) -> None:
+        """boto3 reads a credentials file once, so a long run would not see it renewed."""
+        with self._lock:
+            if time.monotonic() - self._creation_time > _CREDENTIAL_RELOAD_INTERVAL_S:
+                self._clients.clear()
+
+
+_cache = _ClientCache()
+
+
+@contextmanager
+def open_client(url: str, timeout_s: float = READ_TIMEOUT_S) -> Iterator[Any]:
+    """Yield the client for requests about url, and translate their failures.
+
+    Raises FileNotFoundError, PreconditionError, InputError or StoreUnavailableError.
+    """
+    from botocore import exceptions
+    from botocore.parsers import ResponseParserError
+
+    try:
+        yield _cache.get_client(timeout_s)
+    except exceptions.ClientError as error:
+        raise _translate_response(url, error) from error
+    except exceptions.ParamValidationError as error:
+        raise InputError(f"{url} is not a valid object name: {error}") from error
+    except (exceptions.BotoCoreError, ResponseParserError) as error:
+        raise StoreUnavailableError(f"a request for {url} failed: {error}") from error
+
+
+def build_missing_error(url: str) -> FileNotFoundError:
+    return FileNotFoundError(errno.ENOENT, "No such object", url)
+
+
+def _translate_response(url: str, error: Any) -> Exception:
+    code = error.response.get("Error", {}).get("Code")
+    http_status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode")
+    is_read = error.operation_name in ("GetObject", "HeadObject")
+    if is_read and code in ("NoSuchKey", "404"):  # the response to HEAD has no body
+        return build_missing_error(url)
+    if http_status == 412:
+        return PreconditionError(url)
+    message = f"a request for {url} failed: {error}"
+    if http_status not in (400, 403, 404) or code == "RequestTimeout":
+        return StoreUnavailableError(message)
+    _cache.reload_credentials()
+    return (AccessDeniedError if code in ("AccessDenied", "403") else RequestRefusedError)(message)
+
+
+def _create_client(timeout_s: float) -> Any:
+    import boto3
+    from botocore import UNSIGNED
+    from botocore.config import Config
+
+    session = boto3.Session(region_name=os.environ.get("AWS_REGION") or None)
+    config = Config(
+        connect_timeout=_CONNECT_TIMEOUT_S,
+        read_timeout=timeout_s,
+        retries={"mode": "standard", "total_max_attempts": MAX_ATTEMPT_COUNT},
+        max_pool_connections=_MAX_IDLE_CONNECTION_COUNT,
+        signature_version=None if session.get_credentials() else UNSIGNED,  # a public bucket
+    )
+    try:
+        return session.client("s3", config=config)
+    except ValueError as error:  # a malformed endpoint
+        raise StoreUnavailableError(f"the AWS_* variables are invalid: {error}") from error

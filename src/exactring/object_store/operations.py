@@ -1,0 +1,138 @@
+"""The S3 requests. Each one either succeeds or raises; see client.open_client for the errors."""
+
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from exactring.object_store.client import (
+    MAX_ATTEMPT_COUNT,
+    WRITE_TIMEOUT_S,
+    PreconditionError,
+    RequestRefusedError,
+    StoreUnavailableError,
+    open_client,
+)
+
+_FIRST_BACKOFF_S = 0.2
+# boto3 enlarges the parts of a file that would need more than 10,000, and streams them from disk.
+_PART_BYTES = 16 << 20
+_UPLOAD_THREAD_COUNT = 8
+
+
+class ObjectName(NamedTuple):
+    bucket: str
+    key: str
+
+    def __str__(self) -> str:
+        return f"s3://{self.bucket}/{self.key}"
+
+
+class ObjectVersion(NamedTuple):
+    """One version of an object. The st_ fields are those of os.stat_result."""
+
+    name: ObjectName
+    etag: str  # without quotes; empty if the store reports none
+    st_size: int
+    st_mtime_ns: int
+
+    @property
+    def st_ctime_ns(self) -> int:
+        return self.st_mtime_ns
+
+
+def read_version(name: ObjectName) -> ObjectVersion | None:
+    """Return the current version of the object, or None if it does not exist."""
+    try:
+        with open_client(str(name)) as client:
+            response = client.head_object(Bucket=name.bucket, Key=name.key)
+        return _build_version(name, response["ContentLength"], response)
+    except FileNotFoundError:
+        return None
+    except RequestRefusedError:
+        # A refusal of HEAD names no cause. Under a policy that is limited to a prefix, it is
+        # also the answer for a missing object. A listing tells both.
+        first = next(list_objects(name, page_size=1), None)
+        if isinstance(first, ObjectVersion) and first.name == name:
+            raise
+        return None
+
+
+def list_objects(
+    prefix: ObjectName, delimiter: str = "", page_size: int = 1000
+) -> Iterator[ObjectVersion | ObjectName]:
+    """Yield the objects whose key starts with prefix.key, and with a delimiter, the prefixes."""
+    options = {"Delimiter": delimiter} if delimiter else {}
+    with open_client(str(prefix)) as client:
+        for page in client.get_paginator("list_objects_v2").paginate(
+            Bucket=prefix.bucket, Prefix=prefix.key, MaxKeys=page_size, **options
+        ):
+            if page.get("IsTruncated") and not page.get("NextContinuationToken"):
+                raise StoreUnavailableError(f"the listing of {prefix} is incomplete")
+            for item in page.get("Contents", ()):
+                yield _build_version(ObjectName(prefix.bucket, item["Key"]), item["Size"], item)
+            for item in page.get("CommonPrefixes", ()):
+                yield ObjectName(prefix.bucket, item["Prefix"])
+
+
+def read_range(version: ObjectVersion, offset: int, byte_count: int) -> bytes:
+    """Return exactly byte_count bytes of version. Raises PreconditionError if it was replaced."""
+    from botocore import exceptions
+
+    name, byte_range = version.name, f"{offset}-{offset + byte_count - 1}"
+    options = {"IfMatch": f'"{version.etag}"'} if version.etag else {}
+    with open_client(str(name)) as client:
+        for attempt in range(1, MAX_ATTEMPT_COUNT + 1):
+            response = client.get_object(
+                Bucket=name.bucket, Key=name.key, Range=f"bytes={byte_range}", **options
+            )
+            with response["Body"]:
+                if version.etag and _get_etag(response) not in ("", version.etag):
+                    raise PreconditionError(str(name))  # the store ignores If-Match
+                try:
+                    content = bytes(response["Body"].read())
+                    break
+                except exceptions.BotoCoreError:  # boto3 does not retry once the body has begun
+                    if attempt == MAX_ATTEMPT_COUNT:
+                        raise
+            time.sleep(_FIRST_BACKOFF_S * 2 ** (attempt - 1))
+    if len(content) != byte_count:
+        raise StoreUnavailableError(f"{name} returned {len(content)} bytes for range {byte_range}")
+    return content
+
+
+def upload_file(name: ObjectName, source: Path) -> None:
+    """Replace the object by the local file source. A failed multipart upload is aborted."""
+    from boto3.s3.transfer import TransferConfig, create_transfer_manager
+
+    config = TransferConfig(
+        multipart_threshold=_PART_BYTES,
+        multipart_chunksize=_PART_BYTES,
+        max_concurrency=_UPLOAD_THREAD_COUNT,
+        preferred_transfer_client="classic",
+    )
+    with (
+        open_client(str(name), WRITE_TIMEOUT_S) as client,
+        create_transfer_manager(client, config) as manager,
+    ):
+        manager.upload(str(source), name.bucket, name.key).result()
+
+
+def write_object(name: ObjectName, content: bytes) -> None:
+    with open_client(str(name), WRITE_TIMEOUT_S) as client:
+        client.put_object(Bucket=name.bucket, Key=name.key, Body=content)
+
+
+def delete_object(name: ObjectName) -> None:
+    with open_client(str(name)) as client:
+        client.delete_object(Bucket=name.bucket, Key=name.key)
+
+
+def _get_etag(response: dict[str, Any]) -> str:
+    return str(response.get("ETag", "")).strip('"')
+
+
+def _build_version(name: ObjectName, byte_count: int, response: dict[str, Any]) -> ObjectVersion:
+    modified = response.get("LastModified")
+    time_ns = int(modified.timestamp()) * 10**9 if modified else 0
+    return ObjectVersion(name, _get_etag(response), byte_count, time_ns)

@@ -1,0 +1,77 @@
+"""Inputs that their writer never committed, or that change while they are read."""
+
+import json
+import shutil
+from urllib.parse import quote
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from exactring import api
+from exactring.errors import InputError
+from exactring.ingest.tables.sources import list_sources
+from tests.support.tables import build_loan_columns
+
+TABLE = pa.table(build_loan_columns(40))
+
+
+def write_files(root, *names):
+    for name in names:
+        (root / name).parent.mkdir(parents=True, exist_ok=True)
+        pq.write_table(TABLE, root / name)
+
+
+def write_batch(root, batch_name, *names, action="add"):
+    entries = [{"path": f"s3a://old/sink/{quote(name)}", "action": action} for name in names]
+    (root / "_spark_metadata").mkdir(exist_ok=True)
+    (root / "_spark_metadata" / batch_name).write_text("\n".join(["v1", *map(json.dumps, entries)]))
+
+
+def list_names(root, inputs):
+    sources = list_sources(inputs, lambda _: None)
+    return [source.path.relative_to(root).as_posix() for source in sources]
+
+
+def test_a_streaming_sink_has_only_the_files_of_its_log(tmp_path):
+    committed = ["day=1 a/part-0.parquet", "day=2/part-1.parquet"]
+    others = ["day=2/part-0.parquet", "day=2/expired.parquet", "day=2/deleted.parquet"]
+    write_files(tmp_path, *committed, *others)
+    write_batch(tmp_path, "8", others[1])
+    write_batch(tmp_path, "9.compact", committed[0], others[2])
+    write_batch(tmp_path, "10", committed[1])
+    write_batch(tmp_path, "11", others[2], action="delete")
+    write_batch(tmp_path, ".12.tmp", others[0])
+    for inputs in (tmp_path, sorted(tmp_path.glob("day*")), sorted(tmp_path.glob("*/*.parquet"))):
+        assert list_names(tmp_path, inputs) == committed
+    with pytest.raises(InputError, match="none of the input files was committed"):
+        list_names(tmp_path, tmp_path / others[0])
+    (tmp_path / "_spark_metadata/10").write_text("v1\n{")
+    with pytest.raises(InputError, match="10 is malformed"):
+        list_names(tmp_path, tmp_path)
+    (tmp_path / "_spark_metadata/10").unlink()
+    with pytest.raises(InputError, match="lacks a batch"):
+        list_names(tmp_path, tmp_path)
+
+
+def test_only_the_files_of_committed_transactions_are_read(tmp_path):
+    names = [f"part-{index}-tid-{tid}-a.parquet" for index, tid in enumerate([1, 2, 2, 3, 4])]
+    write_files(tmp_path, *names)
+    (tmp_path / "_committed_1").write_text(json.dumps({"added": names[:1], "removed": []}))
+    (tmp_path / "_committed_2").write_text(json.dumps({"added": names[1:2], "removed": names[:1]}))
+    (tmp_path / "_started_3").touch()
+    assert list_names(tmp_path, tmp_path) == [names[1], names[4]]  # VACUUM deletes old markers
+
+
+@pytest.mark.parametrize("suffix", [".tmp", "._COPYING_", ".inprogress.ab-12", ".pending"])
+def test_a_file_with_a_temporary_name_is_skipped(tmp_path, suffix):
+    write_files(tmp_path, "a.parquet", f"b.parquet{suffix}")
+    assert list_names(tmp_path, tmp_path) == ["a.parquet"]
+
+
+def test_a_file_that_is_replaced_after_it_was_listed_is_refused(tmp_path):
+    write_files(tmp_path, "a.parquet", "b.parquet")
+    sources = list_sources(tmp_path / "a.parquet", lambda _: None)
+    shutil.move(tmp_path / "b.parquet", tmp_path / "a.parquet")
+    with pytest.raises(InputError, match=r"a\.parquet was changed"):
+        api.prepare(sources, tmp_path / "dataset", label="default")
