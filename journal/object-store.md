@@ -26,3 +26,24 @@ is a `StoreUnavailableError` instead.
 
 **Left:** outputs are staged in `TMPDIR`, so `prepare` needs local room for the whole dataset. A shard has one cached copy, so a machine that is lost
 during an outage of the store stalls the job until one of them is back.
+
+## Replacing PyArrow's client
+
+Tests from outside showed that the first choice was wrong. Our own tests had injected faults only into reads.
+
+| Fault | Cause | Now |
+|---|---|---|
+| A failed upload exited 0 | `copy_files` drops the status of closing | boto3 raises, and aborts the upload |
+| No object above 105 GB; memory grew with the file | 10,000 parts of 10 MiB, without backpressure | Parts grow with the file and are streamed |
+| Rows of two versions of a source | Ranged reads named no version | `If-Match` with the ETag of the listing |
+| A warm start downloaded 47 times the model | A buffer of 1 MiB for each chunk, and whole rows for each tile | One exact read for each band of tiles |
+
+A `VersionId` would let a read go on after a replacement, but needs a versioned bucket and another permission, and listings do not return it.
+`s3fs` wraps the same requests in an event loop, and caches listings, which a backup must not do.
+
+Under a policy that is limited to a prefix, HEAD answers 403 for a missing object, and has no body that names a cause. So a refused HEAD is
+followed by a listing of one key. Such a policy also hides a table's metadata. Refusing every input with a hidden parent would refuse
+`team/raw` too, and accepting it read an Iceberg table's deleted rows. So the files' names, and for Iceberg the Parquet field IDs, decide.
+
+An interrupted bundle is recognized by `bundle.json`, which goes first, without `SHA256SUMS`. A marker object would have needed
+`s3:DeleteObject` for every export, and names alone would have overwritten a user's own `model.safetensors`.
