@@ -43,7 +43,7 @@ class LossDetector:
     def record_first_step(self, generation: Generation) -> None:
         now_s = self._context.now_s
         if generation.uses_memory:
-            self._roster.policy.change_duration_s = now_s - generation.started_at_s
+            self._roster.policy.record_change(now_s - generation.started_at_s)
         self._report_losses()
         self._admitted_at_s = {
             worker.hello.machine: self._admitted_at_s.get(worker.hello.machine, now_s)

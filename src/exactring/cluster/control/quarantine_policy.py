@@ -6,6 +6,7 @@ at least twice as long as last time.
 """
 
 import math
+from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
@@ -14,8 +15,8 @@ from exactring.cluster.control.context import Context
 from exactring.cluster.control.findings import Finding
 from exactring.cluster.record import Blame, FindingKind, MachineId
 
-MIN_QUARANTINE_IN_TIMEOUTS = 2
 REPEAT_WINDOW_IN_TIMEOUTS = 64  # after a quarantine, or its duration if that is longer
+RECENT_CHANGE_COUNT = 3
 MAX_STORED_BLAME_COUNT = 32  # bounds the commit record
 
 _Key = tuple[MachineId, FindingKind]
@@ -24,6 +25,7 @@ _Key = tuple[MachineId, FindingKind]
 class Rule(NamedTuple):
     tolerance: float = 0.0  # the blame up to which nothing follows
     decay_in_timeouts: float = 0.0  # the time in which a blame of 1 decays
+    min_quarantine_in_timeouts: float = 2
     max_quarantine_in_timeouts: float = 64
     # For a machine without which the job would pause. No machine can join a local cluster.
     if_needed: Literal["quarantine", "keep", "keep_if_local"] = "quarantine"
@@ -39,16 +41,37 @@ RULES: dict[FindingKind, Rule] = {
     "hung": Rule(),
     "error": Rule(if_needed="keep_if_local"),
     "broken_links": Rule(if_needed="keep"),
-    "late_sender": Rule(1, 64, 720, "keep", blame_event="stalled"),
-    # One timeout and two crashes are free; a loss and its rejoin are two changes.
-    "flapping": Rule(1.5, 12, 2880, "keep", tolerated_change_count=4, is_stored=True),
-    # It stays until it has cost as much as its eviction and its return will.
-    "slow": Rule(0, 12, 2880, "keep", tolerated_change_count=2, is_stored=True),
+    "late_sender": Rule(
+        tolerance=1,
+        decay_in_timeouts=64,
+        max_quarantine_in_timeouts=720,
+        if_needed="keep",
+        blame_event="stalled",
+    ),
+    # One timeout and two crashes are free; a loss and its return are two changes.
+    "flapping": Rule(
+        tolerance=1.5,
+        decay_in_timeouts=12,
+        max_quarantine_in_timeouts=2880,
+        if_needed="keep",
+        tolerated_change_count=4,
+        is_stored=True,
+    ),
+    # It stays until it has cost as much as its eviction and its return will. If it returns as slow
+    # as it left, finding that out costs about two failure timeouts.
+    "slow": Rule(
+        decay_in_timeouts=12,
+        min_quarantine_in_timeouts=24,
+        max_quarantine_in_timeouts=2880,
+        if_needed="keep",
+        tolerated_change_count=2,
+        is_stored=True,
+    ),
     "wrong_result": Rule(
-        1,
-        17_280,
-        120_960,
-        "keep_if_local",
+        tolerance=1,
+        decay_in_timeouts=17_280,  # a day, by default
+        max_quarantine_in_timeouts=120_960,
+        if_needed="keep_if_local",
         is_stored=True,
         blame_event="machine_blamed",
         exclusion_event="machine_excluded",
@@ -71,7 +94,15 @@ class QuarantinePolicy:
         self._blames: dict[_Key, tuple[float, float]] = {}  # with its time
         self._quarantines: dict[MachineId, Quarantine] = {}  # each machine's last one
         self._stored: dict[_Key, Blame] = {}  # oldest first
-        self.change_duration_s = 0.0  # for which a generation change has recently stopped training
+        self._change_durations_s: deque[float] = deque(maxlen=RECENT_CHANGE_COUNT)
+
+    @property
+    def change_duration_s(self) -> float:
+        """What a generation change costs. The recent minimum, since a sick machine slows some."""
+        return min(self._change_durations_s, default=0.0)
+
+    def record_change(self, duration_s: float) -> None:
+        self._change_durations_s.append(duration_s)
 
     def judge_finding(
         self, finding: Finding, machine_count: int, take_spare: Callable[[], bool]
@@ -155,7 +186,7 @@ class QuarantinePolicy:
             window_s = max(REPEAT_WINDOW_IN_TIMEOUTS * context.timeout_s, last.duration_s)
             if context.now_s < last.until_s + window_s:
                 duration_s = max(duration_s, 2 * last.duration_s)
-        duration_s = max(duration_s, MIN_QUARANTINE_IN_TIMEOUTS * context.timeout_s)
+        duration_s = max(duration_s, rule.min_quarantine_in_timeouts * context.timeout_s)
         duration_s = min(duration_s, max_duration_s)
         self._quarantines[finding.machine] = Quarantine(
             finding.kind, finding.reason, duration_s, context.now_s + duration_s, is_optional
