@@ -1,0 +1,38 @@
+# One policy for sick machines
+
+## Problem
+
+Quarantines started at 13 places in nine files, each with its own counters and exemptions, and all were forgotten with the leader.
+
+- A machine that froze 0.3 s after each admission left 13% of the rate. Only losses before a first step counted, and one good step reset them.
+- A new leader readmitted a machine that had been excluded for wrong results.
+- On 512 virtual machines, machines that ran 47 to 76% of the time were evicted, passed the speed check 10 s later, and were
+  evicted again. Each change stopped the job for 2 to 3 s, and goodput was 77% (large-clusters.md).
+- Evicting a slow disk made steps 11 to 25% longer, although no step had waited for it (gray-failures.md).
+
+## Options
+
+The first three were rejected by reasoning, without a measurement.
+
+| Option | Verdict |
+|---|---|
+| Count losses, and quarantine at the third | A freeze costs 5 s and a crash in a small cluster 0.1 s. One count is too late for the first or too early for the second. |
+| A shorter heartbeat timeout for a machine with a history | It saves at most 1.7 s of each freeze, since a timeout needs 3.3 heartbeats, and makes false alarms likelier on a busy host. |
+| Compare the rate before and after an eviction, and undo a useless one | Rates on virtual machines drift by more than the gain. |
+| **Charge each machine the time that it has cost, and let that decay** | Chosen. |
+
+Blame that decays at 1/12 of the time, with a quarantine that lasts until it has decayed, bounds the long-run loss at 1/13 whatever each failure costs.
+Among M > 12 machines the rate is 1/M, the machine's own share of the work. The other kinds fit the same table with a tolerance of none or one finding.
+
+A slow machine stays until its charge equals two generation changes, the price of evicting and readmitting it. That costs at most twice the better
+choice in hindsight. A machine that runs at least half of the time is never a suspect for its suspensions, because slices absorb a factor of two. Of the
+machines that were evicted on 512, that keeps all but those below 50%. This was not measured on real machines.
+
+The speed checks of probation (83 lines, an echo service and three message types) are gone. The one for processors is replaced for free: an evicted machine still sends
+heartbeats, and stays out while they show it suspended. A machine with a slow link returns unchecked, after twice as long each time.
+
+## Wrong guesses
+
+- The first absence of a slow machine was 12 times its charge: 17 s with T = 2 s. Its return then cost 20 s. The least absence is now 24T.
+- The cost of a change was that of the last one. The slow machine's own return took 4.2 s instead of 0.1 s, which raised its tolerance and delayed its second
+  eviction by 15 s. It is now the least of the last three.
