@@ -22,7 +22,8 @@ from exactring.job.spec import SyntheticSpec
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.inference import Predictor
 from exactring.saved_state.sources import open_saved_run
-from exactring.scoring.attribution import Explainer, build_baseline, select_reasons
+from exactring.scoring.attribution import Explainer, select_reasons
+from exactring.scoring.baseline import build_baseline
 from exactring.scoring.saved_model import load_model
 
 THREAD_COUNT = 2
@@ -71,7 +72,9 @@ def compare_with_captum(run: Path, row_count: int) -> None:
     with api.load_model(run) as model:
         rows = pq.read_table(run.with_name("loans.parquet"))[:row_count]
         ((encoded, _),) = model.score_rows(rows, with_labels=False)
-        baseline = build_baseline(model.preprocessing)
+        baseline = build_baseline(
+            predictor, model.preprocessing, model.training_histograms, ThreadPool(1)
+        )
 
     def convert_batch(batch: Batch) -> torch.Tensor:
         return torch.tensor(np.hstack([batch.levels, batch.categories]), dtype=torch.float64)
@@ -81,11 +84,12 @@ def compare_with_captum(run: Path, row_count: int) -> None:
         batch.levels[:], batch.categories[:] = np.hsplit(values.numpy(), [numeric_count])
         return torch.tensor(predictor.compute_logits(batch, None) / 256)
 
-    inputs = convert_batch(encoded.batch), convert_batch(baseline)
+    inputs = convert_batch(encoded.batch), convert_batch(baseline.row)
     if (column_count := inputs[0].shape[1]) <= 7:
         expected = ShapleyValues(compute_logits).attribute(*inputs).numpy()
     else:
         expected = ShapleyValueSampling(compute_logits).attribute(*inputs, n_samples=1000).numpy()
+    expected -= baseline.mean_effects / 256
     explainer = Explainer(predictor, baseline)
     actual = explainer.compute_attributions(encoded.batch, ThreadPool(1))
     actual_reasons, expected_reasons = (select_reasons(x, REASON_COUNT) for x in (actual, expected))

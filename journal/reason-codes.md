@@ -37,3 +37,24 @@ The first idea was the level nearest to 0. For a count that is 60% zero and 15% 
 first delinquency could never be a reason. The manifest has no counts, but each level is the middle of its ranks, so
 the boundaries can be rebuilt from one end. Format 2 spreads the tails, which makes this an estimate; it is the true
 median in the tested distributions. Storing the median would have changed the dataset hash, and left format 1 without one.
+
+## The baseline ignored missing values
+
+A test from outside found bankruptcy named for 0 of 1,219 bankrupt applicants. The column held `Y` or nothing, so its most
+frequent key, and thus the baseline, was `Y`. The same held for an amount that only adverse events have. Our own tests had compared
+the values with Shapley's formula, and never with a planted cause.
+
+| Option | Verdict |
+|---|---|
+| Count the missing value as a key, from `distributions.json` (journal/drift.md) | Chosen, but not enough: a cause that 55% of the applicants have is then the baseline, and never named |
+| A background of several rows drawn from the histograms | Not built. Eight rows, one for each permutation, hold a key of 5% zero times or once; more rows multiply the cost |
+| The value whose effect is the nearest below the average | Not built. If 5% have a protective key, the other 95% get its whole effect instead of a twentieth |
+| Subtract each column's mean effect at the baseline | Chosen. For an additive model this is the Shapley value against the whole population. It costs at most 256 forward passes a column, once |
+
+A mean below 1/8 in log odds is not subtracted. Otherwise a flag with a learned effect of -0.05 could be named for applicants who do not have it.
+
+A bundle without histograms cannot say what was typical. Its optimizer moments could hint at it, and the dataset might be at its
+recorded path, but then two machines could give two notices. The model decides instead: the missing value is the baseline where it is clearly safer.
+
+tests/audit/test_planted_reasons.py plants 12 kinds of cause, in models of 7 and of 30 columns. Each is the first reason for at least 190 of 200
+applicants; without histograms, so are the 10 that a minority has.

@@ -187,7 +187,7 @@ def evaluate(
     allow_unknown: Sequence[str] = (),
     credentials: PathName | None = None,
     weighted: bool = False,
-    by: str | None = None,
+    by: str | Sequence[str] | None = None,
     step: Step = None,
 ) -> Metrics:
     """Return the saved model's metrics on labelled rows. run may also be a bundle."""

@@ -13,7 +13,7 @@ from exactring.ingest.encoding import encode_inputs
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.sources import open_saved_run
 from exactring.scoring.float_export import export_float_model
-from exactring.scoring.saved_model import load_model, score_batches
+from exactring.scoring.saved_model import Scorer, load_model
 from tests.audit.conftest import build_loans
 from tests.support.bundles import train_and_export
 from tests.support.commands import run_command
@@ -27,7 +27,7 @@ def scored_rows(bundle, holdout):
     source = open_saved_run(bundle)
     model = load_model(source)
     batches = encode_inputs(bundle / "preprocessing", holdout, dataset_hash=None, with_labels=False)
-    return list(score_batches(model, batches))
+    return [(batch, Scorer(model, 1).score_batch(batch)) for batch in batches]
 
 
 def run_onnx(path, batch):
@@ -60,8 +60,7 @@ def test_onnx_with_one_kind_of_column(tmp_path, numeric_count, cardinalities):
     export_float_model(bundle, tmp_path / "model.onnx")
     model = load_model(open_saved_run(bundle))
     rows = open_source(model.job, None).read_batch(np.arange(500))
-    ((batch, expected),) = score_batches(model, [rows])
-    actual = run_onnx(tmp_path / "model.onnx", batch)
+    expected, actual = Scorer(model, 1).score_batch(rows), run_onnx(tmp_path / "model.onnx", rows)
     np.testing.assert_allclose(actual, expected, rtol=0, atol=TOLERANCE)
 
 

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import multiprocessing
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,7 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring import api
-from exactring.errors import InputError
+from exactring.errors import InputError, MismatchError
 from exactring.saved_state.bundle import Bundle
 from exactring.scoring.prediction_files import write_predictions
 from tests.support.commands import run_command, run_json_command
@@ -25,6 +26,48 @@ def test_a_loaded_model_needs_no_files_and_serves_many_threads(bundle, holdout):
     with ThreadPoolExecutor(4) as executor:
         parts = executor.map(model.predict, (rows.slice(row, 1) for row in range(len(rows))))
         assert np.array_equal(np.concatenate(list(parts)), expected)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_a_forked_child_uses_the_model_of_its_parent(bundle, holdout):
+    def compute_results():
+        return model.predict([holdout] * 3).tolist(), model.predict_reasons(holdout, 2).to_pydict()
+
+    def check_results():
+        with model:
+            assert compute_results() == expected
+
+    with api.load_model(bundle, threads=3) as model:
+        for _ in range(3):  # starts every thread of the pools
+            expected = compute_results()
+        child = multiprocessing.get_context("fork").Process(target=check_results)
+        child.start()
+        child.join(timeout=60)
+        child.kill()
+        assert (child.exitcode, compute_results()) == (0, expected)
+
+
+def test_altered_histograms_of_a_bundle_are_refused(bundle):
+    path = bundle / "preprocessing" / "distributions.json"
+    path.write_text(path.read_text() + " ")
+    with pytest.raises(MismatchError, match=r"distributions\.json"):
+        api.load_model(bundle)
+
+
+def test_every_segment_column_is_evaluated(bundle, holdout):
+    names = "<b>region</b>", "default"
+    expected = [item for name in names for item in api.evaluate(bundle, holdout, by=name).segments]
+    assert list(api.evaluate(bundle, holdout, by=[*names, "default"]).segments) == expected
+    result = run_json_command("evaluate", bundle, holdout, "--by", names[0], "--by", names[1])
+    assert [item["column"] for item in result["segments"]] == [names[0]] * 7 + [names[1]] * 2
+
+
+def test_a_key_name_stays_text_in_a_spreadsheet(bundle, holdout, tmp_path):
+    rows = pq.read_table(holdout).slice(0, 1).append_column("=1+1", pa.array(["a"]))
+    for table in (rows, rows[:0]):
+        pq.write_table(table, path := tmp_path / "rows.parquet")
+        write_predictions(api.load_model(bundle), [path], tmp_path / "out.csv", key_names=["=1+1"])
+        assert (tmp_path / "out.csv").read_text().startswith('"\'=1+1",')
 
 
 def test_an_earlier_step_is_the_same_from_run_bundle_and_export(loan_run, holdout, tmp_path):

@@ -15,7 +15,8 @@ from exactring.job.arrays import Batch
 from exactring.job.layout import Layout
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.inference import Predictor
-from exactring.scoring.attribution import Explainer, find_median_level, select_reasons
+from exactring.scoring.attribution import Explainer, select_reasons
+from exactring.scoring.baseline import Baseline, find_median_level
 from tests.support.commands import run_command
 from tests.support.jobs import build_job
 from tests.support.network import draw_batch, draw_tensors, load_weights
@@ -30,6 +31,11 @@ def build_case(numerics_version, numeric_count, cardinalities, row_count):
     layout, generator = Layout(job), np.random.default_rng(0)
     predictor = Predictor(job, layout, load_weights(layout, draw_tensors(layout, generator)))
     return predictor, draw_batch(job, generator, 1), draw_batch(job, generator, row_count)
+
+
+def build_explainer(predictor, row):
+    mean_effects = np.zeros(row.levels.size + row.categories.size, np.int64)
+    return Explainer(predictor, Baseline(row, mean_effects))
 
 
 @pytest.mark.parametrize("numerics_version", [1, 2])
@@ -48,7 +54,7 @@ def test_few_columns_get_the_mean_over_all_permutations(
             else:
                 hybrid.categories[:, index] = batch.categories[:, index]
             expected[:, column] += predictor.compute_logits(hybrid, None)
-    actual = Explainer(predictor, baseline).compute_attributions(batch, ThreadPool(2))
+    actual = build_explainer(predictor, baseline).compute_attributions(batch, ThreadPool(2))
     assert expected.any()
     np.testing.assert_array_equal(actual, expected)
 
@@ -56,7 +62,7 @@ def test_few_columns_get_the_mean_over_all_permutations(
 @pytest.mark.parametrize("numeric_count", [10, 200])
 def test_sampled_values_sum_to_the_logit_and_ignore_other_rows_and_threads(numeric_count):
     predictor, baseline, batch = build_case(2, numeric_count, (9, 50), 250)
-    explainer = Explainer(predictor, baseline)
+    explainer = build_explainer(predictor, baseline)
     actual = explainer.compute_attributions(batch, ThreadPool(3))
     difference = predictor.compute_logits(batch, None) - predictor.compute_logits(baseline, None)
     np.testing.assert_array_equal(actual.sum(axis=1), explainer.denominator * difference)
@@ -73,7 +79,7 @@ def test_sampled_values_are_exact_for_pairwise_interactions():
         def compute_logits(self, rows, _pool):
             return (rows.levels @ coefficients * rows.levels).sum(axis=1)
 
-    explainer = Explainer(QuadraticPredictor(), baseline)
+    explainer = build_explainer(QuadraticPredictor(), baseline)
     doubled = batch.levels @ (coefficients + coefficients.T) * batch.levels
     actual = explainer.compute_attributions(batch, ThreadPool(1))
     np.testing.assert_array_equal(2 * actual, explainer.denominator * doubled)

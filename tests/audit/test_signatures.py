@@ -40,6 +40,20 @@ def signed(loan_run, tmp_path):
     return tmp_path / "signed", public_path
 
 
+def test_an_encrypted_key_signs_with_its_passphrase(loan_run, tmp_path, monkeypatch):
+    private_path, public_path = create_key_pair(tmp_path, "lender")
+    encrypted_path, output = tmp_path / "encrypted.key", tmp_path / "signed"
+    options = "-aes256", "-passout", "pass:pässphrase", "-out", encrypted_path
+    run_openssl("pkey", "-in", private_path, *options)
+    for passphrase, message in (("", "is encrypted; set EXACTRING_"), ("x", "does not decrypt")):
+        monkeypatch.setenv("EXACTRING_SIGNING_KEY_PASSPHRASE", passphrase)
+        with pytest.raises(InputError, match=message):
+            api.export(loan_run.run_directory, output, signing_key=encrypted_path)
+    monkeypatch.setenv("EXACTRING_SIGNING_KEY_PASSPHRASE", "pässphrase")
+    api.export(loan_run.run_directory, output, signing_key=encrypted_path)
+    verify_with_openssl(output / "SHA256SUMS", public_path)
+
+
 def test_a_signed_bundle_verifies_only_with_its_signers_key(signed, bundle, tmp_path):
     directory, public_path = signed
     verify_with_openssl(directory / "SHA256SUMS", public_path)

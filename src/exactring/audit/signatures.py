@@ -4,19 +4,24 @@ A signed document names its signer's public key, so a damaged or removed signatu
 without any key. Only a key that the reader supplies shows who the signer is.
 """
 
+import getpass
 import hashlib
+import os
+import sys
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 
 from exactring.errors import InputError, MismatchError
 from exactring.files import write_durably
 from exactring.saved_state.checksums import SIGNATURE_SUFFIX, read_limited_file
 
 SigningKey = Ed25519PrivateKey
+PASSPHRASE_VARIABLE = "EXACTRING_SIGNING_KEY_PASSPHRASE"
 _SIGNATURE_BYTES = 64
 _KEY_ERRORS = OSError, ValueError, TypeError, UnsupportedAlgorithm
 _KEY_FORMAT = serialization.PublicFormat.SubjectPublicKeyInfo
@@ -26,12 +31,35 @@ def load_signing_key(path: Path | None) -> SigningKey | None:
     if path is None:
         return None
     try:
-        key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+        content = path.read_bytes()
+    except OSError as error:
+        raise InputError(f"cannot read --signing-key {path}: {error}") from error
+    try:
+        key = serialization.load_pem_private_key(content, password=None)
+    except TypeError:  # the library's error for a key that needs a password
+        key = _decrypt_key(path, content)
     except _KEY_ERRORS as error:
         raise InputError(f"--signing-key {path} is not a private key in PEM: {error}") from error
     if not isinstance(key, Ed25519PrivateKey):
         raise InputError(f"--signing-key {path} is not of `openssl genpkey -algorithm ed25519`")
     return key
+
+
+def _decrypt_key(path: Path, content: bytes) -> PrivateKeyTypes:
+    """The passphrase is not an option, because other users can list a process's arguments."""
+    passphrase, origin = os.environ.get(PASSPHRASE_VARIABLE), PASSPHRASE_VARIABLE
+    if not passphrase and sys.stdin is not None and sys.stdin.isatty():
+        passphrase, origin = getpass.getpass(f"Passphrase of {path}: "), "the entered passphrase"
+    if not passphrase:
+        raise InputError(
+            f"--signing-key {path} is encrypted; set {PASSPHRASE_VARIABLE} to its passphrase"
+        )
+    try:
+        return serialization.load_pem_private_key(content, os.fsencode(passphrase))
+    except _KEY_ERRORS as error:
+        raise InputError(
+            f"--signing-key {path} is encrypted, and {origin} does not decrypt it: {error}"
+        ) from error
 
 
 def load_fingerprints(paths: Iterable[Path]) -> frozenset[str]:

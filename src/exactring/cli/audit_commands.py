@@ -152,8 +152,9 @@ def run_evaluate(
         bool,
         Option("--weighted", help="Weight rows by the column of `prepare --weight`, not equally."),
     ] = False,
-    segment_column: Annotated[
-        str | None, Option("--by", metavar="COLUMN", help="Also for each value of this column.")
+    segment_columns: Annotated[
+        list[str] | None,
+        Option("--by", metavar="COLUMN", help="Also for each value of this column; repeatable."),
     ] = None,
     step: options.StepOption = None,
     thread_count: ScoringThreadsOption = None,
@@ -177,11 +178,11 @@ def run_evaluate(
             dialect=dialect,
             allow_unknown=allow_unknown or (),
             weighted=is_weighted,
-            by=segment_column,
+            by=segment_columns,
         )
     print_result(metrics if as_json else replace(metrics, segments=()), as_json)
     if metrics.segments and not as_json:
-        names = "value", "row_count", "observed_rate", "predicted_rate", "auc", "log_loss"
+        names = "column", "value", "row_count", "observed_rate", "predicted_rate", "auc", "log_loss"
         print_table(metrics.segments, names)
 
 

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from typing import Self, TypeVar
 
 from exactring.errors import InputError
+from exactring.forks import call_after_fork
 from exactring.resources import count_available_cores
 
 Item = TypeVar("Item")
@@ -28,7 +29,11 @@ class OrderedPool:
         if not 1 <= worker_count <= MAX_WORKER_COUNT:
             raise InputError(f"--workers {worker_count} must be 1 to {MAX_WORKER_COUNT}")
         self.worker_count = worker_count
-        self._executor = ThreadPoolExecutor(worker_count, "table")
+        self._start_executor()
+        call_after_fork(self._start_executor)
+
+    def _start_executor(self) -> None:
+        self._executor = ThreadPoolExecutor(self.worker_count, "table")
 
     def __enter__(self) -> Self:
         return self
@@ -47,7 +52,7 @@ class OrderedPool:
             yield
         except BaseException:
             self.close()
-            self._executor = ThreadPoolExecutor(self.worker_count, "table")
+            self._start_executor()
             raise
 
     def map_items(

@@ -4,20 +4,17 @@ All arithmetic is on integers, so the values depend only on the weights and the 
 """
 
 import hashlib
-import itertools
 import math
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from exactring.data.batches import allocate_batch
-from exactring.data.manifest import OTHER_CATEGORY, RESERVED_CATEGORY_COUNT, Preprocessing
 from exactring.job.arrays import Batch, Int64Array
-from exactring.job.layout import INT8_LIMIT
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.inference import Predictor
+from exactring.scoring.baseline import Baseline
 
 MAX_EXACT_COLUMN_COUNT = 7  # up to here, all coalitions cost at most twice the sampled ones
 PERMUTATION_PAIR_COUNT = 4
@@ -35,20 +32,18 @@ class _Coalitions(NamedTuple):
 
 
 class Explainer:
-    """Attributes logits to the numeric and then the categorical columns. Thread-safe.
+    """Attributes logits to the numeric and then the categorical columns. Thread-safe."""
 
-    baseline has the one row whose values stand in for the columns outside a coalition.
-    """
-
-    def __init__(self, predictor: Predictor, baseline: Batch) -> None:
-        self._predictor, self._baseline = predictor, baseline
-        column_count = baseline.levels.shape[1] + baseline.categories.shape[1]
+    def __init__(self, predictor: Predictor, baseline: Baseline) -> None:
+        self._predictor, self._baseline = predictor, baseline.row
+        column_count = len(baseline.mean_effects)
         is_exact = column_count <= MAX_EXACT_COLUMN_COUNT
         self._coalitions = (_list_coalitions if is_exact else _sample_coalitions)(column_count)
         self.denominator = int(self._coalitions.weights[:, 0].sum())
+        self._offsets = baseline.mean_effects * self.denominator
 
     def compute_attributions(self, batch: Batch, pool: ThreadPool) -> Int64Array:
-        """Return the values by row and column, in logit units times denominator."""
+        """Return value minus mean effect by row and column, in logit units times denominator."""
         masks, before, after, weights = self._coalitions
         attributions = np.empty((len(batch.levels), masks.shape[1]), np.int64)
         task_row_count = max(1, _TASK_CELL_COUNT // masks.size)
@@ -60,7 +55,7 @@ class Explainer:
             attributions[rows] = ((logits[:, after] - logits[:, before]) * weights).sum(axis=1)
 
         pool.run_tasks(run_task, task_count)
-        return attributions
+        return attributions - self._offsets
 
     def _score_coalitions(self, batch: Batch, rows: slice, pool: ThreadPool | None) -> Int64Array:
         """Return the logits by row and coalition."""
@@ -83,42 +78,6 @@ def select_reasons(attributions: Int64Array, reason_count: int) -> Int64Array:
     """Return each row's columns with the largest positive values, padded with NO_REASON."""
     columns = np.argsort(-attributions, axis=1, kind="stable")[:, :reason_count]
     return np.where(np.take_along_axis(attributions, columns, axis=1) > 0, columns, NO_REASON)
-
-
-def build_baseline(preprocessing: Preprocessing) -> Batch:
-    """Return the row with each numeric column's median and each other's most frequent key."""
-    numeric, categorical = preprocessing.numeric_columns, preprocessing.categorical_columns
-    baseline = allocate_batch(1, len(numeric), len(categorical))
-    baseline.levels[0] = [find_median_level(column.levels) for column in numeric]
-    baseline.categories[0] = [
-        RESERVED_CATEGORY_COUNT if item.cardinality > RESERVED_CATEGORY_COUNT else OTHER_CATEGORY
-        for item in categorical
-    ]
-    return baseline
-
-
-def find_median_level(levels: Sequence[int]) -> int:
-    """Estimate which of a column's increasing levels has the median of training.
-
-    A level is the middle of its values' ranks, and 0 is the middle of all ranks. The level nearest
-    to 0 would be wrong for a count that is 60% zero, so the boundary between the two levels around
-    0 is rebuilt from the nearer end of the range.
-    """
-    lower, upper = [x for x in levels if x < 0], [x for x in reversed(levels) if x >= 0]
-    if not lower or not upper or upper[-1] == 0:
-        return min(levels, key=abs)
-    from_below = _find_inner_boundary([*lower, upper[-1]]) if len(lower) <= len(upper) else 0
-    mirrored = [-level for level in (*upper, lower[-1])]
-    from_above = -_find_inner_boundary(mirrored) if len(upper) <= len(lower) else 0
-    return lower[-1] if from_below + from_above > 0 else upper[-1]
-
-
-def _find_inner_boundary(levels: Sequence[int]) -> int:
-    """Return the boundary between the last two levels, if each is the middle of its interval."""
-    boundary = -INT8_LIMIT
-    for level, next_level in itertools.pairwise(levels):
-        boundary = min(2 * level - boundary, next_level)
-    return boundary
 
 
 def _list_coalitions(column_count: int) -> _Coalitions:

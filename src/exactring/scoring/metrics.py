@@ -30,6 +30,7 @@ class Scores(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Segment(Scores, frozen=True, kw_only=True):
+    column: str  # as given to --by
     value: str | None  # as canonical text; None is missing
     observed_rate: float
     predicted_rate: float  # the mean probability
@@ -79,9 +80,10 @@ class ScoreHistogram:
         curves = Curves(_sample_roc(*self._compute_rates()), self._compute_calibration())
         return Evaluation(Metrics(**scores, step=step, weights_hash=weights_hash), curves)
 
-    def compute_segment(self, value: str | None) -> Segment:
+    def compute_segment(self, column: str, value: str | None) -> Segment:
         return Segment(
             **msgspec.structs.asdict(self._compute_scores()),
+            column=column,
             value=value,
             observed_rate=int(self._totals[1].sum()) / self.total_weight,
             predicted_rate=math.fsum(self._totals.sum(axis=0) * self._probabilities)

@@ -1,6 +1,5 @@
 """`evaluate` and `predict`: a saved model applied to raw rows, in bounded memory."""
 
-import functools
 from collections.abc import Iterator, Sequence
 from typing import Any, Self
 
@@ -8,7 +7,6 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from exactring.data.manifest import read_manifest
 from exactring.errors import InputError
 from exactring.ingest.encoding import EncodedRows, InputEncoder
 from exactring.ingest.options import Dialect
@@ -16,13 +14,11 @@ from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import Column
 from exactring.ingest.tables.sources import Inputs
 from exactring.job.spec import Job
-from exactring.kernels.threads import ThreadPool
-from exactring.numerics.model.inference import Predictor, compute_probabilities
-from exactring.resources import count_available_cores
 from exactring.saved_state.sources import Source
-from exactring.scoring.attribution import NO_REASON, Explainer, build_baseline, select_reasons
+from exactring.scoring.attribution import NO_REASON, Explainer, select_reasons
+from exactring.scoring.baseline import build_baseline
 from exactring.scoring.metrics import Evaluation, Float64Array, ScoreHistogram
-from exactring.scoring.saved_model import SavedModel, load_model
+from exactring.scoring.saved_model import SavedModel, Scorer, load_model
 from exactring.scoring.segments import SegmentHistograms
 
 PROBABILITY_COLUMN = "probability"
@@ -49,16 +45,17 @@ class Model:
         self._table_pool = OrderedPool()
         with source.open_preprocessing(self._saved.job) as directory:
             self._encoder = InputEncoder(directory, dataset_hash, self._table_pool)
-            self.preprocessing = read_manifest(directory, dataset_hash).preprocessing
-        self._predictor = Predictor(self._saved.job, self._saved.layout, self._saved.weights)
-        self._pool = ThreadPool(thread_count or count_available_cores())
+        self.preprocessing = self._encoder.profile.preprocessing
+        self.training_histograms = self._encoder.profile.histograms
+        self._scorer = Scorer(self._saved, thread_count)
+        self._explainer: Explainer | None = None
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self._table_pool.close()
-        self._pool.close()
+        self._scorer.close()
 
     def predict(
         self, inputs: Inputs, *, dialect: Dialect | None = None, allow_unknown: Sequence[str] = ()
@@ -109,14 +106,18 @@ class Model:
             reasons = []
             if reason_count:
                 spellings = pa.array([column.spelling for column in columns[len(key_names) :]])
-                attributions = self._explainer.compute_attributions(batch, self._pool)
+                attributions = self._get_explainer().compute_attributions(batch, self._scorer.pool)
                 for indices in select_reasons(attributions, reason_count).T:
                     reasons.append(spellings.take(pa.array(indices, mask=indices == NO_REASON)))
             yield columns[: len(key_names)], pa.table([probabilities, *reasons], schema=schema)
 
-    @functools.cached_property
-    def _explainer(self) -> Explainer:
-        return Explainer(self._predictor, build_baseline(self.preprocessing))
+    def _get_explainer(self) -> Explainer:
+        """Without a lock, which a fork could leave held: racing threads build equal explainers."""
+        if self._explainer is None:
+            predictor, pool = self._scorer.predictor, self._scorer.pool
+            baseline = build_baseline(predictor, self.preprocessing, self.training_histograms, pool)
+            self._explainer = Explainer(predictor, baseline)
+        return self._explainer
 
     def evaluate(
         self,
@@ -125,24 +126,23 @@ class Model:
         dialect: Dialect | None = None,
         allow_unknown: Sequence[str] = (),
         weighted: bool = False,
-        by: str | None = None,
+        by: str | Sequence[str] | None = None,
     ) -> Evaluation:
-        """Return the metrics on labelled rows, and those for each value of the column by."""
+        """Return the metrics on labelled rows, and those for each value of each column in by."""
         if weighted and not self._saved.job.data.has_weights:
             raise InputError("weighted metrics need a run whose dataset was prepared with --weight")
-        histogram, segments = ScoreHistogram(), SegmentHistograms()
+        histogram, segments = ScoreHistogram(), SegmentHistograms(by)
         for (batch, columns), probabilities in self.score_rows(
             inputs,
             with_labels=True,
             with_weights=weighted,
-            copied_names=() if by is None else (by,),
+            copied_names=segments.column_names,
             dialect=dialect,
             allow_unknown=allow_unknown,
         ):
             weights = batch.weights if weighted else np.ones_like(batch.weights)
             histogram.add_rows(probabilities, batch.labels, weights)
-            for column in columns:
-                segments.add_rows(column, probabilities, batch.labels, weights)
+            segments.add_rows(columns, probabilities, batch.labels, weights)
         metrics, curves = histogram.compute_evaluation(self.step, self.weights_hash)
         metrics = msgspec.structs.replace(metrics, segments=segments.compute_segments())
         return Evaluation(metrics, curves)
@@ -152,5 +152,4 @@ class Model:
     ) -> Iterator[tuple[EncodedRows, Float64Array]]:
         """Yield the rows with their probabilities. options are those of encode_rows."""
         for rows in self._encoder.encode_rows(inputs, **options):
-            logits = self._predictor.compute_logits(rows.batch, self._pool)
-            yield rows, compute_probabilities(logits)
+            yield rows, self._scorer.score_batch(rows.batch)

@@ -43,6 +43,8 @@ def write_predictions(
     if len(set(map(normalize_name, names))) < len(names):
         raise InputError(f"--key would give the output a column twice: {names}")
     is_csv, row_count = output_path.suffix.lower() == ".csv", 0
+    if is_csv:
+        names = _escape_formulas(pa.array(names)).to_pylist()
     open_writer = pyarrow.csv.CSVWriter if is_csv else pyarrow.parquet.ParquetWriter
     metadata = {"step": str(model.step), "weights_hash": model.weights_hash}
     options = {"dialect": dialect, "allow_unknown": allow_unknown}

@@ -1,18 +1,19 @@
 """A saved model in memory, and its probabilities and metrics on encoded rows."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from contextlib import closing
 from typing import NamedTuple
 
 import numpy as np
 
+from exactring.forks import call_after_fork
 from exactring.job.arrays import Batch
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.threads import ThreadPool
 from exactring.ledger.entry import LedgerEntry
 from exactring.numerics.model.compute_weights import ComputeWeights
-from exactring.numerics.model.inference import compute_logits, compute_probabilities
+from exactring.numerics.model.inference import Predictor, compute_probabilities
 from exactring.numerics.optimizer.quantization import to_compute_bytes
 from exactring.resources import count_available_cores
 from exactring.saved_state.sources import Snapshot, Source
@@ -38,20 +39,33 @@ def quantize_snapshot(snapshot: Snapshot) -> SavedModel:
     return SavedModel(snapshot.job, snapshot.layout, snapshot.entries, weights)
 
 
-def score_batches(
-    model: SavedModel, batches: Iterable[Batch], thread_count: int | None = None
-) -> Iterator[tuple[Batch, Float64Array]]:
-    """Yield each batch with its probabilities. thread_count defaults to the usable cores."""
-    with closing(ThreadPool(thread_count or count_available_cores())) as pool:
-        for batch in batches:
-            logits = compute_logits(model.job, model.layout, model.weights, batch, pool)
-            yield batch, compute_probabilities(logits)
+class Scorer:
+    """Computes the probabilities of model. Thread-safe, and usable in a forked child.
+
+    thread_count defaults to the usable cores.
+    """
+
+    def __init__(self, model: SavedModel, thread_count: int | None = None) -> None:
+        self.predictor = Predictor(model.job, model.layout, model.weights)
+        self._thread_count = thread_count or count_available_cores()
+        self._start_pool()
+        call_after_fork(self._start_pool)
+
+    def score_batch(self, batch: Batch) -> Float64Array:
+        return compute_probabilities(self.predictor.compute_logits(batch, self.pool))
+
+    def close(self) -> None:
+        self.pool.close()
+
+    def _start_pool(self) -> None:
+        self.pool = ThreadPool(self._thread_count)
 
 
 def evaluate_batches(
     model: SavedModel, batches: Iterable[Batch], thread_count: int | None = None
 ) -> Evaluation:
     histogram = ScoreHistogram()
-    for batch, probabilities in score_batches(model, batches, thread_count):
-        histogram.add_rows(probabilities, batch.labels)
+    with closing(Scorer(model, thread_count)) as scorer:
+        for batch in batches:
+            histogram.add_rows(scorer.score_batch(batch), batch.labels)
     return histogram.compute_evaluation(model.entries[-1].step, model.entries[-1].weights_hash)

@@ -1,38 +1,71 @@
 """`evaluate --by`: the metrics of the rows with each value of a column."""
 
 from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from typing import Generic, TypeVar
 
 import numpy as np
 
 from exactring.errors import InputError
+from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.chunk import Column
 from exactring.ingest.tables.text import encode_texts
-from exactring.job.arrays import Bytes, Int32Array
+from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.scoring.metrics import Float64Array, ScoreHistogram, Segment
 
-MAX_SEGMENT_COUNT = 10_000
+MAX_SEGMENT_COUNT = 10_000  # for each column
+
+SegmentColumns = str | Sequence[str] | None
+Accumulator = TypeVar("Accumulator")
 
 
-class SegmentHistograms:
-    def __init__(self) -> None:
-        self._histograms: dict[str | None, ScoreHistogram] = defaultdict(ScoreHistogram)
+class SegmentTable(Generic[Accumulator]):
+    """One accumulator for each value of each of the columns by. A repeated name counts once."""
+
+    def __init__(self, by: SegmentColumns, create_accumulator: Callable[[], Accumulator]) -> None:
+        names = [by] if isinstance(by, str) else by or ()
+        self.column_names = list({normalize_name(name): name for name in names}.values())
+        self._accumulators: list[dict[str | None, Accumulator]] = [
+            defaultdict(create_accumulator) for _ in self.column_names
+        ]
+
+    def split_rows(self, columns: Sequence[Column]) -> Iterator[tuple[Accumulator, Int64Array]]:
+        """Yield each segment's accumulator and rows. columns are those of column_names."""
+        for column, accumulators in zip(columns, self._accumulators, strict=True):
+            texts, codes = encode_texts(column)
+            order = np.argsort(codes, kind="stable")
+            for rows in np.split(order, np.flatnonzero(np.diff(codes[order])) + 1):
+                yield accumulators[texts[int(codes[rows[0]])].as_py() or None], rows
+                if len(accumulators) > MAX_SEGMENT_COUNT:
+                    raise InputError(
+                        f"--by {column.spelling}: the column has over {MAX_SEGMENT_COUNT} values"
+                    )
+
+    def list_segments(self) -> Iterator[tuple[str, str | None, Accumulator]]:
+        """Yield column, value and accumulator, by column and value with the missing one last."""
+        for name, accumulators in zip(self.column_names, self._accumulators, strict=True):
+            for value in sorted(accumulators, key=lambda value: (value is None, value)):
+                yield name, value, accumulators[value]
+
+
+class SegmentHistograms(SegmentTable[ScoreHistogram]):
+    def __init__(self, by: SegmentColumns) -> None:
+        super().__init__(by, ScoreHistogram)
 
     def add_rows(
-        self, column: Column, probabilities: Float64Array, labels: Bytes, weights: Int32Array
+        self,
+        columns: Sequence[Column],
+        probabilities: Float64Array,
+        labels: Bytes,
+        weights: Int32Array,
     ) -> None:
-        """Add each row to the segment of its value in column."""
-        texts, codes = encode_texts(column)
-        order = np.argsort(codes, kind="stable")
-        for rows in np.split(order, np.flatnonzero(np.diff(codes[order])) + 1):
-            histogram = self._histograms[texts[int(codes[rows[0]])].as_py() or None]
+        for histogram, rows in self.split_rows(columns):
             histogram.add_rows(probabilities[rows], labels[rows], weights[rows])
-            if len(self._histograms) > MAX_SEGMENT_COUNT:
-                raise InputError(
-                    f"--by {column.spelling}: the column has over {MAX_SEGMENT_COUNT} values"
-                )
 
     def compute_segments(self) -> tuple[Segment, ...]:
-        """Return the segments whose weight is above 0, by value, with the missing value last."""
-        values = sorted(self._histograms, key=lambda value: (value is None, value))
-        histograms = ((value, self._histograms[value]) for value in values)
-        return tuple(item.compute_segment(value) for value, item in histograms if item.total_weight)
+        """Return the segments whose weight is above 0."""
+        return tuple(
+            histogram.compute_segment(name, value)
+            for name, value, histogram in self.list_segments()
+            if histogram.total_weight
+        )

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from exactring.data.manifest import RESERVED_CATEGORY_COUNT, Preprocessing
 from exactring.data.stored_lineage import SourceRecord
-from exactring.ingest.histograms import ColumnHistograms
+from exactring.ingest.histograms import allocate_histograms
 from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.tables.sources import Inputs
@@ -33,32 +33,34 @@ class Quality(NamedTuple):
     description: str  # of the evaluated rows
     evaluation: Evaluation
     sources: Sequence[SourceRecord] = ()  # of the evaluated rows
-    segments: Sequence[tuple[str, Segment]] = ()  # each with its column
-    stability: Sequence[tuple[str, float]] | None = None  # by column; None without the dataset
+    segments: Sequence[Segment] = ()
+    stability: Sequence[tuple[str, float]] | None = (
+        None  # by column; None without training's counts
+    )
 
 
 def measure_holdout(model: Model, holdout: Holdout, training_sample: Batch | None) -> Quality:
-    """Score holdout in one pass. The stability index needs training_sample."""
+    """Score holdout in one pass. training_sample replaces the model's histograms of training."""
     preprocessing = model.preprocessing
     names = holdout.segment_columns or _list_small_columns(preprocessing, holdout.allow_unknown)
-    segments = {name: SegmentHistograms() for name in names}
-    column_counts = len(preprocessing.numeric_columns), len(preprocessing.categorical_columns)
-    scores, histograms = ScoreHistogram(), ColumnHistograms(*column_counts)
+    segments = SegmentHistograms(names)
+    scores, histograms = ScoreHistogram(), allocate_histograms(preprocessing)
     for (batch, columns), probabilities in model.score_rows(
         holdout.inputs,
         with_labels=True,
-        copied_names=list(segments),
+        copied_names=segments.column_names,
         dialect=holdout.dialect,
         allow_unknown=holdout.allow_unknown,
     ):
         scores.add_rows(probabilities, batch.labels)
         histograms.add_rows(batch)
-        for column, by_value in zip(columns, segments.values(), strict=True):
-            by_value.add_rows(column, probabilities, batch.labels, batch.weights)
+        segments.add_rows(columns, probabilities, batch.labels, batch.weights)
     evaluation, stability = scores.compute_evaluation(model.step, model.weights_hash), None
+    training = model.training_histograms
     if training_sample is not None:
-        training = ColumnHistograms(*column_counts)
+        training = allocate_histograms(preprocessing)
         training.add_rows(training_sample)
+    if training is not None:
         indices = histograms.compute_stability(training)
         stability = list(zip(preprocessing.list_feature_names(), indices, strict=True))
     return Quality(
@@ -66,9 +68,8 @@ def measure_holdout(model: Model, holdout: Holdout, training_sample: Batch | Non
         evaluation,
         hash_sources(holdout.inputs),
         [
-            (name, segment)
-            for name, by_value in segments.items()
-            for segment in by_value.compute_segments()
+            segment
+            for segment in segments.compute_segments()
             if holdout.segment_columns or segment.row_count >= MIN_DEFAULT_SEGMENT_ROW_COUNT
         ],
         stability,

@@ -162,8 +162,8 @@ def _build_segments(facts: Facts) -> Iterator[Element]:
         return
     names = "value", "row_count", "observed_rate", "predicted_rate", "auc", "log_loss"
     yield _build_note("An empty value is the segment of the missing values.")
-    for column, pairs in itertools.groupby(facts.quality.segments, lambda pair: pair[0]):
-        segments = sorted((segment for _, segment in pairs), key=lambda item: -item.row_count)
+    for column, group in itertools.groupby(facts.quality.segments, lambda item: item.column):
+        segments = sorted(group, key=lambda item: -item.row_count)
         yield _build("h3", column)
         yield _build_table(names, [[getattr(item, name) for name in names] for item in segments])
 

@@ -1,0 +1,35 @@
+# Comparing new rows with training
+
+## Problem
+
+Counting unknown values missed two broken files. With a bureau score missing in 99% of the rows, the applicants below 620 fell
+from 17% to 2%. A share given as a fraction stayed inside the range, and halved the mean score. The counts also refused a later
+vintage stored as `202105`, and printed a line for every new employer, so that nobody read them.
+
+## Where the distribution is stored
+
+| Option | Verdict |
+|---|---|
+| In the manifest | Not built. The same rows would get another dataset hash, and `rebuild` of a released bundle would need a third format |
+| Read from the dataset when scoring | Not built. A bundle must score alone, and reasons must not depend on what else a machine has |
+| Derived from the levels | Only the fallback. Levels hold no missing share, and format 2 spreads their tails |
+| `distributions.json` beside `notation.json`, covered by the bundle hash | Chosen. `prepare` already holds an even sample of 8,192 to 16,384 records |
+
+## What is refused
+
+The first plan was to refuse any large stability index. But one state's file, the declined applicants and a what-if table all have one, and are scored
+correctly. So only three differences are refused, and the index is a warning. A constant column is never taken for another unit, for the same reason.
+
+A unit multiplies the geometric mean, whatever the shape. The bits of a float32 are a piecewise linear logarithm, so their integer sum
+gives it without a sample and in any order of the chunks. The limit is a factor of 8, plus four standard errors. A factor of 1.1, as between
+two currencies, is not detectable this way, and a segment of very small loans can be refused; `--allow-unknown` accepts it.
+
+Warnings use Chernoff's bound at 1 in 1,000, so one row is reported only for a value that training practically never had. In
+tests/data/test_drift.py, 120 inputs of 1 to 5,000 ordinary rows print nothing.
+
+## Later vintages
+
+A margin above every numeric range would accept 999 for a missing credit score, which was refused before. A column's name says little:
+`years_at_job` in months must be refused. So a column counts as calendar time if all its training values fall in 1900 to 2100 as
+`YYYY...`, or in 1985 to 2060 as a count since a common epoch. An amount can pass that test by chance. It then loses the stability warning and gains
+a margin, and cents for dollars are still refused.

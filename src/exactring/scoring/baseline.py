@@ -1,0 +1,139 @@
+"""The applicant that reason codes compare a row with (journal/reason-codes.md)."""
+
+import itertools
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from exactring.data.batches import allocate_batch
+from exactring.data.manifest import (
+    MISSING_CATEGORY,
+    RESERVED_CATEGORY_COUNT,
+    Preprocessing,
+)
+from exactring.ingest.histograms import MISSING_BIN, RARE_KEY_BIN, ColumnHistograms
+from exactring.job.arrays import MISSING_LEVEL, Batch, Int64Array
+from exactring.job.layout import INT8_LIMIT
+from exactring.kernels.threads import ThreadPool
+from exactring.numerics.model.formats import LOGIT_FRACTION
+from exactring.numerics.model.inference import Predictor
+
+# An eighth in log odds. A smaller effect must not turn the typical value into a reason.
+MIN_MATERIAL_EFFECT = 1 << LOGIT_FRACTION - 3
+_RARE_KEY_SAMPLE_COUNT = 128
+
+
+class Baseline(NamedTuple):
+    row: Batch  # its values stand in for the columns outside a coalition
+    mean_effects: Int64Array  # by column: the logit of training's average value minus that of row
+
+
+def build_baseline(
+    predictor: Predictor,
+    preprocessing: Preprocessing,
+    histograms: ColumnHistograms | None,
+    pool: ThreadPool,
+) -> Baseline:
+    """Return the typical row of training, and the material differences of its values from average.
+
+    Without histograms, the row is estimated from preprocessing and the model.
+    """
+    if histograms is None:
+        return _estimate_baseline(predictor, preprocessing, pool)
+    numeric_count = histograms.numeric_count
+    row = allocate_batch(1, numeric_count, len(preprocessing.categorical_columns))
+    row.levels[0] = list(map(_find_typical_level, histograms.counts[:numeric_count]))
+    row.categories[0] = histograms.counts[numeric_count:, :RARE_KEY_BIN].argmax(axis=1)
+    mean_effects = np.zeros(len(histograms.counts), np.int64)
+    for column, counts in enumerate(histograms.counts):
+        values = np.flatnonzero(counts)
+        weights = counts[values]
+        if column < numeric_count:
+            values += MISSING_LEVEL
+        elif counts[RARE_KEY_BIN]:
+            cardinality = preprocessing.categorical_columns[column - numeric_count].cardinality
+            stride = -(-(cardinality - RARE_KEY_BIN) // _RARE_KEY_SAMPLE_COUNT)
+            rare_keys = np.arange(RARE_KEY_BIN, cardinality, stride)
+            values = np.concatenate([values[:-1], rare_keys])
+            weights = np.concatenate(
+                [weights[:-1] * len(rare_keys), [weights[-1]] * len(rare_keys)]
+            )
+        effects = _compute_effects(predictor, row, column, values, pool)
+        mean_effects[column] = effects @ weights // weights.sum()
+    return Baseline(row, np.where(abs(mean_effects) < MIN_MATERIAL_EFFECT, 0, mean_effects))
+
+
+def _find_typical_level(counts: Int64Array) -> int:
+    """Return the missing level if most values are missing, and else the median of the others."""
+    if 2 * counts[MISSING_BIN] > counts.sum():
+        return MISSING_LEVEL
+    ranks = counts[1:].cumsum()
+    return MISSING_LEVEL + 1 + int(np.searchsorted(2 * ranks, ranks[-1]))
+
+
+def _compute_effects(
+    predictor: Predictor, row: Batch, column: int, values: Int64Array, pool: ThreadPool
+) -> Int64Array:
+    """Return how much the logit of row changes if column has each of values."""
+    rows = Batch._make(np.repeat(array, len(values) + 1, axis=0) for array in row)
+    _get_column(rows, column)[1:] = values
+    logits = predictor.compute_logits(rows, pool).astype(np.int64)
+    effects: Int64Array = logits[1:] - logits[0]
+    return effects
+
+
+def _get_column(batch: Batch, column: int) -> np.ndarray:
+    """Return a view of one column; the numeric ones come first."""
+    index = column - batch.levels.shape[1]
+    return batch.levels[:, column] if index < 0 else batch.categories[:, index]
+
+
+def _estimate_baseline(
+    predictor: Predictor, preprocessing: Preprocessing, pool: ThreadPool
+) -> Baseline:
+    """Take the median or the most frequent key, or the missing value where that is clearly safer.
+
+    A column that only records adverse events, such as a bankruptcy, is of the latter kind.
+    """
+    numeric, categorical = preprocessing.numeric_columns, preprocessing.categorical_columns
+    present, missing = (allocate_batch(1, len(numeric), len(categorical)) for _ in range(2))
+    present.levels[0] = [find_median_level(column.levels) for column in numeric]
+    present.categories[0] = [
+        min(RESERVED_CATEGORY_COUNT, column.cardinality - 1) for column in categorical
+    ]
+    missing.levels[0], missing.categories[0] = MISSING_LEVEL, MISSING_CATEGORY
+    row, column_count = (
+        Batch._make(array.copy() for array in present),
+        len(numeric) + len(categorical),
+    )
+    # The second pass sees a column whose effect was hidden by other adverse values in the first.
+    for column in (*range(column_count), *range(column_count)):
+        values = np.concatenate([_get_column(item, column) for item in (present, missing)])
+        effects = _compute_effects(predictor, row, column, values, pool)
+        _get_column(row, column)[:] = values[int(effects[0] - effects[1] >= MIN_MATERIAL_EFFECT)]
+    return Baseline(row, np.zeros(column_count, np.int64))
+
+
+def find_median_level(levels: Sequence[int]) -> int:
+    """Estimate which of a column's increasing levels has the median of training.
+
+    A level is the middle of its values' ranks, and 0 is the middle of all ranks. The level nearest
+    to 0 would be wrong for a count that is 60% zero, so the boundary between the two levels around
+    0 is rebuilt from the nearer end of the range.
+    """
+    lower, upper = [x for x in levels if x < 0], [x for x in reversed(levels) if x >= 0]
+    if not lower or not upper or upper[-1] == 0:
+        return min(levels, key=abs)
+    from_below = _find_inner_boundary([*lower, upper[-1]]) if len(lower) <= len(upper) else 0
+    mirrored = [-level for level in (*upper, lower[-1])]
+    from_above = -_find_inner_boundary(mirrored) if len(upper) <= len(lower) else 0
+    return lower[-1] if from_below + from_above > 0 else upper[-1]
+
+
+def _find_inner_boundary(levels: Sequence[int]) -> int:
+    """Return the boundary between the last two levels, if each is the middle of its interval."""
+    boundary = -INT8_LIMIT
+    for level, next_level in itertools.pairwise(levels):
+        boundary = min(2 * level - boundary, next_level)
+    return boundary
