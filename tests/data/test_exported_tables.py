@@ -62,7 +62,7 @@ def test_generated_names_are_features_if_there_are_several(tmp_path, names, feat
     [
         pd.to_timedelta(np.arange(ROW_COUNT) * 4000, unit="s"),
         [f"{count} day{'s' * (count != 1)}" for count in range(ROW_COUNT)],
-        [f"{2000 + index}-W07-3" for index in range(ROW_COUNT)],
+        [f"{2000 + index} week 7" for index in range(ROW_COUNT)],
     ],
 )
 def test_ordered_values_do_not_become_categories(tmp_path, values):

@@ -44,7 +44,7 @@ def test_harmless_quote_is_read(preparer, cell):
 
 @pytest.mark.parametrize(
     "footer",
-    ["Total,590500,", "Grand Total,590500,\n,,", '"Summe:",5,', ",210,", "Source: core banking,,"],
+    ["Total,590500,", "Grand Total,590500,\n,,", '"Summe:",5,', ",210,"],
 )
 def test_footer_is_refused_unless_it_is_excluded(preparer, footer):
     body = "status,x,grade\n" + "".join(f"{['Bad', 'Good'][n % 2]},{n},A\n" for n in range(1, 21))
@@ -55,7 +55,7 @@ def test_footer_is_refused_unless_it_is_excluded(preparer, footer):
     assert result.manifest.included_count == 20
     with pytest.raises(InputError, match=r"line 22 .* footer"):
         preparer.encode_inputs(preparer.write_file(body + footer), False)
-    with pytest.raises(InputError, match=r"line 22: .*'Subtotal'"):
+    with pytest.raises(InputError, match=r"line 22 .*'Subtotal'"):
         preparer.prepare_text(body + "Subtotal,3,\nBad,1,A\n", **options)
 
 

@@ -241,7 +241,7 @@ def test_month_and_quarter_are_dates(preparer, text):
             "Dec-18",
             "1. März 2018",
             "January 1st, 2018",
-            "2018-W05",
+            "2018 wk 05",
             "2018年1月1日",
             "04.2018",
             "04/18",

@@ -16,6 +16,9 @@ from exactring.ingest.prepare import PrepareResult, prepare_dataset
 from exactring.ingest.tables.sources import Inputs, Source, list_sources
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
 
+# A lineage without these keys is from reader version 1, and each of its lines was a record.
+_UNVERSIONED_DIALECT = {"reader_version": 1, "footer_rows": 0}
+
 
 def rebuild_dataset(
     bundle_directory: Path, inputs: Inputs, output_directory: Path, worker_count: int | None = None
@@ -47,7 +50,7 @@ def _decode_options(bundle: Bundle, lineage: DatasetLineage) -> tuple[PrepareOpt
     try:
         # Features that the dataset reused are also the bundle's own.
         options = msgspec.convert(fields, PrepareOptions, dec_hook=lambda _type, _path: directory)
-        dialect = msgspec.convert(lineage.dialect, Dialect)
+        dialect = msgspec.convert(_UNVERSIONED_DIALECT | lineage.dialect, Dialect)
     except msgspec.ValidationError as error:
         raise MismatchError(f"{LINEAGE_NAME} has invalid options: {error}") from error
     format_version = read_manifest(directory).format_version

@@ -41,6 +41,7 @@ class ValueRules(Spec, frozen=True, kw_only=True):
     other_date_formats: tuple[str, ...] | UnsetType = UNSET  # PATTERN or COLUMN=PATTERN
     earliest_year: int | UnsetType = UNSET  # of the century that two-digit years are in
     canonical_form: Literal[2] | UnsetType = UNSET  # 2 also makes 2.50 and 2.5 one key
+    weight_scale: Annotated[float, Meta(gt=0)] | UnsetType = UNSET  # multiplies each weight
 
 
 class NumericColumn(Spec, frozen=True, kw_only=True):

@@ -18,6 +18,9 @@ NOTATION_NAME = "notation.json"
 class StoredNotation(Spec, frozen=True, kw_only=True):
     decimal_mark: Literal[".", ","] | None = None  # None if no file showed it, or files differed
     date_orders: dict[str, Literal["day-first", "month-first"]] = {}  # noqa: RUF012 - by column
+    column_decimal_marks: dict[str, Literal[".", ","]] | msgspec.UnsetType = msgspec.UNSET
+    # Without it, training read a pandas Period as its ordinal number.
+    converts_periods: Literal[True] | msgspec.UnsetType = msgspec.UNSET
 
 
 def encode_notation(notation: StoredNotation) -> bytes:

@@ -2,9 +2,10 @@
 
 import codecs
 import functools
+import math
 import unicodedata
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from exactring.data.manifest import DATASET_FORMAT_VERSIONS, PercentMode
@@ -13,6 +14,9 @@ from exactring.errors import InputError
 DEFAULT_MIN_CATEGORY_COUNT = 2
 DEFAULT_MAX_CATEGORIES = 1 << 24
 MAX_CATEGORIES = 1 << 26
+MAX_FOOTER_ROWS = 100
+READER_VERSIONS = (1, 2)
+DEFAULT_READER_VERSION = 2
 
 
 @functools.lru_cache(maxsize=1 << 13)  # each call of Model.predict asks for every column
@@ -30,6 +34,12 @@ class Dialect:
     header_rows: int = 1  # the row of column names and the rows below it that are not records
     encoding: str = "utf-8"
     column_names: Sequence[str] | None = None  # of CSV files that have no header row
+    column_decimal_marks: Mapping[str, str] = field(default_factory=dict, hash=False)
+    footer_rows: int | None = None  # last lines of a CSV file to skip; 0 makes every line a record
+    # Whether a note with as many fields as the header keeps a global index. None: only with
+    # excluded_rows, whose indices may count it.
+    keeps_padded_notes: bool | None = None
+    reader_version: int = DEFAULT_READER_VERSION  # 1 only rebuilds datasets; see docs/data.md
 
     def __post_init__(self) -> None:
         if self.column_names is not None and (
@@ -39,8 +49,15 @@ class Dialect:
         separator = self.separator
         if separator is not None and not _is_valid_separator(separator):
             raise InputError(f"--separator {separator!r} must be one ASCII character")
-        if self.decimal_mark not in (None, ".", ","):
-            raise InputError(f"--decimal-mark {self.decimal_mark!r} must be '.' or ','")
+        for mark in (self.decimal_mark, *self.column_decimal_marks.values()):
+            if mark not in (None, ".", ","):
+                raise InputError(f"--decimal-mark {mark!r} must be '.' or ','")
+        if self.footer_rows is not None and not 0 <= self.footer_rows <= MAX_FOOTER_ROWS:
+            raise InputError(f"--footer-rows {self.footer_rows} is not 0 to {MAX_FOOTER_ROWS}")
+        if self.reader_version not in READER_VERSIONS:
+            raise InputError(
+                f"--reader-version {self.reader_version} is not one of {list(READER_VERSIONS)}"
+            )
         if self.header_rows < 1:
             raise InputError(f"--header-rows {self.header_rows} must be at least 1")
         try:
@@ -89,6 +106,7 @@ class PrepareOptions:
     excluded_filters: Sequence[ColumnFilter] = ()
     preprocessing: Path | None = None  # a dataset or bundle whose features are reused unchanged
     format_version: int | None = None  # None: that of preprocessing, else the newest
+    weight_scale: float | None = None  # multiplies each weight before it is rounded
     allow_unknown: Sequence[str] = ()  # with preprocessing: columns whose values may be new
 
     def __post_init__(self) -> None:
@@ -106,6 +124,8 @@ class PrepareOptions:
             raise InputError(f"--earliest-year {self.earliest_year} is not 1 to 9900")
         if self.allow_unknown and self.preprocessing is None:
             raise InputError(f"--allow-unknown {self.allow_unknown[0]} needs --preprocessing")
+        if self.weight_scale is not None and not 0 < self.weight_scale < math.inf:
+            raise InputError(f"--weight-scale {self.weight_scale} must be positive and finite")
         if self.min_category_count < 1:
             raise InputError(f"--min-category-count {self.min_category_count} must be at least 1")
         if not 1 <= self.max_categories <= MAX_CATEGORIES:
@@ -133,6 +153,17 @@ class PrepareOptions:
             for name in names:
                 if (other := roles.setdefault(normalize_name(name), option)) != option:
                     raise InputError(f"column {name!r} is given to both {other} and {option}")
+
+
+def resolve_dialect(dialect: Dialect | None, options: PrepareOptions) -> Dialect:
+    """Return dialect with the defaults that follow from options."""
+    dialect = dialect or Dialect()
+    if options.format_version == 1 and options.preprocessing is None:
+        dialect = replace(dialect, reader_version=1)
+    if dialect.keeps_padded_notes is None:
+        keeps_notes = bool(options.excluded_rows) or dialect.reader_version == 1
+        dialect = replace(dialect, keeps_padded_notes=keeps_notes)
+    return dialect
 
 
 def _is_valid_separator(separator: str) -> bool:

@@ -26,6 +26,7 @@ from exactring.files import write_durably
 from exactring.ingest.dataset_output import stage_dataset
 from exactring.ingest.drift import DriftCheck
 from exactring.ingest.encoding import Encoder, get_feature_kinds, get_reading_rules, load_encoder
+from exactring.ingest.fitting.diagnosis import diagnose_input
 from exactring.ingest.fitting.fit import FittedColumns, fit_columns
 from exactring.ingest.fitting.kind_checks import UncertainKindError
 from exactring.ingest.fitting.label_leaks import find_label_leaks
@@ -36,7 +37,7 @@ from exactring.ingest.fitting.schema import Schema
 from exactring.ingest.fitting.writer import DatasetWriter
 from exactring.ingest.histograms import summarize_sample
 from exactring.ingest.lineage import LineageRecorder
-from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
+from exactring.ingest.options import Dialect, PrepareOptions, normalize_name, resolve_dialect
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import CellError
 from exactring.ingest.tables.dates import STRPTIME_EARLIEST_YEAR
@@ -64,6 +65,7 @@ def prepare_dataset(
     output_directory appears complete or not at all. An existing dataset with another hash, or any
     other content, is never overwritten.
     """
+    dialect = resolve_dialect(dialect, options)
     warnings: set[str] = set()
     sources = list_sources(inputs, warnings.add)
     stored = (
@@ -176,11 +178,7 @@ def _run_first_pass(
         except UncertainKindError as error:
             schema.survey_columns(error.names, spill_directory / "survey")
         except CellError as error:
-            is_provisional = error.column_name in schema.list_provisional_names()
-            if not is_provisional or not schema.survey_columns(
-                [error.column_name], spill_directory / "survey"
-            ):
-                raise
+            diagnose_input(data, schema, error, spill_directory / "survey")
         shutil.rmtree(spill_directory / "rows", ignore_errors=True)
 
 
@@ -198,6 +196,8 @@ def _build_value_rules(options: PrepareOptions, format_version: int) -> ValueRul
             f"format 1 stores one --date-format for all columns and only --earliest-year "
             f"{STRPTIME_EARLIEST_YEAR}, not {formats} and {options.earliest_year}"
         )
+    if options.weight_scale is not None and (format_version == 1 or options.weight is None):
+        raise InputError(f"--weight-scale {options.weight_scale} needs --weight and format 2")
     return ValueRules(
         missing_values=tuple(sorted(missing)),
         literal_values=tuple(sorted(set(map(canonicalize_text, options.literal_values)))),
@@ -206,6 +206,9 @@ def _build_value_rules(options: PrepareOptions, format_version: int) -> ValueRul
         other_date_formats=tuple(formats) if formats and not is_single else UNSET,
         earliest_year=options.earliest_year or UNSET,
         canonical_form=UNSET if format_version == 1 else 2,
+        weight_scale=UNSET
+        if options.weight_scale in (None, 1)
+        else float(options.weight_scale or 1),
     )
 
 

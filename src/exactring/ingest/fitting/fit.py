@@ -41,7 +41,8 @@ _PERSONAL_NAME = re.compile(
     r"|(customer|client|borrower|member|loan|account).?(id|no|nr|number|name))([^a-z].*)?"
 )
 _EMAIL_ADDRESS = re.compile(r"\S+@\S+\.\w+")
-_SENTINEL = re.compile(r"9{3,}|-9{2,}")
+_SENTINEL = re.compile(r"(9{3,}|-9{2,}|9{3,}[78])(\.9+)?|99\.9+|-?([1-8])\3{3,}")
+_SENTINEL_DATES = "0001-01-01", "1753-01-01", "1899-12-30", "1900-01-01", "2099-12-31", "9999-12-31"
 
 
 class FittedColumns(NamedTuple):
@@ -62,6 +63,16 @@ def fit_columns(passes: Passes, schema: Schema, directory: Path, spill_path: Pat
         return FittedColumns(record_count, *fitter.finish_columns(), fitter.vocabularies)
 
 
+def _format_sentinel(value: np.float32, kind: NumericKind) -> str | None:
+    """Return the text of value if it is a usual code for a missing value."""
+    if kind == "date":
+        days = np.array(_SENTINEL_DATES, "datetime64[D]").astype(np.float64)
+        matches = np.flatnonzero((days <= value) & (value <= days + 1))
+        return _SENTINEL_DATES[matches[0]] if len(matches) > 0 else None
+    text = np.format_float_positional(value, trim="-")
+    return text if _SENTINEL.fullmatch(text) else None
+
+
 class _Fitter:
     def __init__(
         self, passes: Passes, schema: Schema, counter: KeyCounter, directory: Path
@@ -72,7 +83,7 @@ class _Fitter:
         names = self._parser.categorical_names
         self._provisional_names = schema.list_provisional_features("text")
         self._is_provisional = np.isin(names, self._provisional_names)
-        self._profiles = KindProfiles(names, self._data.rules)
+        self._profiles = KindProfiles(names, self._data.rules, self._data.reader_version)
         self.vocabularies: list[pa.Array] = [None] * len(names)
 
     def _inspect_keys(self, texts: pa.Array, columns: Int32Array) -> None:
@@ -114,6 +125,12 @@ class _Fitter:
                 value_range=(float(values[0]), float(values[-1])),
                 unknown_share=round(2 / (int(counts.sum()) + 1), 4),
             )
+        for end in {0, len(values) - 1} if len(values) > 0 else ():
+            if counts[end] > 1 and (text := _format_sentinel(values[end], kind)):
+                self._data.warn(
+                    f"column {self._spellings[name]!r} often has the extreme value {text}; if that "
+                    f"is a code for a missing value, pass --missing-value=COLUMN={text}"
+                )
         if column.kind == "date" or len(values) == 0:
             return column
         is_integer = bool((values == np.floor(values)).all())
@@ -126,13 +143,6 @@ class _Fitter:
             or (is_personal and len(values) >= _MIN_IDENTIFIER_VALUE_COUNT)
         ):
             self._warn_of_identifier(name)
-        for end in {0, len(values) - 1}:
-            text = np.format_float_positional(values[end], trim="-")
-            if _SENTINEL.fullmatch(text) and counts[end] > 1:
-                self._data.warn(
-                    f"column {self._spellings[name]!r} often has the extreme value {text}; if that "
-                    f"is a code for a missing value, pass --missing-value=COLUMN={text}"
-                )
         return column
 
     def _finish_categorical(self, index: int, keys: CountedKeys) -> CategoricalColumn:

@@ -1,5 +1,6 @@
 """A column's kind from its distinct values, as text, so that CSV and Parquet agree."""
 
+import functools
 import math
 import re
 import threading
@@ -13,13 +14,13 @@ import pyarrow.compute as pc
 from exactring.data.manifest import ColumnKind, ValueRules
 from exactring.ingest.tables.chunk import Mask, convert_to_mask
 from exactring.ingest.tables.dates import (
-    DATE_LIKE_PATTERN,
     STRPTIME_EARLIEST_YEAR,
     DateRules,
+    build_date_like_pattern,
     list_date_formats,
     parse_date,
 )
-from exactring.ingest.tables.notation import AFFIX, CURRENCY, GROUP_SPACES
+from exactring.ingest.tables.notation import ACCOUNTING_ZERO, AFFIX, CURRENCY, GROUP_SPACES
 from exactring.job.arrays import Int32Array
 
 _DIGIT = r"[0-9\x{660}-\x{669}\x{ff10}-\x{ff19}]"
@@ -27,43 +28,61 @@ _NUMBER = (
     rf"{AFFIX}(?:[.,]?{_DIGIT}+(?:[.,]{_DIGIT}*|[{GROUP_SPACES}]\d{{3}})*(?:[eE][-+]?\d{{1,3}})?"
     rf"|(?i:inf|infinity)){AFFIX}"
 )
-# A text adds to the counts of the first pattern that it matches. Common ones come first.
-_CLASSES = (
-    # Without 10.2020, which may be a month.
-    (r"-?\d+\.(?:\d{1,3}|\d{5,})|-?(?:\d|\d{3,})\.\d+", ("number", "fraction")),
-    # A leading zero, or more digits than a float holds exactly.
-    (r"0\d+|\d{16,}", ("number", "digits", "code")),
-    (r"\d+", ("number", "digits")),
-    (r"-\d{16,}", ("number", "code")),
-    (r"-\d+", ("number",)),
-    ("true|false", ("boolean",)),
-    (DATE_LIKE_PATTERN, ("date",)),
-    (
-        rf"-?\d*[.,]\d+|{AFFIX}(?:{CURRENCY}){_NUMBER}|{_NUMBER}(?:{CURRENCY}){AFFIX}",
-        ("number", "fraction"),
-    ),
-    (_NUMBER, ("number",)),
-    (r"\d+[xX*#]+", ()),  # no quantity, but a masked code like 100xx
-)
+_UNDERSCORED = rf"{AFFIX}[1-9]\d{{0,2}}(?:_\d{{3}})+(?:[.,]\d+)?{AFFIX}"
 _QUANTITIES = (
     rf"{_NUMBER}(?P<unit>[^\d]{{1,12}})",
     # Before a plain integer, a word makes a code, like "Branch 12".
     r'(?P<unit>[^\d]{1,8})\d+(?:(?:[.,]\d{3})+(?:[.,]\d\d)?|[.,]\d\d)"?',
     r"-?\d+ (?P<unit>days?),? \+?\d\d?:\d\d:[\d.]+",  # a duration, as pandas and DuckDB print it
 )
-_ANY_PATTERN = "|".join(("true|false", DATE_LIKE_PATTERN, _NUMBER, *_QUANTITIES)).replace(
-    "P<unit>", ":"
-)
 _MAGNITUDES = {"k", "m", "mm", "mn", "mio", "b", "bn", "cr", "dr"}
 _MAX_LENGTH = 64
+_MIN_MONTH_COUNT = 3
 _MIN_QUANTITY_COUNT = 16  # fewer distinct quantities, like "36 months", work well as categories
+
+
+@functools.cache
+def _list_classes(reader_version: int) -> list[tuple[str, tuple[str, ...]]]:
+    """A text adds to the counts of the first pattern that it matches. Common ones come first."""
+    added_classes = [
+        (r"-?9{16,}|-?922337203685477580[78]", ("number", "digits")),  # a sentinel, not a code
+        (r"1\.(?:19|20)\d\d", ("number", "fraction", "month")),
+        (r"[2-9]\.(?:19|20)\d\d", ("number", "fraction", "month", "later month")),
+        (r"\d{3}(?:_\d{3})+", ("number", "segments")),
+        (f"{_UNDERSCORED}|{ACCOUNTING_ZERO}", ("number",)),
+    ]
+    return [
+        # Without 10.2020, which may be a month.
+        (r"-?\d+\.(?:\d{1,3}|\d{5,})|-?\d{3,}\.\d+", ("number", "fraction")),
+        *(added_classes if reader_version > 1 else ()),
+        (r"-?\d\.\d+", ("number", "fraction")),
+        # A leading zero, or more digits than a float holds exactly.
+        (r"0\d+|\d{16,}", ("number", "digits", "code")),
+        (r"\d+", ("number", "digits")),
+        (r"-\d{16,}", ("number", "code")),
+        (r"-\d+", ("number",)),
+        ("true|false", ("boolean",)),
+        (build_date_like_pattern(reader_version), ("date",)),
+        (
+            rf"-?\d*[.,]\d+|{AFFIX}(?:{CURRENCY}){_NUMBER}|{_NUMBER}(?:{CURRENCY}){AFFIX}",
+            ("number", "fraction"),
+        ),
+        (_NUMBER, ("number",)),
+        (r"\d+[xX*#]+", ()),  # no quantity, but a masked code like 100xx
+    ]
+
+
+@functools.cache
+def _build_any_pattern(reader_version: int) -> str:
+    patterns = "true|false", build_date_like_pattern(reader_version), _NUMBER, _UNDERSCORED
+    return "|".join((*patterns, ACCOUNTING_ZERO, *_QUANTITIES)).replace("P<unit>", ":")
 
 
 class KindProfiles:
     """Counts the distinct texts of the columns names, by what they look like. Thread-safe."""
 
-    def __init__(self, names: Sequence[str], rules: ValueRules) -> None:
-        self.names, self._rules = list(names), rules
+    def __init__(self, names: Sequence[str], rules: ValueRules, reader_version: int) -> None:
+        self.names, self._rules, self._reader_version = list(names), rules, reader_version
         self._counts: list[Counter[str]] = [Counter() for _ in names]
         self._units: list[Counter[str]] = [Counter() for _ in names]
         self._lock = threading.Lock()
@@ -77,9 +96,9 @@ class KindProfiles:
             texts, columns = texts.filter(~is_date), columns[~is_date]
         # Most keys fail this one pattern at their first characters, and need no other.
         is_kept = convert_to_mask(pc.less_equal(pc.binary_length(texts), _MAX_LENGTH))
-        is_kept = is_kept & _match_texts(texts, _ANY_PATTERN)
+        is_kept = is_kept & _match_texts(texts, _build_any_pattern(self._reader_version))
         texts, columns = texts.filter(is_kept), columns[is_kept]
-        for pattern, count_names in _CLASSES:
+        for pattern, count_names in _list_classes(self._reader_version):
             is_match = _match_texts(texts, pattern)
             for name in count_names:
                 self._add_counts(name, columns[is_match])
@@ -90,7 +109,7 @@ class KindProfiles:
                 self._add_units(units.to_pylist(), columns[is_quantity])
 
     def get_counts(self, name: str) -> Counter[str]:
-        """Return the counts of "all" and of the names in _CLASSES."""
+        """Return the counts of "all" and of the names in _list_classes."""
         return self._counts[self.names.index(name)]
 
     def infer_kind(self, name: str) -> ColumnKind:
@@ -103,6 +122,12 @@ class KindProfiles:
         has_format = list_date_formats(self._rules, name) != list_date_formats(self._rules, None)
         if has_format or 2 * counts["date"] > counts["all"]:
             return "date"
+        # Months like 1.2024 would be out of order as numbers. Few such fractions may be chance.
+        is_monthly = counts["month"] + counts["date"] == counts["all"]
+        if is_monthly and counts["later month"] >= _MIN_MONTH_COUNT:
+            return "date"
+        if counts["segments"] == counts["all"] > 0:  # a code like 101_001
+            return "text"
         if counts["boolean"] == counts["all"]:
             return "number"
         if counts["code"] > 0 and counts["fraction"] == 0:
@@ -135,7 +160,7 @@ def _match_texts(texts: pa.Array, pattern: str) -> Mask:
 def _match_formats(texts: pa.Array, formats: tuple[str, ...]) -> Mask:
     """Return which texts are dates. strptime is slow, so it gets only those of a similar shape."""
     shapes = (
-        r"[^\pL]*" if not re.search(r"%[aAbBcpZz]|(?<!%)[^\W\d]", item) else ".*"
+        r"[^\pL]*" if not re.search(r"%[aAbBcpqZz]|(?<!%)[^\W\d]", item) else ".*"
         for item in formats
     )
     is_date = _match_texts(texts, "|".join(shapes)).copy()

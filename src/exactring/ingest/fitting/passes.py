@@ -12,6 +12,7 @@ from exactring.ingest.fitting.parsed_rows import ParsedRows, RowCache
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.row_selection import IncludedRows
 from exactring.ingest.fitting.schema import Schema
+from exactring.ingest.fitting.weight_rounding import WeightRounding
 from exactring.ingest.key_columns import format_keys
 from exactring.ingest.tables.lines import join_lines
 
@@ -38,8 +39,11 @@ class Passes:
             self._cache.add_rows(rows)
             return len(rows.is_included)
 
+        self.data.weight_rounding = WeightRounding()
         with self.data.pool.drain_on_error():
-            return sum(self.data.map_rows(visit_rows))
+            record_count = sum(self.data.map_rows(visit_rows))
+        self.data.check_weights()
+        return record_count
 
     def map_last_pass(self, function: Callable[[ParsedRows], Result]) -> Iterator[Result]:
         """Apply function to all chunks in parallel, and yield the results in order."""

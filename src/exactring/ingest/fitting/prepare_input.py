@@ -10,13 +10,14 @@ from exactring.data.manifest import DEFAULT_FORMAT_VERSION, ColumnKind, ValueRul
 from exactring.data.stored_notation import StoredNotation
 from exactring.errors import InputError
 from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
+from exactring.ingest.fitting.weight_rounding import WeightRounding
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import Chunk
 from exactring.ingest.tables.reader import TableReader
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Source, Warn
-from exactring.ingest.tables.targets import parse_labels, parse_weights
+from exactring.ingest.tables.targets import parse_labels, round_weights, scale_weights
 from exactring.ingest.tables.text import get_canonicalizer
 from exactring.job.arrays import UNIT_SAMPLE_WEIGHT, Bytes, Int32Array
 
@@ -47,6 +48,7 @@ class PrepareInput:
         self.positive_labels = tuple(
             sorted(set(map(get_canonicalizer(rules), options.positive_labels)))
         )
+        self.reader_version, self.weight_rounding = dialect.reader_version, WeightRounding()
         self.seen_labels: set[str] = set()
         self.negative_labels: Sequence[str] | None = None  # if set, other labels are refused
         self._request = ReadRequest(
@@ -63,6 +65,12 @@ class PrepareInput:
     def set_kinds(self, feature_kinds: dict[str, ColumnKind]) -> None:
         weight: dict[str, ColumnKind] = {} if self.weight is None else {self.weight: "number"}
         self.reader.notations.set_kinds(feature_kinds | weight)
+
+    def check_weights(self) -> None:
+        """Raise InputError if rounding distorts the weights that parse_targets has returned."""
+        if self.options.weight is not None and self.reader_version > 1 and self.format_version > 1:
+            scale = self.rules.weight_scale or 1
+            self.weight_rounding.check_errors(self.options.weight, scale, self.warn)
 
     def map_rows(self, function: Callable[[IncludedRows], Result]) -> Generator[Result, None, None]:
         """Apply function to all chunks in parallel, and yield the results in order."""
@@ -86,7 +94,9 @@ class PrepareInput:
             )
         if self.weight is None:
             return labels, np.full(len(labels), UNIT_SAMPLE_WEIGHT, np.int32)
-        return labels, parse_weights(chunk.get_column(self.weight, self.rules))
+        scaled = scale_weights(chunk.get_column(self.weight, self.rules))
+        self.weight_rounding.add_weights(scaled, labels)
+        return labels, round_weights(scaled)
 
     def _read_chunks(self) -> Iterator[Chunk]:
         first: tuple[str, dict[str, str]] | None = None

@@ -116,6 +116,10 @@ class LevelTables:
         _find_levels(values, self._coarse_edges, self._edges, self._levels, levels)
 
 
+def _allocate_samples(column_count: int, size: int) -> tuple[Float32Array, Bytes]:
+    return np.empty((column_count, size), np.float32), np.empty((column_count, size), np.uint8)
+
+
 class QuantileSampler:
     """Keeps each column's values of at least the lowest rank that leaves MAX_SAMPLE_SIZE or fewer.
 
@@ -127,8 +131,11 @@ class QuantileSampler:
             (threading.Lock(), slice(start, start + _COLUMNS_PER_LOCK))
             for start in range(0, column_count, _COLUMNS_PER_LOCK)
         ]
-        self._values = np.empty((column_count, MAX_SAMPLE_SIZE + 1), np.float32)
-        self._ranks = np.empty(self._values.shape, np.uint8)
+        # The samples grow with the rows, so that a small table of many columns needs little memory.
+        self._samples = {
+            columns.start: _allocate_samples(len(range(column_count)[columns]), 1)
+            for _, columns in self._locks
+        }
         self._states = np.zeros((column_count, 2), np.int64)  # size and lowest rank
 
     def add_values(self, values: Float32Array, indices: Int64Array) -> None:
@@ -136,13 +143,28 @@ class QuantileSampler:
         rows, ranks = np.empty(len(indices), np.int64), np.empty(len(indices), np.uint8)
         row_count = _select_rows(indices, self._states[:, 1].min(initial=64), rows, ranks)
         for lock, columns in self._locks:
-            state = self._values[columns], self._ranks[columns], self._states[columns]
             with lock:
-                _extend_samples(values[columns], rows[:row_count], ranks[:row_count], *state)
+                samples = self._reserve_samples(columns, row_count)
+                states = self._states[columns]
+                _extend_samples(
+                    values[columns], rows[:row_count], ranks[:row_count], *samples, states
+                )
+
+    def _reserve_samples(self, columns: slice, row_count: int) -> tuple[Float32Array, Bytes]:
+        """Return the values and ranks of columns, with room for row_count more or at full size."""
+        old = self._samples[columns.start]
+        size, old_size = int(self._states[columns, 0].max()) + row_count + 1, old[0].shape[1]
+        if old_size < min(size, MAX_SAMPLE_SIZE + 1):
+            new = _allocate_samples(len(old[0]), min(4 * size, MAX_SAMPLE_SIZE + 1))
+            new[0][:, :old_size], new[1][:, :old_size] = old
+            self._samples[columns.start] = new
+        return self._samples[columns.start]
 
     def count_values(self, column: int) -> tuple[Float32Array, Int64Array]:
         """Return a sample's distinct values in increasing order, and their counts."""
-        values = self._values[column, : self._states[column, 0]] + np.float32(0)  # no -0.0
+        offset = column % _COLUMNS_PER_LOCK
+        sample = self._samples[column - offset][0][offset]
+        values = sample[: self._states[column, 0]] + np.float32(0)  # no -0.0
         return np.unique(values, return_counts=True)
 
 

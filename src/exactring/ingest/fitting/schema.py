@@ -83,7 +83,7 @@ class Schema:
 
     def survey_columns(self, names: Collection[str], spill_path: Path) -> bool:
         """Infer these kinds from all included rows, and return whether one of them changed."""
-        profiles, old_kinds = KindProfiles(sorted(names), self._rules), (self.features, self.keys)
+        profiles, old_kinds = self._build_profiles(sorted(names)), (self.features, self.keys)
         parser = FeatureParser({}, profiles.names, self._rules)
         with (
             contextlib.closing(KeyCounter(spill_path)) as counter,
@@ -117,6 +117,9 @@ class Schema:
                     f"column {self.spellings[name]!r} has {spellings}, which are all read as "
                     "missing; pass --literal-value VALUE for one that is a category"
                 )
+
+    def _build_profiles(self, names: list[str]) -> KindProfiles:
+        return KindProfiles(names, self._rules, self._data.reader_version)
 
     def _assign_kinds(self) -> None:
         options = self._data.options
@@ -171,7 +174,7 @@ class Schema:
                 break
         if row_count == 0:
             raise InputError("the exclusions cover every record")
-        self._head = KindProfiles(list(samples), self._rules)
+        self._head = self._build_profiles(list(samples))
         sizes = np.array([len(sample.texts) for sample in samples.values()], np.int64)
         self._head.add_texts(
             build_text_array(text for sample in samples.values() for text in sample.texts),
@@ -203,7 +206,10 @@ def _check_option_names(data: PrepareInput, chunk: Chunk) -> None:
     names = [item.rpartition("=")[0] for item in rules if "=" in item]
     if data.options.preprocessing is not None:  # the rules were checked when they were stored
         names = []
-    for spelling in (*names, *data.options.ignore):
-        name = normalize_name(spelling)
-        if not (name in chunk.spellings or is_index_name(name) or data.reader.has_column(name)):
-            raise build_missing_column_error(chunk.source_name, spelling, chunk.spellings)
+
+    def is_present(name: str) -> bool:
+        return name in chunk.spellings or is_index_name(name) or data.reader.has_column(name)
+
+    spellings = dict.fromkeys((*names, *data.options.ignore, *data.reader.notations.column_marks))
+    if absent := [item for item in spellings if not is_present(normalize_name(item))]:
+        raise build_missing_column_error(chunk.source_name, absent, chunk.spellings)

@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 from exactring.errors import InputError
 from exactring.ingest.tables.arrow_types import apply_logical_type, has_text_type
 from exactring.ingest.tables.chunk import Chunk
+from exactring.ingest.tables.periods import format_periods, get_period_frequency
 from exactring.ingest.tables.request import ReadRequest, Selection
 from exactring.ingest.tables.sources import Source
 from exactring.object_store import S3Path
@@ -42,7 +43,7 @@ def split_arrow_source(
     try:
         for selection, table, logical_types in tables:
             yield functools.partial(
-                _build_chunk, source.name, selection, table, first_row, logical_types
+                _build_chunk, source.name, selection, table, first_row, logical_types, request
             )
             first_row += table.num_rows
     except (OSError, UnicodeError, pa.ArrowException) as error:
@@ -55,10 +56,15 @@ def _build_chunk(
     table: pa.Table,
     first_row: int,
     logical_types: dict[int, str | None],
+    request: ReadRequest,
 ) -> Chunk:
-    table = table.rename_columns(list(selection.positions))
+    fields, table = table.schema, table.rename_columns(list(selection.positions))
     for index, logical_type in logical_types.items():
         cells = apply_logical_type(table.column(index), logical_type)
+        frequency = get_period_frequency(fields.field(index))
+        if frequency is not None and request.converts_periods:
+            location = f"{source_name}: column {fields.names[index]!r}"
+            cells = format_periods(cells, frequency, location)
         table = table.set_column(index, table.column_names[index], cells)
     _check_texts(source_name, table)
     describe_row = functools.partial(_describe_row, source_name, first_row)
@@ -132,7 +138,9 @@ def _list_logical_types(schema: pa.Schema, parquet_columns: Iterable[Any]) -> di
     return {
         index: names.get(field.name)
         for index, field in enumerate(schema)
-        if names.get(field.name) in _LOGICAL_TYPES or isinstance(field.type, pa.BaseExtensionType)
+        if names.get(field.name) in _LOGICAL_TYPES
+        or isinstance(field.type, pa.BaseExtensionType)
+        or get_period_frequency(field) is not None
     }
 
 

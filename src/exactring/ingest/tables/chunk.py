@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -16,16 +16,26 @@ from exactring.ingest.tables.notation import Notation
 from exactring.job.arrays import Int64Array
 
 Mask = NDArray[np.bool_]
+Cause = Literal[
+    "number", "date", "percent", "decimal-mark", "grouping", "label", "weight", "type", "other"
+]
 
 _MAX_QUOTED_LENGTH = 80
+_MAX_LISTED_ROW_COUNT = 5
 
 
 class CellError(InputError):
-    """A value that does not fit the type of the column column_name."""
+    """Values that do not fit the type of the column column_name, in the rows of is_invalid."""
 
-    def __init__(self, message: str, column_name: str = "") -> None:
+    def __init__(
+        self,
+        message: str,
+        column_name: str = "",
+        is_invalid: Mask | None = None,
+        cause: Cause = "other",
+    ) -> None:
         super().__init__(message)
-        self.column_name = column_name
+        self.column_name, self.is_invalid, self.cause = column_name, is_invalid, cause
 
 
 @dataclass(frozen=True)
@@ -36,6 +46,7 @@ class Column:
     rules: ValueRules = field(default_factory=ValueRules)
     notation: Notation = field(default_factory=Notation)
     describe_row: Callable[[int], str] = "value {}".format
+    stacked_names: Sequence[str] = ()  # if cells holds several columns end to end
 
     def take_rows(self, rows: Int64Array) -> "Column":
         """Return the column of the given increasing row numbers."""
@@ -47,7 +58,7 @@ class Column:
             describe_row=lambda row: self.describe_row(int(rows[row])),
         )
 
-    def refuse_rows(self, is_invalid: Mask, problem: str) -> None:
+    def refuse_rows(self, is_invalid: Mask, problem: str, cause: Cause = "other") -> None:
         """Raise InputError for the first row where is_invalid is true, if there is one."""
         if is_invalid.any():
             row = int(is_invalid.argmax())
@@ -59,7 +70,17 @@ class Column:
             raise CellError(
                 f"{self.describe_row(row)}: column {self.spelling!r} has {text}, {problem}",
                 self.name,
+                is_invalid,
+                cause,
             )
+
+
+class CsvRows(NamedTuple):
+    """The raw form of a chunk's rows, with their unread columns."""
+
+    read_fields: Callable[[int], list[str]]
+    is_last: bool  # whether the chunk ends its file
+    footer_count: int  # of the non-empty lines that were skipped below it
 
 
 @dataclass(frozen=True)
@@ -69,7 +90,10 @@ class Chunk:
     table: pa.Table  # the requested columns, under their normalized names
     describe_row: Callable[[int], str]  # locates a row of table
     separator: str | None = None  # of a CSV file
-    footer_evidence: str | None = None  # why the last row of table is not a record
+    csv_rows: CsvRows | None = None
+    summaries: dict[int, str] = field(
+        default_factory=dict
+    )  # why these rows of table are no records
     notation: Notation = field(default_factory=Notation)
     first_index: int = 0  # the global index of the first row of table
     rows: Int64Array | None = None  # the rows of table that belong to the chunk, or None for all
@@ -88,19 +112,32 @@ class Chunk:
         if pa.types.is_dictionary(parts[0].type):
             parts = [simplify_cells(part) for part in parts]
         cells = simplify_cells(parts[0] if len(parts) == 1 else pa.concat_arrays(parts))
-        column = Column(name, self.spellings[name], cells, rules, self.notation, self.describe_row)
+        column = Column(
+            name, self.spellings[name], cells, rules, self.notation, self.describe_row, names
+        )
         if self.rows is None:
             return column
         return column.take_rows((np.arange(len(names))[:, None] * row_count + self.rows).ravel())
 
     def refuse_footer(self) -> None:
-        """Raise InputError if the chunk includes a footer, such as a row of totals."""
-        row = self.table.num_rows - 1
-        if self.footer_evidence is not None and (self.rows is None or row in self.rows[-1:]):
-            raise InputError(
-                f"{self.describe_row(row)} {self.footer_evidence}, so it is a footer and "
-                "not a record; remove the line"
-            )
+        """Raise InputError if the chunk includes a row of totals or another summary."""
+        rows = np.fromiter(self.summaries, np.int64)
+        if self.rows is not None and len(rows) > 0:
+            rows = rows[np.isin(rows, self.rows)]
+        if len(rows) == 0:
+            return
+        first, row_count = int(rows[0]), self.table.num_rows
+        indices = self.first_index + rows[:_MAX_LISTED_ROW_COUNT]
+        options = " ".join(f"--exclude-rows {index}:{index + 1}" for index in indices)
+        advice = f"remove the line, or pass to `prepare` {options}"
+        if self.csv_rows is not None and self.csv_rows.is_last and len(rows) == row_count - first:
+            advice = f"pass --footer-rows {len(rows) + self.csv_rows.footer_count} to skip it"
+        elif len(rows) > 1:
+            advice += f" or --exclude-value COLUMN=CAPTION for the {len(rows)} such rows near it"
+        raise InputError(
+            f"{self.describe_row(first)} {self.summaries[first]}, so it is a footer or subtotal "
+            f"and not a record; {advice}. If every line is a record, pass --footer-rows 0"
+        )
 
     def take_rows(self, rows: Int64Array) -> "Chunk":
         """Return the chunk of the given increasing row numbers."""

@@ -13,7 +13,7 @@ import pyarrow as pa
 
 from exactring.errors import InputError
 from exactring.ingest.tables.chunk import allocate_array
-from exactring.job.arrays import Bytes
+from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.object_store import S3Path
 
@@ -21,7 +21,7 @@ BLOCK_BYTES = 8 << 20  # a block is a chunk: smaller ones need the GIL more ofte
 MAX_RECORD_BYTES = 16 << 20
 _TAIL_BYTES = 1 << 15  # this scan is sequential, so it tries the end of a block first
 _ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
-_QUOTE, _LINE_FEED, _CARRIAGE_RETURN = b'"\n\r'
+_QUOTE, _LINE_FEED, _CARRIAGE_RETURN, _SPACE, _TAB = b'"\n\r \t'
 
 
 class Block(NamedTuple):
@@ -78,6 +78,35 @@ def _find_last_record_end(content: Bytes, separator: int, tail_size: int) -> int
     return end or _scan_records(content, 0, separator)
 
 
+@compile_kernel("int64(uint8[::1], int64, boolean, int64[:, ::1])")
+def _find_record_spans(content: Bytes, separator: int, skips_blank: bool, spans: Int64Array) -> int:
+    """content ends with a line end. Return the count of the spans."""
+    count, start, closing_quote, is_quoted, is_blank = 0, 0, -2, False, True
+    for index in range(len(content)):
+        byte = content[np.uint64(index)]
+        if byte > _QUOTE:
+            is_blank = False
+        elif byte == _QUOTE:
+            is_blank = False
+            if is_quoted:
+                is_quoted, closing_quote = False, index
+            else:
+                is_quoted = index in (start, closing_quote + 1) or content[index - 1] == separator
+        elif not is_quoted and (index + 1 == len(content) or _ends_line(content, index)):
+            spans[count, 0], spans[count, 1] = start, index + 1
+            count += not (is_blank and skips_blank)
+            start, is_blank = index + 1, True
+        elif byte == separator or not (byte == _SPACE or _TAB <= byte <= _CARRIAGE_RETURN):
+            is_blank = False
+    return count
+
+
+def list_record_spans(block: Block, separator: str, skips_blank: bool) -> Int64Array:
+    """Return the start and stop offset of each record; skips_blank leaves out white space."""
+    spans = np.empty((block.line_count + 1, 2), np.int64)
+    return spans[: _find_record_spans(block.content, ord(separator), skips_blank, spans)]
+
+
 @contextlib.contextmanager
 def open_as_utf8(path: Path, encoding: str) -> Iterator[pa.NativeFile]:
     """Open path, decompressed according to its suffix and transcoded from encoding."""
@@ -120,13 +149,15 @@ def split_blocks(
             lacks_line_end = size > 0 and content[size - 1] not in (_LINE_FEED, _CARRIAGE_RETURN)
             content[size : size + 2] = (_LINE_FEED, 0) if lacks_line_end else (0, 0)
             size += 1 + lacks_line_end  # the scanner looks one byte past a line end
-        end = _find_last_record_end(content[:size], ord(separator), _TAIL_BYTES)
+        # A tail is held back, so that the last block has all the lines below the table.
+        scanned_size = size if is_last else size - BLOCK_BYTES // 64
+        end = _find_last_record_end(content[:scanned_size], ord(separator), _TAIL_BYTES)
         if end > 0:
             line_count = _count_lines(content[: end + 1])
             yield Block(content[:end], line, line_count, is_last)
             line += line_count
         remainder = content[end:size]
-        if len(remainder) > (1 if is_last else MAX_RECORD_BYTES):
+        if len(remainder) > (1 if is_last else MAX_RECORD_BYTES + size - scanned_size):
             raise InputError(
                 f"{source_name}, line {line}: a quote is never closed, or the record is longer "
                 f"than the limit of {MAX_RECORD_BYTES} bytes"

@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from exactring.errors import InputError
-from exactring.ingest.tables.chunk import Chunk, Mask, convert_to_numpy
+from exactring.ingest.tables.chunk import Chunk, CsvRows, Mask, convert_to_numpy
 from exactring.ingest.tables.csv_blocks import Block, open_as_utf8, split_blocks
 from exactring.ingest.tables.csv_header import (
     HEAD_BYTES,
@@ -25,7 +25,8 @@ from exactring.ingest.tables.csv_header import (
     find_header,
     iterate_records,
 )
-from exactring.ingest.tables.csv_rows import check_quotes, find_footer
+from exactring.ingest.tables.csv_records import BlockRecords
+from exactring.ingest.tables.csv_rows import check_quotes
 from exactring.ingest.tables.lines import is_utf8
 from exactring.ingest.tables.request import ReadRequest, Selection
 from exactring.ingest.tables.sources import Source
@@ -73,11 +74,26 @@ class _BlockParser:
 
     def parse_block(self, block: Block) -> Chunk:
         separator, field_count = self._header.separator, len(self._header.names)
-        table = self._read_table(block)
+        records, footer_count = BlockRecords(block, separator, field_count), 0
+        if block.is_last:
+            line, footer_count = records.remove_footer(self._request.dialect, self._source.name)
+            if footer_count > 0 and self._request.dialect.footer_rows is None:
+                self._request.warn(
+                    f"{self._source.name}: {footer_count} lines of text below the table are "
+                    f"skipped, from line {line} on"
+                )
+        table = self._read_table(records, footer_count > 0)
         check_quotes(block, separator, field_count, table.num_rows, self._source.name)
         kept_rows: Int64Array | range = range(table.num_rows)
         if self._may_have_non_records(table):
             kept_rows = np.flatnonzero(~self._find_non_records(block, table))
+        csv_rows = None
+        if field_count > 1 and self._selected_fields and self._request.dialect.footer_rows != 0:
+            csv_rows = CsvRows(
+                lambda row: records.read_fields(kept_rows[row]), block.is_last, footer_count
+            )
+            if block.first_line == self._header.line_count + 1:
+                _ = records.spans  # on this thread, because the sequential one will need them
         if len(kept_rows) < table.num_rows:
             table = table.take(kept_rows)
         table = table.rename_columns([*self._selection.positions] or table.column_names)
@@ -85,15 +101,23 @@ class _BlockParser:
             self._source.name,
             self._selection.spellings,
             table,
-            lambda row: self._describe_row(block, int(kept_rows[row])),
+            lambda row: f"{self._source.name}, line {records.find_line(kept_rows[row])}",
             separator,
-            find_footer(block, separator, table) if block.is_last else None,
+            csv_rows,
         )
 
-    def _read_table(self, block: Block) -> pa.Table:
-        with contextlib.suppress(pa.ArrowInvalid):
-            return self._run_parser(block, None)
+    def _read_table(self, records: BlockRecords, has_blank_lines: bool) -> pa.Table:
+        block = records.block
+        if not has_blank_lines:
+            with contextlib.suppress(pa.ArrowInvalid):
+                return self._run_parser(block, None)
+        elif is_utf8(block.content):
+            with contextlib.suppress(pa.ArrowInvalid):
+                return self._run_parser(block, _skip_blank_row)
         check_quotes(block, self._header.separator, len(self._field_names), -1, self._source.name)
+        if self._request.dialect.footer_rows != 0:
+            for line in records.remove_headings():
+                self._request.warn(f"{self._source.name}: the text in line {line} is skipped")
         self._check_rows(block)  # before any handler: Arrow prints a traceback for non-UTF-8 rows
         try:
             return self._run_parser(block, _skip_blank_row)
@@ -179,11 +203,6 @@ class _BlockParser:
                 yield fields, f"{self._source.name}, line {line}"
             line = block.first_line + line_count
 
-    def _describe_row(self, block: Block, row: int) -> str:
-        for _, location in itertools.islice(self._iterate_rows(block), row, None):
-            return location
-        return f"{self._source.name}, row {row + 1} from line {block.first_line}"
-
     def _check_rows(self, block: Block) -> None:
         for fields, location in self._iterate_rows(block):
             if len(fields) != len(self._header.names):
@@ -191,7 +210,7 @@ class _BlockParser:
                     f"{location} has {len(fields)} fields, but the header has "
                     f"{len(self._header.names)}: {self._header.separator.join(fields)[:80]!r}. "
                     "Quote values that contain the separator, remove lines that are not "
-                    "records, or pass --separator"
+                    "records, or pass --separator, or --footer-rows N for the last N lines"
                 )
             try:
                 "".join(fields[index] for index in self._selection.positions.values()).encode()

@@ -1,27 +1,17 @@
-"""Refusing CSV text that parses, but not into the rows of the table: bad quotes and footers."""
+"""Refusing CSV text that parses, but not into the rows of the table, because of its quotes."""
 
-import math
 import re
 
 import numpy as np
-import pyarrow as pa
 
 from exactring.errors import InputError
 from exactring.ingest.tables.csv_blocks import Block
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel
 
-_TOTAL_PATTERN = re.compile(
-    r"(.{1,40} )?(sub-?|grand ?)?totals?( \w+)?:?"
-    r"|(sum|summe|somme|suma|gesamt\w*|totaal|totale|mean|avg"
-    r"|trailer|end of \w+|合计|合計|総計|итого):?",
-    re.IGNORECASE,
-)
-_NOTE_PATTERN = re.compile(r"\S+( \S+){3,}|.*\d (rows|records)\b.*|\w[\w ]*: .+")
-_MIN_SUMMED_COUNT = 5
 _QUOTE, _BACKSLASH, _LINE_FEED, _CARRIAGE_RETURN, _SPACE = b'"\\\n\r '
 _ESCAPED, _UNCLOSED, _MULTI_LINE = range(3)
-_FOOTER_BYTES = 1 << 16
+_MAX_LINE_BYTES = 1 << 16
 
 
 @compile_kernel("int64(uint8[::1])")
@@ -97,8 +87,8 @@ def check_quotes(
 def _spans_records(content: Bytes, span: Int64Array, separator: str, field_count: int) -> bool:
     """Return whether the lines of a quoted field are whole records, with numbers aligned."""
     opening, closing = span.tolist()
-    before = content[max(0, opening - _FOOTER_BYTES) : opening + 1].tobytes().splitlines()[-1]
-    after = content[closing : closing + _FOOTER_BYTES].tobytes().splitlines()[0]
+    before = content[max(0, opening - _MAX_LINE_BYTES) : opening + 1].tobytes().splitlines()[-1]
+    after = content[closing : closing + _MAX_LINE_BYTES].tobytes().splitlines()[0]
     text = before + content[opening + 1 : closing].tobytes() + after
     rows = [line.split(separator.encode()) for line in text.splitlines() if line]
     if any(len(fields) != field_count for fields in rows):
@@ -107,47 +97,3 @@ def _spans_records(content: Bytes, span: Int64Array, separator: str, field_count
         all(re.fullmatch(rb"[-+$\d.,:/ %]+|", cell) for cell in cells) and sum(map(bool, cells)) > 1
         for cells in zip(*rows, strict=True)
     )
-
-
-def find_footer(block: Block, separator: str, table: pa.Table) -> str | None:
-    """Return why the last row of a file is not a record, or None. table has the rows of block.
-
-    A category is not a footer: its text must be the row's only one, and be in no earlier line.
-    """
-    tail = block.content[-_FOOTER_BYTES:].tobytes().decode(errors="replace")
-    *others, last = tail.rstrip(f'\r\n\t "{separator}').splitlines() or [""]
-    cells = [cell for text in last.split(separator) if (cell := text.strip('" \t'))]
-    words = list(filter(_has_word, cells))
-    if not cells or table.num_rows < 2 or len(words) > 1:
-        return None
-    if words:
-        word = words[0]
-        if any(word in line and word in line.replace('"', "").split(separator) for line in others):
-            return None
-        is_note = len(cells) == 1 and table.num_columns > 1 and _NOTE_PATTERN.fullmatch(word)
-        if is_note or _TOTAL_PATTERN.fullmatch(word):
-            return f"{'starts with' if word == cells[0] else 'has'} {word[:80]!r}"
-        may_be_total = not re.search(r"\d", word)  # a caption in any language, but no identifier
-    else:
-        may_be_total = 3 * len(cells) <= 2 * (others[-1].count(separator) + 1 if others else 0)
-    if may_be_total:
-        for name, texts in zip(table.column_names, table.columns, strict=True):
-            if _ends_with_sum(texts):
-                return f"has the sum of column {name!r}"
-    return None
-
-
-def _has_word(text: str) -> bool:
-    return bool(re.search(r"[^\W\d_]{2}|^[^\W\d_]$", text))
-
-
-def _ends_with_sum(texts: pa.ChunkedArray) -> bool:
-    if not texts[-1].is_valid:
-        return False
-    try:
-        values = texts.drop_null().cast(pa.float64()).to_numpy()
-    except pa.ArrowInvalid:
-        return False
-    # Few distinct values, such as counts, could add up to the last one by chance.
-    is_sum = math.isclose(values[-1], sum(values[:-1].tolist()), rel_tol=1e-9)
-    return is_sum and 0 < values[-1] < math.inf and len(np.unique(values)) > _MIN_SUMMED_COUNT

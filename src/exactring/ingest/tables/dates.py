@@ -13,6 +13,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.data.manifest import ValueRules
+from exactring.ingest.options import DEFAULT_READER_VERSION
+from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.tables.chunk import Column, convert_to_numpy
 from exactring.ingest.tables.numbers import FloatArray
 from exactring.ingest.tables.text import (
@@ -55,7 +57,27 @@ _SPELLINGS = (
     rf"{_RECENT_YEAR}[- ]?q(?P<quarter>[1-4])",
     rf"q(?P<quarter>[1-4])[-/ ]{_RECENT_YEAR}",
 )
-_PATTERNS = [re.compile(spelling + _TIME, re.ASCII | re.IGNORECASE) for spelling in _SPELLINGS]
+# Reader version 1 took the spellings of _PERIODS and _OTHER_PERIODS for categories or numbers.
+_GAP = r"(?: ?[-/._,'] ?| )?"
+_PARTS_OF_YEAR = (
+    r"(?:q|qtr\.?|quarter|quartal) ?0?(?P<quarter>[1-4])",
+    r"(?P<quarter>[1-4])(?:st|nd|rd|th|\.)? ?(?:q|qtr|quarter|quartal)",
+    r"h(?P<half>[12])",
+    r"(?P<half>[12])h",
+    r"m(?P<month>0?[1-9]|1[0-2])",
+    r"(?:w|kw|cw) ?(?P<week>\d\d?)",
+    _MONTH,
+)
+_PERIODS = (
+    *(f"{_RECENT_YEAR}{_GAP}{part}" for part in _PARTS_OF_YEAR),
+    *(f"{part}{_GAP}{_RECENT_YEAR}" for part in _PARTS_OF_YEAR),
+    rf"{_RECENT_YEAR}-?w(?P<week>\d\d)-?(?P<weekday>[1-7])",
+    rf"{_RECENT_YEAR}[-/](?P<month>[1-9])",
+    rf"{_YEAR}-(?P<month>\d\d)-(?P<day>\d\d)/\d{{4}}-\d\d-\d\d",  # an ISO interval, by its start
+)
+_PATTERNS = [
+    re.compile(spelling + _TIME, re.ASCII | re.IGNORECASE) for spelling in (*_SPELLINGS, *_PERIODS)
+]
 
 # These are recognized too, so that such a column is refused and not taken for categories.
 _ANY_MONTH = (
@@ -72,12 +94,31 @@ _OTHER_SPELLINGS = (
     rf"{_ANY_DAY}[-/ ]?(?:de )?{_ANY_MONTH},?[-/ ]?(?:de )?\d\d(?:\d\d)?",
     rf"{_ANY_MONTH}[- ](?:{_ANY_DAY},? (?:[\d:]+ (?:\S+ )?)?)?(?:19|20)\d\d",
 )
-DATE_LIKE_PATTERN = re.sub(
-    r"\?P<\w+>",
-    "?:",
-    rf"(?i:(?:[a-z]{{2,9}}\.?, |(?:mon|tue|wed|thu|fri|sat|sun)[a-z]* )?"
-    rf"(?:{'|'.join((*_SPELLINGS, *_OTHER_SPELLINGS))})(?:(?:[-_ T:,]+| at )\d\d?[:.]\d\d.*)?)",
+_ANY_YEAR = r"(?:[fc]y ?)?(?:19|20)\d\d(?:[-/](?:19|20)?\d\d)?"
+_PERIOD_WORD = r"(?:[qhstmpw]|[qh][jy]|qtr|wk|kw|cw|quart[a-z]*|trim[a-z]*|sem[a-z]*|half|halbjahr"
+_PERIOD_WORD += r"|month|monat|week|woche|period[a-z]*|季度)\.?"
+_ANY_PART = rf"(?:{_PERIOD_WORD} ?\d\d?|\d\d?(?:st|nd|rd|th|er|e|\.)? ?{_PERIOD_WORD}|{_ANY_MONTH})"
+_SHORT_YEAR, _SHORT_PART = r"(?:[fc]y ?)?\d\d", r"(?:q[1-4]|h[12])"
+_OTHER_PERIODS = (
+    rf"{_ANY_YEAR}(?:{_GAP}|年第?){_ANY_PART}|{_ANY_PART}{_GAP}{_ANY_YEAR}",
+    rf"{_SHORT_YEAR}{_GAP}{_SHORT_PART}|(?:[1-4]q|[12]h){_GAP}{_SHORT_YEAR}",
+    rf"{_SHORT_PART}(?:[-/._' ]'?|fy){_SHORT_YEAR}|{_ANY_MONTH}[-/ ']'?\d\d",
+    r"[fc]y ?(?:19|20)?\d\d(?:[-/](?:19|20)?\d\d)?|(?:19|20)\d\d(?:[-/]|/19|/20)\d\d",
+    r"[1-9]\.(?:19|20)\d\d|(?:0?[1-9]|1[0-2])[_ ](?:19|20)\d\d|(?:19|20)\d\d[_ ]\d\d?",
 )
+
+
+def build_date_like_pattern(reader_version: int) -> str:
+    """Return the pattern of the texts that make a column one of dates."""
+    spellings: tuple[str, ...] = (*_SPELLINGS, *_OTHER_SPELLINGS)
+    if reader_version > 1:
+        spellings += (*_PERIODS, *_OTHER_PERIODS)
+    return re.sub(
+        r"\?P<\w+>",
+        "?:",
+        rf"(?i:(?:[a-z]{{2,9}}\.?, |(?:mon|tue|wed|thu|fri|sat|sun)[a-z]* )?"
+        rf"(?:{'|'.join(spellings)})(?:(?:[-_ T:,]+| at )\d\d?[:.]\d\d.*)?)",
+    )
 
 
 class DateRules(NamedTuple):
@@ -107,8 +148,8 @@ def parse_dates(column: Column) -> FloatArray:
         distinct_seconds = None if rules.formats else _parse_iso_texts(texts)
         if distinct_seconds is None:
             needs_order = pc.any(pc.match_substring_regex(texts, f"^{_DAY_OR_MONTH_FIRST}")).as_py()
-            if needs_order and not rules.formats:
-                rules = rules._replace(order=column.notation.find_date_order(column.name))
+            if needs_order:
+                rules = rules._replace(order=_find_order(column, rules.formats))
             distinct_seconds = np.array(
                 [parse_date(text or "", rules) for text in texts.to_pylist()]
             )
@@ -119,11 +160,47 @@ def parse_dates(column: Column) -> FloatArray:
             "--date-format [COLUMN=]PATTERN to `prepare`, such as '%d/%m/%Y', and for two-digit "
             "years also --earliest-year YEAR; if it means a missing value, --missing-value VALUE; "
             "if the column has no dates, --categorical COLUMN",
+            "date",
         )
-    for text in list_missing_values(column.rules, column.name):
-        if text[:1].isdigit() or text in _INFINITIES:
-            seconds[seconds == parse_date(text, rules)] = np.nan
+    missing_values = list_missing_values(column.rules, column.name)
+    for first, last in list_date_sentinels(missing_values, rules, column.notation.reader_version):
+        seconds[(first <= seconds) & (seconds <= last)] = np.nan
     return seconds
+
+
+def _find_order(column: Column, formats: tuple[str, ...]) -> str | None:
+    """A pattern like %m/%d/%y also gives the order of the cells that have another spelling."""
+    orders = {
+        "day-first" if match[1] == "d" else "month-first"
+        for item in formats
+        if (match := re.match(r"%([dm])[-/]%[dm]", item))
+    }
+    if orders:
+        return orders.pop() if len(orders) == 1 else None
+    return column.notation.find_date_order(column.name)
+
+
+def list_date_sentinels(
+    missing_values: tuple[str, ...], rules: DateRules, reader_version: int = DEFAULT_READER_VERSION
+) -> list[tuple[float, float]]:
+    """Return the first and last second of each of missing_values that is a date.
+
+    One without a time, like 9999-12-31, covers its whole day.
+    """
+    sentinels = []
+    for text in missing_values:
+        if not (text[:1].isdigit() or text in _INFINITIES):
+            continue
+        first = parse_date(text, rules)
+        if reader_version > 1 and math.isnan(first):  # 12/31/9999 has only one reading
+            orders = "day-first", "month-first"
+            readings = [parse_date(text, rules._replace(order=order)) for order in orders]
+            readings = list(filter(math.isfinite, readings))
+            first = readings[0] if len(readings) == 1 else math.nan
+        if not math.isnan(first):
+            is_day = reader_version > 1 and ":" not in text and first % SECONDS_PER_DAY == 0
+            sentinels.append((first, first + is_day * (SECONDS_PER_DAY - 1)))
+    return sentinels
 
 
 @functools.lru_cache(maxsize=1 << 15)  # each chunk has mostly the same dates
@@ -141,6 +218,13 @@ def parse_date(text: str, rules: DateRules) -> float:
 
 def _apply_format(text: str, date_format: str, earliest_year: int | None) -> float | None:
     """Return None if text does not have date_format, and NaN if its century is ambiguous."""
+    if "%q" in date_format:  # the quarter, which strptime lacks
+        for quarter in range(1, 5):
+            literal_format = f"{date_format.replace('%q', str(quarter))} %m"
+            seconds = _apply_format(f"{text} {3 * quarter - 2}", literal_format, earliest_year)
+            if seconds is not None:
+                return seconds
+        return None
     for spelling in (text, f"{text} 00:00:00", f"{text}T00:00:00"):  # canonical text lacks midnight
         with contextlib.suppress(ValueError, re.error):
             moment = datetime.strptime(spelling, date_format)
@@ -159,6 +243,12 @@ def _build_datetime(fields: dict[str, str | None], order: str | None) -> datetim
     day, month = fields.get("day") or "1", fields.get("month")
     if quarter := fields.get("quarter"):
         month = str(3 * int(quarter) - 2)
+    if half := fields.get("half"):
+        month = str(6 * int(half) - 5)
+    if week := fields.get("week"):
+        weekday = int(fields.get("weekday") or 1)
+        start = datetime.fromisocalendar(int(str(fields["year"])), int(week), weekday)
+        fields, month, day = fields | {"year": str(start.year)}, str(start.month), str(start.day)
     if month is None:
         first, second = str(fields["first"]), str(fields["second"])
         if order is None and int(first) != int(second):

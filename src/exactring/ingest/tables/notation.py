@@ -10,12 +10,14 @@ import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
+import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.data.manifest import ColumnKind
 from exactring.data.stored_notation import StoredNotation
-from exactring.errors import InputError
+from exactring.ingest.options import DEFAULT_READER_VERSION, Dialect, normalize_name
+from exactring.ingest.tables import number_shapes
 from exactring.ingest.tables.arrow_types import has_text_type, may_hold_text, simplify_cells
 
 # Codes are listed, because most other words beside a number make it a category, like "36 months".
@@ -25,6 +27,9 @@ CURRENCY = (
 )
 GROUP_SPACES = r" '\x{2019}\x{a0}\x{2009}\x{202f}"
 AFFIX = rf"(?:[-+\x{{2212}}()%\s\x{{a0}}\x{{202f}}]|{CURRENCY})*"
+LAKH_INTEGER = r"[1-9]\d?(?:,\d\d)+,\d{3}"  # Indian grouping, as in 12,34,567
+_DASH = r"[\s\x{a0}\x{202f}]*[-\x{2013}\x{2014}][\s\x{a0}\x{202f}]*"
+ACCOUNTING_ZERO = rf"(?:{CURRENCY}){_DASH}|{_DASH}(?:{CURRENCY})"  # $ -
 _DAY_ABOVE_12 = r"(1[3-9]|2\d|3[01])"
 _PROBE_ROW_COUNT = 16
 _HEAD_ROW_COUNT = 1024
@@ -38,6 +43,8 @@ def build_ambiguous_pattern(marks: str) -> str:
 def _build_evidence_pattern(mark: str, group_mark: str) -> str:
     """Return the pattern of the numbers that are valid only with this decimal mark."""
     grouped = rf"\d+([{group_mark}{GROUP_SPACES}]\d{{3}})+[{mark}]\d+"
+    if mark == ".":
+        grouped += rf"|{LAKH_INTEGER}(\.\d+)?"
     fraction = rf"\d*[{mark}](\d\d?|\d{{4,}}|\d*[eE][-+]?\d+)|(0\d*|\d{{4,}})?[{mark}]\d{{3}}"
     return rf"^{AFFIX}({grouped}|{fraction}|\d{{1,3}}([{group_mark}]\d{{3}}){{2,}}){AFFIX}$"
 
@@ -59,12 +66,23 @@ class NumberFormat(NamedTuple):
 class Notation:
     """The notation of canonical text, and the interface of that of a file."""
 
+    reader_version = DEFAULT_READER_VERSION
+
     def __init__(self) -> None:
         # For each column with more than plain numbers, the currencies found in it so far.
         self.currencies: dict[str, set[str]] = {}
 
     def find_number_format(self, name: str) -> NumberFormat:
         return NumberFormat()
+
+    def find_doubtful_mark(
+        self, names: Sequence[str], texts: pa.Array, sentinels: tuple[float, ...]
+    ) -> str | None:
+        """Return the decimal mark, if it more likely groups thousands in one of these columns.
+
+        texts has the next cells of the columns names, end to end.
+        """
+        return None
 
     def find_date_order(self, name: str) -> str | None:
         """Return "day-first", "month-first", or None if the order in this column is unknown."""
@@ -75,17 +93,24 @@ class NotationFinder:
     """Searches the files of one input on demand, and remembers what each shows. Thread-safe.
 
     read_columns(source_index, names) reads those of names that the file has, from its start.
-    decimal_mark is that of --decimal-mark. stored decides what no file shows.
+    dialect overrides what the files show, and stored decides what none shows.
     """
 
     def __init__(
         self,
         source_count: int,
         read_columns: Callable[[int, Sequence[str]], Iterable[pa.Table]],
-        decimal_mark: str | None,
+        dialect: Dialect,
         stored: StoredNotation,
     ) -> None:
-        self.decimal_mark, self.stored = decimal_mark, stored
+        self.dialect, self.stored = dialect, stored
+        self.column_marks: dict[str, Any] = {
+            normalize_name(name): mark for name, mark in dialect.column_decimal_marks.items()
+        }
+        self.stored_column_marks: dict[str, Any] = stored.column_decimal_marks or {}
+        self._shapes: dict[str, int] = {}
+        self._shapes_lock = threading.Lock()
+        self.has_unambiguous_mark = functools.cache(self._has_unambiguous_mark)
         self.currencies: dict[str, set[str]] = {}
         self.names: dict[str, tuple[str, ...]] = {"number": (), "date": ()}
         self._read_columns = read_columns
@@ -98,8 +123,12 @@ class NotationFinder:
     def set_kinds(self, kinds: dict[str, ColumnKind]) -> None:
         """Name the columns whose values count as evidence, and forget earlier decisions."""
         self.names = {kind: tuple(n for n in kinds if kinds[n] == kind) for kind in self.names}
-        self._marks, self._orders = set(), {}
+        self._marks, self._orders, self._shapes = set(), {}, {}
         self.currencies.clear()
+        # That also keeps such a column out of the stacks, whose columns share one decimal mark.
+        self.currencies.update(
+            {name: set() for name in self.stored_column_marks | self.column_marks}
+        )
 
     def find_evidence(
         self, source_index: int, kind: str, names: tuple[str, ...], head: pa.Table | None = None
@@ -118,6 +147,12 @@ class NotationFinder:
     def record_order(self, name: str, order: str) -> None:
         self._orders.setdefault(name, set()).add(order)
 
+    def add_shapes(self, name: str, shapes: int) -> int:
+        """Return the union of shapes and of all that were added for the column before."""
+        with self._shapes_lock:
+            self._shapes[name] = self._shapes.get(name, 0) | shapes
+            return self._shapes[name]
+
     def summarize_decisions(self) -> StoredNotation:
         """Return the decisions on which all files agree, or else the stored ones."""
         marks = self._marks or {self.stored.decimal_mark}
@@ -125,6 +160,16 @@ class NotationFinder:
         return StoredNotation(
             decimal_mark=_get_only(marks),
             date_orders={name: _get_only(item) for name, item in orders.items() if len(item) == 1},
+            column_decimal_marks=self.stored_column_marks | self.column_marks or msgspec.UNSET,
+            converts_periods=self.stored.converts_periods,
+        )
+
+    def _has_unambiguous_mark(self, name: str, sentinels: tuple[float, ...]) -> bool:
+        return any(
+            number_shapes.collect_shapes(_join_texts(table, [name]), 1, sentinels)[0]
+            & number_shapes.UNAMBIGUOUS_MARK
+            for index in range(len(self._locks))
+            for table in self._read_columns(index, [name])
         )
 
     def _collect_evidence(self, kind: str, names: tuple[str, ...]) -> set[str | None]:
@@ -149,13 +194,17 @@ class FileNotation(Notation):
         self.currencies = finder.currencies
         self._finder, self._source_index, self._head = finder, source_index, head
         self._may_group_with_points = separator not in (None, ",")
-        self._checked_names: set[tuple[str, ...]] = set()
-        self._grouping: dict[tuple[str, ...], bool] = {}
+        self.reader_version = finder.dialect.reader_version
 
     def find_number_format(self, name: str) -> NumberFormat:
         finder, names = self._finder, self._finder.names["number"]
+        if name in finder.column_marks:
+            return NumberFormat(finder.column_marks[name])
+        given_mark, stored_mark = finder.dialect.decimal_mark, finder.stored_column_marks.get(name)
+        if stored_mark and not given_mark:
+            return NumberFormat(self._find_evidence("number", (name,)) or stored_mark)
         own_mark = None if name in names else self._find_evidence("number", (name,))
-        if mark := finder.decimal_mark or own_mark or self._find_file_mark(names):
+        if mark := given_mark or own_mark or self._find_evidence("number", names):
             if name in names:
                 finder.record_mark(mark)
             return NumberFormat(mark)
@@ -163,10 +212,42 @@ class FileNotation(Notation):
         if mark := _get_only(marks):
             # Unless a file needs another separator, 1.234 usually is a fraction.
             return NumberFormat(mark, "" if mark == "." or self._may_group_with_points else ".")
-        if names not in self._grouping:
-            self._grouping[names] = self._search_for_grouping(names)
-        may_group = self._may_group_with_points or "," in marks or self._grouping[names]
-        return NumberFormat(".", ".," if may_group else ",")
+        return NumberFormat(".", ".," if self._may_group_with_points or "," in marks else ",")
+
+    def find_doubtful_mark(
+        self, names: Sequence[str], texts: pa.Array, sentinels: tuple[float, ...]
+    ) -> str | None:
+        finder = self._finder
+        is_given = names[0] in finder.column_marks or names[0] in finder.stored_column_marks
+        if is_given or finder.dialect.decimal_mark or self.reader_version == 1:
+            return None
+        marks = [
+            self._check_shapes(name, shapes, sentinels)
+            for name, shapes in zip(
+                names, number_shapes.collect_shapes(texts, len(names), sentinels), strict=True
+            )
+        ]
+        return next(filter(None, marks), None)
+
+    def _check_shapes(self, name: str, shapes: int, sentinels: tuple[float, ...]) -> str | None:
+        """A writer gives all fractions of a column equal decimals, or each its shortest digits.
+
+        So values like 1.234 are doubtful beside an integer or with a currency symbol, unless a
+        value of the same column, in any file, is unambiguous.
+        """
+        finder, ambiguous = self._finder, sum(number_shapes.AMBIGUOUS_SHAPES.values())
+        if shapes & ambiguous:  # keep only the values that this file reads as fractions
+            mark = self.find_number_format(name).decimal_mark
+            if not shapes & number_shapes.AMBIGUOUS_SHAPES[mark]:
+                shapes &= number_shapes.INTEGER | number_shapes.UNAMBIGUOUS_MARK
+        union = finder.add_shapes(name, shapes)
+        if not shapes or union & number_shapes.UNAMBIGUOUS_MARK or not union & ambiguous:
+            return None
+        mark = "." if union & number_shapes.AMBIGUOUS_POINT else ","
+        is_doubtful = union & (number_shapes.INTEGER | number_shapes.CURRENCY_SYMBOL)
+        if mark == finder.stored.decimal_mark:  # a few new rows may well be 5 and 4.125
+            is_doubtful = union & number_shapes.INTEGER and union & number_shapes.TRAILING_ZERO
+        return mark if is_doubtful and not finder.has_unambiguous_mark(name, sentinels) else None
 
     def find_date_order(self, name: str) -> str | None:
         finder, stored = self._finder, self._finder.stored.date_orders
@@ -182,42 +263,8 @@ class FileNotation(Notation):
             finder.record_order(name, order)
         return order
 
-    def _search_for_grouping(self, names: tuple[str, ...]) -> bool:
-        """Return whether a column has both 850 and 1.200: fixed decimals would give 850.000."""
-        head = self._head[:_HEAD_ROW_COUNT]
-        columns = (_join_texts(head, [name]) for name in names)
-        # Without -999 and 999, which may be sentinels.
-        patterns = r"^\D*[1-9]\d{0,2}\.\d\d0\D*$", r"^[^\d-]*[1-8]\d\d\D*$"
-        return any(all(_has_match(texts, item) for item in patterns) for texts in columns)
-
     def _find_evidence(self, kind: str, names: tuple[str, ...]) -> str | None:
         return self._finder.find_evidence(self._source_index, kind, names, self._head)
-
-    def _find_file_mark(self, names: tuple[str, ...]) -> str | None:
-        mark = self._find_evidence("number", names)
-        is_usual = mark == "." and not self._may_group_with_points
-        if mark in (None, self._finder.stored.decimal_mark) or is_usual:
-            return mark
-        assert mark is not None
-        if names not in self._checked_names:
-            for name in {*names} & {*self._head.column_names}:
-                self._check_borrowed_mark(name, mark)
-            self._checked_names.add(names)
-        return mark
-
-    def _check_borrowed_mark(self, name: str, mark: str) -> None:
-        """Refuse a column of 500 and 25.500, if only a code like 62.01 makes that a fraction."""
-        texts = _join_texts(self._head[:_HEAD_ROW_COUNT], [name])
-        if (
-            _has_match(texts, r"^\W*[1-9]\d{0,2}\W*$")
-            and _has_match(texts, rf"^\D*[1-9]\d{{0,2}}[{mark}]\d{{3}}\D*$")
-            and self._find_evidence("number", (name,)) is None
-        ):
-            raise InputError(
-                f"column {name!r} has whole numbers and values like 1{mark}234, as if {mark!r} "
-                "grouped thousands, but another column of the file has it as the decimal mark; "
-                "pass --decimal-mark '.' or ',', and --categorical COLUMN for a column of codes"
-            )
 
 
 def _get_only(choices: set[Any]) -> Any:
@@ -235,7 +282,7 @@ def _search_tables(
     return None
 
 
-def _join_texts(table: pa.Table, names: Sequence[str]) -> pa.ChunkedArray:
+def _join_texts(table: pa.Table, names: Sequence[str]) -> pa.Array:
     columns = table.select(sorted({*names} & {*table.column_names})).columns
     parts = [
         simplify_cells(p) for cells in columns if may_hold_text(cells.type) for p in cells.chunks
@@ -244,5 +291,5 @@ def _join_texts(table: pa.Table, names: Sequence[str]) -> pa.ChunkedArray:
     return pa.chunked_array(texts, pa.large_string()).combine_chunks()
 
 
-def _has_match(texts: pa.ChunkedArray, pattern: str) -> bool:
+def _has_match(texts: pa.Array, pattern: str) -> bool:
     return len(texts) > 0 and bool(pc.any(pc.match_substring_regex(texts, pattern)).as_py())

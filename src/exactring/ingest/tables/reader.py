@@ -16,6 +16,7 @@ from exactring.ingest.tables.csv_reader import split_csv_source
 from exactring.ingest.tables.notation import FileNotation, NotationFinder
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Source
+from exactring.ingest.tables.summary_rows import SummaryFinder
 
 
 class TableReader:
@@ -31,12 +32,13 @@ class TableReader:
         pool: OrderedPool,
         stored_notation: StoredNotation | None = None,
     ) -> None:
+        if stored_notation is None:
+            is_new = request.dialect.reader_version > 1
+            stored_notation = StoredNotation(converts_periods=True) if is_new else StoredNotation()
+        request = replace(request, converts_periods=bool(stored_notation.converts_periods))
         self._sources, self._request, self._pool = sources, request, pool
         self.notations = NotationFinder(
-            len(sources),
-            self._read_columns,
-            request.dialect.decimal_mark,
-            stored_notation or StoredNotation(),
+            len(sources), self._read_columns, request.dialect, stored_notation
         )
 
     def read_chunks(self) -> Iterator[Chunk]:
@@ -52,12 +54,21 @@ class TableReader:
         first_index = 0
         for source_index, items in itertools.groupby(non_empty, operator.itemgetter(0)):
             source, notation = empty_sources.pop(source_index), None
+            finder = SummaryFinder()
             for _, chunk in items:
+                rows = chunk.csv_rows
+                summaries = {} if rows is None else finder.find_summaries(chunk.table, rows)
                 table = _add_partition_columns(chunk.table, source)
                 notation = notation or FileNotation(
                     self.notations, source_index, table, chunk.separator
                 )
-                yield replace(chunk, table=table, notation=notation, first_index=first_index)
+                yield replace(
+                    chunk,
+                    table=table,
+                    notation=notation,
+                    first_index=first_index,
+                    summaries=summaries,
+                )
                 first_index += chunk.row_count
         for source in self._sources:
             source.check_version()

@@ -24,6 +24,7 @@ class ReadRequest:
     dialect: Dialect
     warn: Warn
     optional_columns: frozenset[str] = frozenset()  # normalized; read if the file has them
+    converts_periods: bool = True  # else a pandas Period is its ordinal number
 
     def select_columns(
         self, source: Source, header: Sequence[str], index_names: Sequence[str] = ()
@@ -35,11 +36,10 @@ class ReadRequest:
         required = {normalize_name(name): name for name in self.required_columns}
         spellings = {normalize_name(name): name for name in source.partition_values}
         present = spellings | {normalize_name(spelling): spelling.strip() for spelling in header}
-        for name, spelling in required.items():
-            if name not in present:
-                error = build_missing_column_error(source.name, spelling, present)
-                is_headerless = source.format == "csv" and not required.keys() & present.keys()
-                raise InputError(f"{error}{_HEADER_HINT if is_headerless else ''}")
+        if absent := [spelling for name, spelling in required.items() if name not in present]:
+            error = build_missing_column_error(source.name, absent, present)
+            is_headerless = source.format == "csv" and not required.keys() & present.keys()
+            raise InputError(f"{error}{_HEADER_HINT if is_headerless else ''}")
         positions: dict[str, int] = {}
         for position, spelling in enumerate(header):
             name = normalize_name(spelling)
@@ -78,9 +78,14 @@ def is_index_name(name: str) -> bool:
 
 
 def build_missing_column_error(
-    source_name: str, name: str, spellings: dict[str, str]
+    source_name: str, names: str | Sequence[str], spellings: dict[str, str]
 ) -> InputError:
-    similar = difflib.get_close_matches(normalize_name(name), spellings, n=1)
-    hint = f" (is it {spellings[similar[0]]!r}?)" if similar else ""
+    names = [names] if isinstance(names, str) else names
+
+    def describe_name(name: str) -> str:
+        similar = difflib.get_close_matches(normalize_name(name), spellings, n=1)
+        return f"{name!r} (is it {spellings[similar[0]]!r}?)" if similar else repr(name)
+
+    absent = ", nor ".join(map(describe_name, names[:_MAX_LISTED_COLUMNS]))
     listed = [spelling[:80] for spelling in spellings.values()][:_MAX_LISTED_COLUMNS]
-    return InputError(f"{source_name} has no column {name!r}{hint}; its columns are {listed}")
+    return InputError(f"{source_name} has no column {absent}; its columns are {listed}")

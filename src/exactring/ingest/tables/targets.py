@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from exactring.ingest.tables.chunk import Column
-from exactring.ingest.tables.numbers import parse_numbers
+from exactring.ingest.tables.numbers import FloatArray, parse_numbers
 from exactring.ingest.tables.text import encode_texts
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, UNIT_SAMPLE_WEIGHT, Bytes, Int32Array
 
@@ -36,11 +36,17 @@ def parse_labels(
 
 
 def _refuse_labels(column: Column, labels: Bytes, positive_labels: Sequence[str]) -> None:
-    column.refuse_rows(labels == _MISSING, f"but every record needs a label. {_NOT_A_RECORD}")
+    column.refuse_rows(
+        labels == _MISSING,
+        "but every record needs a label; pass --exclude-value COLUMN= to leave such rows out. "
+        f"{_NOT_A_RECORD}",
+        "label",
+    )
     column.refuse_rows(
         labels == _NOT_BINARY,
         "but the label must be binary: 0 or 1, false or true, no or yes. For other labels, "
         f"pass each positive one to `prepare` with --positive-label VALUE. {_NOT_A_RECORD}",
+        "label",
     )
     column.refuse_rows(
         labels == _DIFFERS_IN_CASE,
@@ -73,13 +79,25 @@ def _classify_label(
 
 
 def parse_weights(column: Column) -> Int32Array:
+    return round_weights(scale_weights(column))
+
+
+def scale_weights(column: Column) -> FloatArray:
+    """Return the weights in units of 1/UNIT_SAMPLE_WEIGHT, before rounding."""
     with np.errstate(over="ignore"):
-        scaled = parse_numbers(column).astype(np.float32) * UNIT_SAMPLE_WEIGHT
+        factor = np.float32(UNIT_SAMPLE_WEIGHT * (column.rules.weight_scale or 1))
+        scaled = parse_numbers(column).astype(np.float32) * factor
     is_valid = (scaled == 0) | ((scaled >= 1) & (scaled <= MAX_SAMPLE_WEIGHT))
     column.refuse_rows(
         ~is_valid,
         f"but a weight must be 0, or 1/{UNIT_SAMPLE_WEIGHT} to "
-        f"{MAX_SAMPLE_WEIGHT // UNIT_SAMPLE_WEIGHT}; scale the column to a mean near 1",
+        f"{MAX_SAMPLE_WEIGHT // UNIT_SAMPLE_WEIGHT}; pass --weight-scale FACTOR to `prepare` to "
+        "multiply all weights",
+        "weight",
     )
+    return scaled
+
+
+def round_weights(scaled: FloatArray) -> Int32Array:
     weights: Int32Array = np.rint(scaled).astype(np.int32)
     return weights

@@ -16,9 +16,8 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from exactring.data.manifest import ValueRules
-from exactring.errors import InputError
 from exactring.ingest.tables.arrow_types import TICKS_PER_SECOND, has_text_type
-from exactring.ingest.tables.chunk import Column, convert_to_mask, convert_to_numpy
+from exactring.ingest.tables.chunk import CellError, Column, convert_to_mask, convert_to_numpy
 from exactring.job.arrays import Int32Array
 
 DEFAULT_MISSING_VALUES = (
@@ -127,10 +126,12 @@ def parse_texts(column: Column) -> pa.Array:
     return texts.take(codes)
 
 
-def build_type_error(column: Column) -> InputError:
-    return InputError(
+def build_type_error(column: Column) -> CellError:
+    return CellError(
         f"{column.describe_row(0)}: column {column.spelling!r} of type {column.cells.type} cannot "
-        "be read as numbers, dates or UTF-8 text; convert it, or pass --ignore COLUMN"
+        "be read as numbers, dates or UTF-8 text; convert it, or pass --ignore COLUMN",
+        column.name,
+        cause="type",
     )
 
 
