@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from exactring.ingest.tables.chunk import CsvRows
@@ -87,7 +88,7 @@ def _match_state(value: float, unit: float, state: Float64Array) -> int:
         if count == 1:
             return _IS_COPY
     is_mean = count > 1 and abs(value * count - total) <= 0.51 * unit * count + 1e-9 * abs(total)
-    if not is_mean or abs(value) >= state[_MAXIMUM]:
+    if not is_mean or not _MIN_SUM * unit <= abs(value) < state[_MAXIMUM]:
         return _NO_MATCH
     is_precise = abs(value) > 3000 * unit and np.rint(abs(value) / unit) % 100 != 0
     return _IS_PRECISE_MEAN if is_precise else _IS_MEAN
@@ -199,7 +200,7 @@ class SummaryFinder:
             row = _find_candidate(amounts, row, stop, self._states, matches, is_searching)
             if row == row_count:
                 break
-            if reason := self._explain_row(rows, row, row_count, amounts[:, row, 0], matches):
+            if reason := self._explain_row(table, rows, row, amounts[:, row, 0], matches):
                 summaries[row], self._states[:, 0], self._miss_count = reason, 0, 0
                 stops.add(row + 1)  # an average often follows a total
             else:
@@ -218,9 +219,9 @@ class SummaryFinder:
         self._states = np.zeros((len(self._names), 2, 3))
 
     def _explain_row(
-        self, rows: CsvRows, row: int, row_count: int, values: Float64Array, matches: Int64Array
+        self, table: pa.Table, rows: CsvRows, row: int, values: Float64Array, matches: Int64Array
     ) -> str | None:
-        fields = rows.read_fields(row)
+        fields, row_count = rows.read_fields(row), table.num_rows
         if not matches.any() and not any(map(_CAPTION.fullmatch, fields)):
             return None
         indices = range(max(0, row - _NEIGHBOUR_COUNT), min(row_count, row + _NEIGHBOUR_COUNT + 1))
@@ -232,7 +233,9 @@ class SummaryFinder:
         elif text.word and any(text.word in item for item in neighbours[: row - indices.start]):
             is_summary = bool(_NEVER_A_CATEGORY.fullmatch(text.word))  # else records have that word
         elif text.is_caption:
-            is_summary = self._check_caption(text, values, matches, is_last or row == 0)
+            count = sum(pc.sum(pc.equal(cells, text.word)).as_py() or 0 for cells in table.columns)
+            is_at_end = (is_last or row == 0) and count <= 1
+            is_summary = self._check_caption(text, values, matches, is_at_end)
         else:
             is_summary = self._check_values(text, matches, is_last)
         if not is_summary:
@@ -246,7 +249,10 @@ class SummaryFinder:
     def _check_caption(
         self, text: _RowText, values: Float64Array, matches: Int64Array, is_at_end: bool
     ) -> bool:
-        """Return whether a row with a word like Total is a summary, and not of that category."""
+        """Return whether a row with a word like Total is a summary, and not of that category.
+
+        is_at_end says that it is a file's first or last row, and the only one with that word.
+        """
         if _NEVER_A_CATEGORY.fullmatch(text.word):
             return True
         is_unusual = text.is_unique or text.gap_count > 0
