@@ -96,13 +96,14 @@ class Encoder:
 
 def _build_aliases(vocabularies: Sequence[pa.Array]) -> Vocabularies | None:
     """Format 1 keeps a key's scale and time unit. With these, a new row's 2.5 finds its 2.50."""
-    aliases = [
-        _canonicalize_keys(keys)
-        if pc.match_substring_regex(keys, r"^-?\d.*[.:]").true_count
-        else keys[:0]
-        for keys in vocabularies
-    ]
+    aliases = list(map(list_aliases, vocabularies))
     return Vocabularies(aliases) if any(map(len, aliases)) else None
+
+
+def list_aliases(keys: pa.Array) -> pa.Array:
+    """Return the canonical form of each key of format 1, or no keys if none can differ."""
+    has_scale = pc.match_substring_regex(keys, r"^-?\d.*[.:]").true_count
+    return _canonicalize_keys(keys) if has_scale else keys[:0]
 
 
 def _canonicalize_keys(keys: pa.Array) -> pa.Array:

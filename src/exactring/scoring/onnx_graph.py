@@ -17,7 +17,7 @@ from exactring.numerics.model.formats import (
     LOGIT_LIMIT,
     describe_hidden_layers,
 )
-from exactring.scoring.raw_columns import RawColumns
+from exactring.scoring.raw_columns import MissingRange, RawColumns
 
 OPSET_VERSION = 17
 ML_DOMAIN, ML_OPSET_VERSION = "ai.onnx.ml", 3
@@ -114,7 +114,7 @@ def _check_file_size(layout: Layout, columns: RawColumns) -> None:
 
 def _add_encoders(builder: _GraphBuilder, columns: RawColumns) -> list[ValueInfoProto]:
     """Compute the values "levels" and "categories", and return the inputs that they need."""
-    levels = [_add_quantizer(builder, column, sentinels) for column, sentinels in columns.numeric]
+    levels = [_add_quantizer(builder, column, ranges) for column, ranges in columns.numeric]
     categories = [
         builder.add_node(
             "LabelEncoder",
@@ -139,15 +139,17 @@ def _add_encoders(builder: _GraphBuilder, columns: RawColumns) -> list[ValueInfo
 
 
 def _add_quantizer(
-    builder: _GraphBuilder, column: NumericColumn, sentinels: tuple[float, ...]
+    builder: _GraphBuilder, column: NumericColumn, missing_ranges: list[MissingRange]
 ) -> str:
     """Return the levels of one column: those of the count of edges up to its float32 values."""
     name, axes = RAW_INPUT_PREFIX + column.name, builder.add_constant([1], np.int64)
     values = builder.add_node("Cast", name, to=TensorProto.FLOAT)
     is_missing = builder.add_node("IsNaN", values)
-    for sentinel in sentinels:
-        is_sentinel = builder.add_node("Equal", name, builder.add_constant(sentinel, np.float64))
-        is_missing = builder.add_node("Or", is_missing, is_sentinel)
+    for low, high, is_float32 in missing_ranges:
+        operand, dtype = (values, np.float32) if is_float32 else (name, np.float64)
+        is_above = builder.add_node("GreaterOrEqual", operand, builder.add_constant(low, dtype))
+        is_below = builder.add_node("LessOrEqual", operand, builder.add_constant(high, dtype))
+        is_missing = builder.add_node("Or", is_missing, builder.add_node("And", is_above, is_below))
     edges = builder.add_constant([*column.edges, np.nan])  # never empty, and NaN is never reached
     is_reached = builder.add_node(
         "GreaterOrEqual", builder.add_node("Unsqueeze", values, axes), edges
