@@ -47,3 +47,5 @@ followed by a listing of one key. Such a policy also hides a table's metadata. R
 
 An interrupted bundle is recognized by `bundle.json`, which goes first, without `SHA256SUMS`. A marker object would have needed
 `s3:DeleteObject` for every export, and names alone would have overwritten a user's own `model.safetensors`.
+
+Uploading 1 GiB to SeaweedFS on a busy host took 2.3 and 2.7 s with a peak of 111 MB, also for 3 GiB. PyArrow took 1.8 s, and peaked at 480 to 1,250 MB.

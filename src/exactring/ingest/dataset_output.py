@@ -12,7 +12,7 @@ from exactring.files import stage_directory, sync_directory
 from exactring.object_store import S3Path
 
 _DATASET_FILE_NAME = re.compile(
-    r"(records|index)\.bin|(vocabulary|keys)-\d+\.txt|(notation|lineage)\.json"
+    r"(records|index)\.bin|(vocabulary|keys)-\d+\.txt|(notation|lineage|distributions)\.json"
 )
 
 
