@@ -1,6 +1,7 @@
 """From a JOB or BUNDLE argument to the settings of a run: training, resumption or replay."""
 
 import dataclasses
+import logging
 from pathlib import Path
 
 import msgspec
@@ -8,16 +9,19 @@ import msgspec
 from exactring.audit.lineage import collect_lineage
 from exactring.audit.verify import verify_bundle
 from exactring.audit.warm_start import check_warm_start, read_warm_start
+from exactring.cluster.backup.shards import is_backup
+from exactring.cluster.run_reader import BackupReader
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
-from exactring.data.manifest import hash_manifest, read_manifest
+from exactring.data.manifest import Manifest, hash_manifest, read_manifest
 from exactring.errors import InputError, MismatchError
 from exactring.files import create_directory, write_durably
 from exactring.ingest.job_loading import load_job
-from exactring.job.spec import Job, JobPaths
+from exactring.job.spec import Job, JobPaths, hash_job_settings
 from exactring.object_store import parse_path
 from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
 
 REPLAY_MARKER_NAME = "replay.json"
+_logger = logging.getLogger(__name__)
 
 
 def load_job_or_bundle(path: Path, dataset: Path | None = None) -> tuple[Job, JobPaths]:
@@ -41,12 +45,14 @@ def load_run_settings(
     dataset: Path | None = None,
     replay_from_step: int | None = None,
 ) -> RunSettings:
-    """Return the settings for a job file or a bundle, which is verified first.
+    """Return the settings for a job file, a backup, or a bundle, which is verified first.
 
     A bundle is replayed from replay_from_step; if that is None, training resumes at its end.
     """
     if replay_from_step is None and (run_directory / REPLAY_MARKER_NAME).exists():
         raise InputError(f"{run_directory} holds a replay; train in another --run-dir")
+    if replay_from_step is None and is_backup(path):
+        return _load_backup_settings(path.resolve(), options, dataset)
     if replay_from_step is None and not is_bundle(path):
         job, paths = load_job_or_bundle(path, dataset)
         if paths.warm_start is not None:
@@ -62,7 +68,9 @@ def load_run_settings(
     if replay_from_step is not None:
         from_step = replay_from_step
         options = _limit_to_ledger(options, bundle, from_step)
-    _check_dataset(bundle, paths.dataset, from_step)
+    if bundle.job.data.dataset_hash is not None:
+        manifest = read_manifest(bundle.directory / PREPROCESSING_NAME)
+        _check_dataset(manifest, paths.dataset, from_step)
     settings = RunSettings(
         job=job,
         paths=paths,
@@ -77,6 +85,32 @@ def load_run_settings(
     if replay_from_step is not None:
         _mark_replay_directory(run_directory, bundle, from_step)
     return settings
+
+
+def _load_backup_settings(path: Path, options: RunOptions, dataset: Path | None) -> RunSettings:
+    reader = BackupReader(path)
+    history = reader.read_history()
+    job, head = history.job, history.record.checkpoints[-1]
+    dataset = dataset and dataset.resolve()
+    if (dataset_hash := job.data.dataset_hash) is not None:
+        recorded_path = reader.read_dataset_path(dataset_hash)
+        dataset = dataset or (parse_path(recorded_path) if recorded_path else None)
+        manifest = msgspec.json.decode(reader.read_preprocessing_file(dataset_hash), type=Manifest)
+        _check_dataset(manifest, dataset, head.step)
+    if options.backup_path is None:
+        _logger.warning("the resumed run has no backups; pass --backup %s to continue them", path)
+    return RunSettings(
+        job=job,
+        paths=JobPaths(dataset),
+        options=options,
+        expected_ledger=tuple(history.entries),
+        lineage=reader.read_lineage(hash_job_settings(job)),
+        origin=Origin(
+            head.step, history.manifests[head.manifest_hash], reader.store.checkpoints.directory
+        )
+        if head.step or job.model.warm_start_hash
+        else None,
+    )
 
 
 def format_replay_id(chain_hash: str, from_step: int) -> str:
@@ -100,12 +134,9 @@ def _find_origin(bundle: Bundle, step: int) -> Origin | None:
     return Origin(step, bundle.read_manifest(step), bundle.directory / CHECKPOINTS_NAME)
 
 
-def _check_dataset(bundle: Bundle, dataset: Path | None, from_step: int) -> None:
-    expected_hash = bundle.job.data.dataset_hash
-    if expected_hash is None:
-        return
-    format_version = read_manifest(bundle.directory / PREPROCESSING_NAME).format_version
-    command = f"`prepare --format-version {format_version}`"
+def _check_dataset(expected: Manifest, dataset: Path | None, from_step: int) -> None:
+    expected_hash = hash_manifest(expected)
+    command = f"`prepare --format-version {expected.format_version}`"
     if dataset is None or not dataset.is_dir():
         raise InputError(
             f"the job needs dataset {expected_hash}, which is not at {dataset}: "

@@ -37,13 +37,13 @@ class CheckpointStore:
         self, step: int, expected: Iterable[tuple[int, bytes]]
     ) -> Iterator[bytes | None]:
         """Yield the verified state for each expected (chunk index, state hash), or None."""
-        locations = self._locate_chunks(step)
+        locations = self.locate_chunks(step)
         for key in expected:
             yield next(filter(None, map(self._read_copy, locations.get(key, ()))), None)
 
     def list_chunks(self, step: int, manifest: bytes) -> list[int]:
         """Return the indices of the manifest's chunks that are here and not known as damaged."""
-        locations = self._locate_chunks(step)
+        locations = self.locate_chunks(step)
         return [key[0] for key in enumerate(split_hashes(manifest)) if key in locations]
 
     def write_manifest(self, step: int, manifest: bytes) -> None:
@@ -60,7 +60,7 @@ class CheckpointStore:
 
     def list_states(self) -> dict[int, list[tuple[int, bytes]]]:
         """Return, by step, the (chunk index, state hash) of each copy not known as damaged."""
-        return {step: list(self._locate_chunks(step)) for step in self._list_steps()}
+        return {step: list(self.locate_chunks(step)) for step in self._list_steps()}
 
     def find_latest_writes(self, last_step: int) -> list[int]:
         """Return the newest step up to last_step with a chunk file, after any unfinished one."""
@@ -93,7 +93,7 @@ class CheckpointStore:
     def _get_step_directory(self, step: int) -> Path:
         return self.directory / f"step-{step:09d}"
 
-    def _locate_chunks(self, step: int) -> dict[tuple[int, bytes], list[ChunkLocation]]:
+    def locate_chunks(self, step: int) -> dict[tuple[int, bytes], list[ChunkLocation]]:
         directory = self._get_step_directory(step)
         markers = {path.name for path in directory.glob("*.damaged")}
         locations: dict[tuple[int, bytes], list[ChunkLocation]] = {}

@@ -17,6 +17,7 @@ from exactring.cluster.network.addresses import (
     parse_listen_address,
 )
 from exactring.cluster.settings import (
+    DEFAULT_BACKUP_INTERVAL_S,
     DEFAULT_RECOMPUTE_FRACTION,
     CoordinatorSettings,
     RunOptions,
@@ -24,7 +25,9 @@ from exactring.cluster.settings import (
 )
 from exactring.errors import InputError
 
-JobOrBundleArgument = Annotated[Path, Argument(metavar="JOB", help="A job file, or a bundle.")]
+JobOrBundleArgument = Annotated[
+    Path, Argument(metavar="JOB", help="A job file, a bundle or a backup.")
+]
 
 
 def run_train(
@@ -40,6 +43,8 @@ def run_train(
     failure_timeout_s: run_options.FailureTimeoutOption = None,
     save_interval_s: run_options.SaveIntervalOption = None,
     archive_interval: run_options.ArchiveIntervalOption = None,
+    backup_path: run_options.BackupOption = None,
+    backup_interval_s: run_options.BackupIntervalOption = DEFAULT_BACKUP_INTERVAL_S,
     collective: run_options.CollectiveOption = None,
     is_flat_ring: run_options.FlatRingOption = False,
     recompute_fraction: run_options.RecomputeFractionOption = DEFAULT_RECOMPUTE_FRACTION,
@@ -63,6 +68,8 @@ def run_train(
         failure_timeout_s=run_options.parse_failure_timeout(failure_timeout_s),
         save_interval_s=save_interval_s,
         archive_interval=archive_interval,
+        backup_path=backup_path,
+        backup_interval_s=backup_interval_s,
         collective=run_options.choose_collective(collective, is_flat_ring),
         recompute_fraction=recompute_fraction,
     )
@@ -108,6 +115,8 @@ def run_coordinator(
     failure_timeout_s: run_options.FailureTimeoutOption = None,
     save_interval_s: run_options.SaveIntervalOption = None,
     archive_interval: run_options.ArchiveIntervalOption = None,
+    backup_path: run_options.BackupOption = None,
+    backup_interval_s: run_options.BackupIntervalOption = DEFAULT_BACKUP_INTERVAL_S,
     collective: run_options.CollectiveOption = None,
     is_flat_ring: run_options.FlatRingOption = False,
     recompute_fraction: run_options.RecomputeFractionOption = DEFAULT_RECOMPUTE_FRACTION,
@@ -115,7 +124,10 @@ def run_coordinator(
         int | None, Option("--from-step", min=0, help="Replay a bundle from this archive step.")
     ] = None,
     resumes_bundle: Annotated[
-        bool, Option("--resume", help="Continue a bundle's job instead of replaying it.")
+        bool,
+        Option(
+            "--resume", help="Continue from a backup, or from a bundle instead of replaying it."
+        ),
     ] = False,
     signing_key_path: options.SigningKeyOption = None,
     dataset: options.DatasetOption = None,
@@ -127,16 +139,21 @@ def run_coordinator(
     from exactring.audit.replay import conclude_replay
     from exactring.audit.run_settings import load_run_settings
     from exactring.audit.signatures import load_signing_key
+    from exactring.cluster.backup.shards import is_backup
     from exactring.cluster.coordinator import server
     from exactring.cluster.launch.logs import configure_logging
     from exactring.saved_state.bundle import is_bundle
 
     configure_logging("coordinator")
     host, port = parse_listen_address(listen)
+    if not resumes_bundle and is_backup(job):
+        raise InputError(f"{job} is a backup; pass --resume to continue from it")
     is_replay = is_bundle(job) and not resumes_bundle
     for name, value in (("--from-step", from_step), ("--signing-key", signing_key_path)):
         if value is not None and not is_replay:
             raise InputError(f"{name} applies only to the replay of a bundle")
+    if is_replay and backup_path is not None:
+        raise InputError("--backup does not apply to a replay; pass --resume to train")
     signing_key = load_signing_key(signing_key_path)
     execution = RunOptions(
         min_workers=min_workers,
@@ -146,6 +163,8 @@ def run_coordinator(
         failure_timeout_s=run_options.parse_failure_timeout(failure_timeout_s),
         save_interval_s=save_interval_s,
         archive_interval=archive_interval,
+        backup_path=backup_path,
+        backup_interval_s=backup_interval_s,
         collective=run_options.choose_collective(collective, is_flat_ring),
         recompute_fraction=recompute_fraction,
     )

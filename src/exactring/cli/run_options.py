@@ -2,6 +2,7 @@
 
 import re
 from decimal import Decimal
+from pathlib import Path
 from typing import Annotated, Literal
 
 from typer import Option
@@ -49,6 +50,17 @@ SaveIntervalOption = Annotated[
 ArchiveIntervalOption = Annotated[
     int | None,
     Option("--archive-interval", help="Steps between checkpoints that are never deleted."),
+]
+BackupOption = Annotated[
+    Path | None,
+    Option(
+        "--backup",
+        metavar="PATH",
+        help="Keep a recent saved step in this directory or at s3://, which all machines reach.",
+    ),
+]
+BackupIntervalOption = Annotated[
+    float, Option("--backup-interval", metavar="SECONDS", help="Seconds between backups.")
 ]
 RecomputeFractionOption = Annotated[
     float,

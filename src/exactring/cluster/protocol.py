@@ -6,7 +6,15 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from exactring.cluster.record import CommitRecord, Failure, Hash, MachineId, Natural, Retention
+from exactring.cluster.record import (
+    CommitRecord,
+    Failure,
+    Hash,
+    MachineId,
+    Natural,
+    Retention,
+    Shard,
+)
 from exactring.cluster.settings import ArchiveSchedule
 from exactring.collective.plan import Collective
 from exactring.job.spec import Job
@@ -260,6 +268,22 @@ class CopyChunks(Message, frozen=True):
     fetches: list[tuple[int, Fetch]]  # by step
 
 
+class UploadChunks(Message, frozen=True):
+    """Write chunks from this machine's disk to a backup. Answered by ChunksUploaded.
+
+    The first request of an upload_id, also without chunks, keeps step readable until EndUpload.
+    """
+
+    upload_id: Annotated[str, Meta(pattern=r"\A[0-9a-f]+\Z")]
+    backup_path: str
+    step: Natural
+    chunks: list[tuple[Natural, bytes]]  # chunk index, state hash
+
+
+class EndUpload(Message, frozen=True):
+    """Abandon what is left of the last UploadChunks."""
+
+
 class Done(Message, frozen=True):
     """The job has reached a final state."""
 
@@ -417,6 +441,14 @@ class ChunksCopied(Message, frozen=True):
     pass
 
 
+class ChunksUploaded(Message, frozen=True):
+    """Sent for each shard, and without one if the other chunks of a request cannot be uploaded."""
+
+    upload_id: str
+    shard: Shard | None
+    problem: str = ""
+
+
 class HistoryCopied(Message, frozen=True):
     order: tuple[int, int]  # of the machine's published record; (0, 0) if the copy failed
 
@@ -448,6 +480,8 @@ CoordinatorMessage = (
     | Halt
     | Published
     | CopyChunks
+    | UploadChunks
+    | EndUpload
     | Done
 )
 WorkerMessage = (
@@ -460,6 +494,7 @@ WorkerMessage = (
     | GenerationMessage
     | DiskFailed
     | ChunksCopied
+    | ChunksUploaded
     | HistoryCopied
     | RequestPlan
 )

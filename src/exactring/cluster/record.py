@@ -25,6 +25,17 @@ class CheckpointId(Struct, frozen=True):
     manifest_hash: Hash
 
 
+class Shard(Struct, frozen=True):
+    """A file of a backup, with the states of some chunks of one step."""
+
+    name: Annotated[str, Meta(pattern=r"\A[0-9a-f-]+\.shard\Z")]
+    chunks: list[tuple[Natural, Natural]]  # chunk index and byte count, in the file's order
+
+    @property
+    def byte_count(self) -> int:
+        return sum(byte_count for _, byte_count in self.chunks)
+
+
 class LostHead(Struct, frozen=True):
     """A published step whose ledger entries were lost with all voters, and are being recomputed."""
 

@@ -47,6 +47,7 @@ def check_run_settings(run: RunSettings) -> None:
         ("replicas", None if options.replicas == "all" else options.replicas, 2, MAX_COUNT),
         ("spare_copies", options.spare_copies, 0, MAX_COUNT),
         ("save_interval", options.save_interval_s, 0.0, MAX_DURATION_S),
+        ("backup_interval", options.backup_interval_s, 0.0, MAX_DURATION_S),
         ("archive_interval", options.archive_interval, 1, MAX_COUNT),
     ):
         if value is not None:

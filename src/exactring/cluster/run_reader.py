@@ -6,6 +6,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from exactring.cluster.backup.shards import is_backup
+from exactring.cluster.backup.store import BackupStore
 from exactring.cluster.client import (
     RETRY_INTERVAL_S,
     CoordinatorClient,
@@ -207,6 +211,31 @@ class DirectoryReader:
         return _StoredHistory(published, (is_mirrored or is_newest) and record.lost_head is None)
 
 
+class BackupReader(DirectoryReader):
+    """Reads a backup as a stopped run, whose head is the newest complete step."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = self._coordinator_directory = directory
+        self.store = BackupStore(directory)
+
+    def find_client(self) -> None:
+        return None
+
+    def read_status(self) -> Status:
+        status = self.read_stored_status()
+        reason = "this is a backup" if status.state == "stopped" else status.reason
+        return replace(status, reason=reason, backup_step=status.saved_step)
+
+    def read_events(self) -> bytes:
+        return self.store.read_events()
+
+    def stop_job(self, timeout_s: float) -> Status:
+        raise InputError(f"{self.directory} is a backup, not a run directory")
+
+    def _read_stored_history(self, is_head_only: bool = False) -> _StoredHistory:
+        return _StoredHistory(self.store.read_history(), is_head=True)
+
+
 def _is_final(history: History) -> bool:
     return history.record.failure is not None or history.record.step == history.job.steps
 
@@ -225,10 +254,11 @@ def is_url(run: str | Path) -> bool:
 
 
 def open_run(run: str | Path, credentials: Path | None = None) -> RunReader:
-    """Open a run directory or comma-separated coordinator URLs."""
+    """Open a run directory, a backup or comma-separated coordinator URLs."""
     if is_url(run):
         return CoordinatorClient(str(run), credentials)
-    return DirectoryReader(parse_path(run), credentials)
+    path = parse_path(run)
+    return BackupReader(path) if is_backup(path) else DirectoryReader(path, credentials)
 
 
 def find_client(reader: RunReader) -> CoordinatorClient | None:

@@ -9,6 +9,7 @@ from exactring.job.spec import Job, JobPaths, hash_job_settings, hash_json
 from exactring.ledger.entry import LedgerEntry
 
 DEFAULT_FAILURE_TIMEOUT_S = 5.0
+DEFAULT_BACKUP_INTERVAL_S = 300.0
 DEFAULT_RECOMPUTE_FRACTION = 0.01
 MIN_DEFAULT_ARCHIVE_INTERVAL = 1000
 
@@ -27,6 +28,10 @@ class RunOptions:
     failure_timeout_s: float = DEFAULT_FAILURE_TIMEOUT_S  # every other timeout derives from it
     save_interval_s: float | None = None  # None: as often as is cheap, and at least every 30 s
     archive_interval: int | None = None  # None: a tenth of the job, and at least 1,000 steps
+    # Bounds what the loss of every machine costs. It is off because only the user knows a
+    # directory or object store that outlives the cluster (journal/backups.md).
+    backup_path: Path | None = None
+    backup_interval_s: float = DEFAULT_BACKUP_INTERVAL_S
     # "direct" has fewer hops and more links than the rings, and is about as fast; try it where
     # latency is high (journal/striped-rings.md). "flat-ring" is one ring over all workers. It is
     # off because it pays 2(N-1) hop latencies; use it as a baseline (journal/ring-shape.md).
@@ -42,11 +47,11 @@ class RunOptions:
 
 @dataclass(frozen=True)
 class Origin:
-    """A bundle's checkpoint from which a new run starts instead of step 0."""
+    """A bundle's or backup's checkpoint from which a new run starts instead of step 0."""
 
     step: int
     manifest: bytes
-    checkpoint_directory: Path  # a CheckpointStore that every worker can read
+    checkpoint_directory: Path  # every worker can read it, with open_checkpoints
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -23,6 +23,8 @@ class Status(Struct, frozen=True, kw_only=True):
     worker_count: int = 0  # computing workers; holder-only workers are not counted
     machine_count: int = 0
     samples_per_second: float = 0.0
+    backup_step: int | None = None  # of the newest complete backup
+    backup_error: str | None = None  # why the last backup failed
     missing_machines: tuple[str, ...] = ()
     slow_machines: tuple[str, ...] = ()
     quarantined_machines: tuple[str, ...] = ()

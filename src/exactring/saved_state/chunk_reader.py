@@ -6,11 +6,12 @@ from contextlib import suppress
 
 from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.backup.shards import ShardStore
 from exactring.cluster.client import CoordinatorClient
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.network.chunk_transfer import fetch_disk_chunks
 from exactring.cluster.network.credentials import load_tls_contexts
-from exactring.cluster.run_reader import DirectoryReader, RunReader, find_client
+from exactring.cluster.run_reader import BackupReader, DirectoryReader, RunReader, find_client
 from exactring.cluster.status import ChunkHolder
 from exactring.errors import ExactringError, InputError
 from exactring.saved_state.best_checkpoint import BEST_DIRECTORY
@@ -32,11 +33,13 @@ class ChunkReader:
     def __init__(self, reader: RunReader, step: int, manifest: bytes) -> None:
         self._reader, self._step = reader, step
         self._keys = list(enumerate(split_hashes(manifest)))
-        self._store_directories = []
-        if isinstance(reader, DirectoryReader):
+        self._stores: list[CheckpointStore | ShardStore] = []
+        if isinstance(reader, BackupReader):
+            self._stores = [reader.store.checkpoints]
+        elif isinstance(reader, DirectoryReader):
             stores = map(HistoryStore, reader.list_store_directories())
-            self._store_directories = [store.checkpoints.directory for store in stores]
-            self._store_directories.append(reader.directory / BEST_DIRECTORY)
+            paths = *(s.checkpoints.directory for s in stores), reader.directory / BEST_DIRECTORY
+            self._stores = [CheckpointStore(path, is_read_only=True) for path in paths]
         self._remote: _RemoteHolders | None = None
 
     def read_states(self) -> Iterator[bytes]:
@@ -56,11 +59,9 @@ class ChunkReader:
 
     def _read_local(self, keys: list[ChunkKey]) -> dict[ChunkKey, bytes]:
         states: dict[ChunkKey, bytes] = {}
-        for directory in self._store_directories:
+        for store in self._stores:
             if missing := [key for key in keys if key not in states]:
-                copies = CheckpointStore(directory, is_read_only=True).read_chunks(
-                    self._step, missing
-                )
+                copies = store.read_chunks(self._step, missing)
                 states |= {key: state for key, state in zip(missing, copies, strict=True) if state}
         return states
 

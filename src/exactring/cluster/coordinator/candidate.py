@@ -94,7 +94,7 @@ class Candidate:
         )
         self._event_log.append("term_started", {"url": self._storage.store.leader_url})
         leader = Leader(self._settings.run, term, time.monotonic())
-        return LeaderDriver(leader, term_id, self._storage, self._event_log, failure_timeout_s)
+        return LeaderDriver(leader, term_id, self._storage, self._event_log, self._settings)
 
     async def _resign(self) -> None:
         self._driver = None

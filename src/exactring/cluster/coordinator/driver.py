@@ -12,10 +12,13 @@ from aiohttp import web
 
 from exactring.cluster.control import events
 from exactring.cluster.control.leader import Leader
+from exactring.cluster.coordinator.backups import BackupScheduler
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.worker_connection import WorkerConnection
-from exactring.cluster.protocol import WorkerMessage, encode_message
+from exactring.cluster.protocol import CoordinatorMessage, Done, WorkerMessage, encode_message
 from exactring.cluster.record import History
+from exactring.cluster.settings import CoordinatorSettings
+from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
 
 # In failure timeouts. A coordinator with a stuck disk gives way to another one.
@@ -37,7 +40,7 @@ class LeaderDriver:
         term_id: str,
         storage: CoordinatorStorage,
         event_log: EventLog,
-        failure_timeout_s: float,
+        settings: CoordinatorSettings,
     ) -> None:
         self.leader = leader
         self.term_id = term_id
@@ -46,12 +49,22 @@ class LeaderDriver:
         self.record_count = 0
         self._storage = storage
         self._event_log = event_log
-        self._failure_timeout_s = failure_timeout_s
+        self._failure_timeout_s = settings.run.options.failure_timeout_s
         self._ids = itertools.count(1)
         self._connections: dict[int, WorkerConnection] = {}
         self._reads: dict[int, Callable[[bool | None], None]] = {}
         self._ticker = asyncio.create_task(self._send_ticks())
         self._recorder: asyncio.Task[None] | None = None
+        self._backups = BackupScheduler(settings, leader, event_log, self._send_message)
+        self._backup_task = asyncio.create_task(self._backups.run_backups())
+
+    @property
+    def is_done(self) -> bool:
+        """The job has ended, and so has its last backup."""
+        return self.leader.is_done and self._backups.has_final_backup_ended
+
+    def get_status(self, is_confirmed: bool) -> Status:
+        return self._backups.extend_status(self.leader.get_status(is_confirmed))
 
     def dispatch(self, event: events.Event) -> None:
         if self.has_ended:
@@ -100,7 +113,7 @@ class LeaderDriver:
             return
         self.has_ended = True
         self._event_log.append("term_ended", {"reason": reason})
-        for task in filter(None, (self._ticker, self._recorder)):
+        for task in filter(None, (self._ticker, self._recorder, self._backup_task)):
             task.cancel()
         for connection in self._connections.values():
             connection.close()
@@ -108,14 +121,21 @@ class LeaderDriver:
             self._reads.popitem()[1](None)
 
     def _deliver(self, connection_id: int, message: WorkerMessage | None) -> None:
+        self._backups.observe_message(connection_id, message)
         if message is None:
             self.dispatch(events.Disconnected(connection_id))
         else:
             self.dispatch(events.Received(connection_id, message))
 
+    def _send_message(self, connection_id: int, message: CoordinatorMessage) -> None:
+        if connection := self._connections.get(connection_id):
+            connection.send(encode_message(message))
+
     def _perform_action(self, action: events.Action, frames: dict[int, bytes]) -> None:
         """frames holds the encoded messages by identity, so that a broadcast is encoded once."""
         match action:
+            case events.Send(connection_id, Done() as done):
+                self._backups.send_after_final_backup(connection_id, done)
             case events.Send(connection_id, message):
                 if connection := self._connections.get(connection_id):
                     if id(message) not in frames:

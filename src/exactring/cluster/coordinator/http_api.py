@@ -147,11 +147,11 @@ class HttpApi:
         record_count = driver.record_count
         driver.dispatch(StopRequested(time.time()))
         deadline_s = time.monotonic() + STOP_WAIT_S
-        while not (driver.leader.is_done or driver.has_ended) and time.monotonic() < deadline_s:
+        while not (driver.is_done or driver.has_ended) and time.monotonic() < deadline_s:
             await asyncio.sleep(TICK_INTERVAL_S)
         # The workers and this process may be exiting, so a read could no longer be confirmed.
         if driver.leader.is_done and driver.record_count > record_count:
-            return _respond_with_json(driver.leader.get_status(True))
+            return _respond_with_json(driver.get_status(True))
         return _respond_with_json(await _read_status(driver))
 
 
@@ -213,7 +213,7 @@ async def _post_retire(request: web.Request, driver: LeaderDriver) -> web.Respon
 
 
 async def _read_status(driver: LeaderDriver) -> Status:
-    return await driver.read(lambda leader, is_confirmed: leader.get_status(is_confirmed))
+    return await driver.read(lambda _, is_confirmed: driver.get_status(is_confirmed))
 
 
 async def _read_history(driver: LeaderDriver) -> History:

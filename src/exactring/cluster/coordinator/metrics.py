@@ -17,6 +17,7 @@ from exactring.cluster.status import State, Status
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 _GAUGES = {
     "saved_step": "The newest published step; absent while it is unknown.",
+    "backup_step": "The step of the newest complete backup.",
     "total_steps": "The last step of the job.",
     "loss": "The mean loss of the saved step.",
     "worker_count": "Computing workers.",

@@ -10,6 +10,7 @@ from contextlib import AsyncExitStack, ExitStack, closing
 from aiohttp import web
 
 from exactring.cluster.control.events import TICK_INTERVAL_S, StopRequested
+from exactring.cluster.coordinator.backups import check_backup_path
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.http_api import HttpApi
@@ -61,6 +62,7 @@ def run_coordinator(
         listener = stack.enter_context(listener or open_listener(settings.host, settings.port))
         lock = stack.enter_context(closing(DirectoryLock(directory)))
         copy_preprocessing_files(settings.run, directory)
+        check_backup_path(settings.run)
         host = advertised_host or choose_advertised_host(settings.host)
         url = format_url(host, listener.getsockname()[1], credentials is not None)
         process = ProcessInfo("coordinator", os.getpid(), None, str(directory))
@@ -131,9 +133,9 @@ async def _wait_for_end(
         await asyncio.sleep(TICK_INTERVAL_S)
         driver = candidate.driver
         # After SIGTERM the leader is done too, but the job goes on under another coordinator.
-        if driver is None or stop_signals or not driver.leader.is_done:
+        if driver is None or stop_signals or not driver.is_done:
             continue
-        status = driver.leader.get_status(True)
+        status = driver.get_status(True)
         if status.exit_code == InputError.exit_code:  # this process's own job file or data
             return status
         if settings.store_url is not None and reported_term_id != driver.term_id:
@@ -151,6 +153,6 @@ async def _wait_for_stop(candidate: Candidate, stop_signals: list[int]) -> Statu
         driver.dispatch(StopRequested(None))
         while not driver.has_ended and signal.SIGINT not in stop_signals[1:]:
             if driver.leader.is_done:
-                return driver.leader.get_status(True)
+                return driver.get_status(True)
             await asyncio.sleep(TICK_INTERVAL_S)
     return Status(state="stopped", reason="the coordinator exited without a final save")

@@ -133,7 +133,7 @@ def plan_machines(settings: LocalClusterSettings, url: str) -> list[WorkerSettin
 
 def encode_settings(settings: LocalClusterSettings) -> bytes:
     """Encode settings for the launcher process, with every path made absolute."""
-    return msgspec.msgpack.encode(settings, enc_hook=lambda path: str(path.absolute()))
+    return msgspec.msgpack.encode(settings, enc_hook=lambda path: str(parse_path(path).absolute()))
 
 
 def decode_settings(content: bytes) -> LocalClusterSettings:

@@ -11,6 +11,7 @@ from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.model_file import ModelFile, group_by_band
 from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.backup.shards import ShardStore, open_checkpoints
 from exactring.cluster.network.chunk_transfer import (
     DiskRequest,
     MemoryRequest,
@@ -110,10 +111,10 @@ class ChunkLoader:
         resources, plan = self._resources, self._plan
         if fetch.address is not None:
             return self._request_states(fetch, fetch.address)
-        store = resources.history.checkpoints
+        store: CheckpointStore | ShardStore = resources.history.checkpoints
         if fetch.source == "origin":
             assert plan.origin_path is not None
-            store = CheckpointStore(parse_path(plan.origin_path), is_read_only=True)
+            store = open_checkpoints(parse_path(plan.origin_path))
         return resources.watchdog.watch_items(store.read_chunks(plan.step, _pair_hashes(fetch)))
 
     def _request_states(self, fetch: Fetch, address: tuple[str, int]) -> Iterator[bytes | None]:

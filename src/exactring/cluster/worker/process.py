@@ -16,6 +16,7 @@ from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.allocator import configure_allocator
+from exactring.cluster.worker.backup_upload import BackupUploader
 from exactring.cluster.worker.connection import Receive, maintain_connection
 from exactring.cluster.worker.health import HealthMeter
 from exactring.cluster.worker.history_copy import copy_history
@@ -56,6 +57,7 @@ class _WorkerProcess:
         self._promise_thread = SerialThread("promise")  # reads while the other waits for an fsync
         self._repair_thread = SerialThread("repair")
         self._copy_thread = SerialThread("history-copy")
+        self._uploader = BackupUploader(history.checkpoints)
         self._send: Send = lambda _: None
         self._exit_requested = asyncio.Event()
         self._heartbeat_due = asyncio.Event()
@@ -144,6 +146,7 @@ class _WorkerProcess:
         plan_relay = self._training.plan_relay
         plan_relay.observe_message(None)
         self._training.cancel_preparation()
+        self._uploader.end_upload()
 
         def receive(message: protocol.CoordinatorMessage) -> None:
             nonlocal entries
@@ -198,6 +201,10 @@ class _WorkerProcess:
             case protocol.CopyChunks():
                 self._repair_thread.submit(lambda: copy_chunks(resources, message))
                 self._repair_thread.submit(lambda: send(protocol.ChunksCopied()))
+            case protocol.UploadChunks():
+                self._uploader.upload_chunks(message, send)
+            case protocol.EndUpload():
+                self._uploader.end_upload()
             case protocol.Refusal(refusal):
                 self._refusal = refusal
                 self._exit_requested.set()
