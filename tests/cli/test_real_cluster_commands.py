@@ -67,6 +67,7 @@ def test_http_api_from_before_the_first_machine_to_after_the_last_step(tmp_path,
     coordinator, url = start_coordinator(stack, job, run)
     client = stack.enter_context(httpx.Client(base_url=url, trust_env=False, timeout=60))
     assert client.get("/v1/status").json()["saved_step"] is None
+    assert client.get("/healthz").status_code == 200
     assert [client.get(f"/v1/{name}").status_code for name in ("ledger", "checkpoint")] == [503] * 2
     assert client.post("/v1/stop", headers={"Origin": "null"}).status_code == 403
     assert client.get("/v1/worker", headers={"Origin": "null"}).status_code == 403

@@ -17,6 +17,8 @@ class HealthMonitor:
         self._stragglers: tuple[Generation, StragglerDetector] | None = None
         self._due_at_s = context.now_s
         self.wait_reason: str | None = None  # why no step is made, although no machine is to blame
+        self.saving_since_s: float | None = None  # of the oldest save since the last publication
+        self._save_counter: tuple[int, int] | None = None  # generation number and save count
         self.idle_s = 0.0  # for which no worker has progressed or computed
 
     def list_slow_machines(self) -> set[str]:
@@ -34,6 +36,8 @@ class HealthMonitor:
             return False
         self._due_at_s = context.now_s + roster.heartbeats.interval_s
         self._report_findings(self._stalls.find_hung_machines() + find_suspended_evictees(roster))
+        if generation:
+            self._time_save(generation)
         workers = generation.workers if generation else list(roster.workers.values())
         self.idle_s = self._stalls.measure_idle_s(workers)
         self.wait_reason = self._stalls.describe_wait(workers) if generation else None
@@ -46,6 +50,13 @@ class HealthMonitor:
         is_deadlocked = self._stalls.is_deadlocked(generation)
         self._report_findings(find_late_senders(workers) if is_deadlocked else [])
         return is_deadlocked
+
+    def _time_save(self, generation: Generation) -> None:
+        counter = generation.number, generation.save_count
+        if generation.save_count and counter != self._save_counter:
+            self._save_counter, self.saving_since_s = counter, None
+        if generation.saves.is_saving and self.saving_since_s is None:
+            self.saving_since_s = self._context.now_s
 
     def _report_findings(self, findings: list[Finding]) -> None:
         spare = self._roster.count_spare_capacity() if findings else None

@@ -5,8 +5,9 @@ from itertools import pairwise
 
 from exactring.cluster.control.discovery import describe_missing_quorum
 from exactring.cluster.control.roster import Roster
+from exactring.cluster.control.status_warnings import add_warnings
 from exactring.cluster.control.term_state import TermState
-from exactring.cluster.status import CheckpointHolders, ChunkHolder, State, Status
+from exactring.cluster.status import FINAL_STATES, CheckpointHolders, ChunkHolder, State, Status
 
 RATE_SAVE_COUNT = 8
 MAX_RATE_SPAN_S = 60.0  # unless the last two saves are further apart
@@ -39,6 +40,7 @@ class SampleRate:
 def build_status(term: TermState, is_confirmed: bool, samples_per_second: float) -> Status:
     """Return the status; it names a step and its hashes only if is_confirmed."""
     state, reason = describe_state(term)
+    reason = reason if state in FINAL_STATES else add_warnings(term, state, reason)
     recovery = term.recovery
     published = term.published if is_confirmed else None
     entry = published.entries[-1] if published else None

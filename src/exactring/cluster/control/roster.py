@@ -23,6 +23,7 @@ from exactring.cluster.record import Blame, MachineId
 from exactring.ledger.entry import LedgerEntry
 
 STALL_LIMIT = 3  # failure timeouts
+NAME_CONFLICT_IN_TIMEOUTS = 1  # several times the longest delay between a worker's attempts
 MAX_KEPT_USAGE_COUNT = 8
 
 
@@ -106,6 +107,7 @@ class Roster:
         self.largest_ring_size = 0
         self.policy = QuarantinePolicy(context)
         self.heartbeats = Heartbeats(context)
+        self._name_conflicts: dict[MachineId, tuple[str, float]] = {}  # its host and last attempt
         self._machines_by_disk_id: dict[str, Machine] = {}
         self._usable: list[Machine] | None = None  # None if it must be computed again
         self._usable_epoch = 0
@@ -120,9 +122,12 @@ class Roster:
         if machine and machine.id != hello.machine:
             # Either the disk was replaced and the old connections are about to time out, or two
             # machines share a name. Retrying is right in the first case and harmless in the second.
-            context.log("machine_name_in_use", machine=hello.machine.name)
+            if hello.machine not in self._name_conflicts:
+                context.log("machine_name_in_use", machine=hello.machine.name, host=hello.host)
+            self._name_conflicts[hello.machine] = hello.host, context.now_s
             context.actions.append(Close(connection_id))
             return
+        self._name_conflicts.pop(hello.machine, None)
         if machine and hello.worker_index in machine.workers:
             self.disconnect(machine.workers[hello.worker_index])
         machine = self.machines.setdefault(hello.machine.name, Machine(hello.machine))
@@ -133,6 +138,13 @@ class Roster:
         self.changed_at_s = context.now_s
         self.largest_ring_size = max(self.largest_ring_size, hello.ring_size)
         context.send(connection_id, self.heartbeats.create_welcome())
+
+    def list_name_conflicts(self) -> list[tuple[str, str]]:
+        """Return the name and host of each machine that keeps asking for a name that is taken."""
+        oldest_s = self._context.now_s - NAME_CONFLICT_IN_TIMEOUTS * self._context.timeout_s
+        conflicts = {key: item for key, item in self._name_conflicts.items() if item[1] > oldest_s}
+        self._name_conflicts = conflicts
+        return sorted({(key.name, host) for key, (host, _) in conflicts.items()})
 
     def remove(self, worker: Worker) -> None:
         machine = self.get_machine(worker)

@@ -1,6 +1,7 @@
 """Progress deadlines: for a worker that hangs, and for a generation in which all workers wait."""
 
 from collections import Counter
+from collections.abc import Collection
 
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.findings import Finding
@@ -48,9 +49,7 @@ class StallDetector:
         for activity, reason in _WAIT_REASONS.items():
             names = {w.hello.machine.name for w in workers if w.heartbeat.activity == activity}
             if names:
-                listed = ", ".join(sorted(names)[:_MAX_NAMED_MACHINES])
-                rest_count = len(names) - _MAX_NAMED_MACHINES
-                return reason.format(listed + f" and {rest_count} more" * (rest_count > 0))
+                return reason.format(format_names(names))
         return None
 
     def is_deadlocked(self, generation: Generation) -> bool:
@@ -73,6 +72,11 @@ class StallDetector:
             if heartbeat.no_progress_s > limit_s:
                 return "its training thread makes no progress"
         return None
+
+
+def format_names(names: Collection[str]) -> str:
+    listed, rest_count = sorted(names)[:_MAX_NAMED_MACHINES], len(names) - _MAX_NAMED_MACHINES
+    return ", ".join(listed) + f" and {rest_count} more" * (rest_count > 0)
 
 
 def find_late_senders(workers: list[Worker]) -> list[Finding]:

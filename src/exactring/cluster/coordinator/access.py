@@ -10,7 +10,7 @@ from exactring.cluster.network.credentials import is_read_only
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.transport.sockets import check_peer_user
 
-READ_ONLY_PATHS = ("/metrics", "/v1/status")
+READ_ONLY_PATHS = ("/metrics", "/v1/status", "/healthz")
 
 
 def build_access_middleware(settings: CoordinatorSettings) -> Middleware:
@@ -38,7 +38,7 @@ def _check_certificate(request: web.Request) -> None:
         raise web.HTTPForbidden(text="the connection is closed")
     if is_read_only(certificate) and request.path not in READ_ONLY_PATHS:
         raise web.HTTPForbidden(
-            text=f"the read-only certificate may only read {' and '.join(READ_ONLY_PATHS)}"
+            text=f"the read-only certificate may only read {', '.join(READ_ONLY_PATHS)}"
         )
 
 

@@ -34,6 +34,7 @@ class Candidate:
         self._started_at_unix_s = time.time()
         self._may_lead_at_s = 0.0
         self._crash_count = 0
+        self._write_problem: str | None = None  # of the last term that has ended
 
     @property
     def driver(self) -> LeaderDriver | None:
@@ -45,6 +46,14 @@ class Candidate:
         """The URL of the leader, if that is another coordinator."""
         store = self._storage.store
         return store.leader_url if store.term_id is None else None
+
+    @property
+    def write_problem(self) -> str | None:
+        """Why this coordinator's last write failed, until it has published again or follows."""
+        driver = self._driver
+        if driver and (driver.write_problem or driver.record_count):
+            return driver.write_problem
+        return None if self.leader_url else self._write_problem
 
     async def run(self) -> NoReturn:
         try:
@@ -59,6 +68,7 @@ class Candidate:
     async def _poll(self) -> None:
         store, problem = self._storage.store, None
         if self._driver is not None and self._driver.has_ended:
+            self._write_problem = self.write_problem
             self._count_crashes(self._driver)
             await self._resign()
         try:
@@ -67,6 +77,7 @@ class Candidate:
         except StoreError as error:
             problem = str(error)
         if self._driver is not None and self._driver.term_id != store.term_id:
+            self._write_problem = self.write_problem
             self._driver.end_term("the lease is lost")
             self._driver = None
         if self._driver is None and store.term_id is not None:

@@ -47,6 +47,7 @@ class LeaderDriver:
         self.has_ended = False
         self.has_crashed = False  # the Leader raised an exception
         self.record_count = 0
+        self.write_problem: str | None = None  # why a failed write ended the term
         self._storage = storage
         self._event_log = event_log
         self._failure_timeout_s = settings.run.options.failure_timeout_s
@@ -170,7 +171,8 @@ class LeaderDriver:
                 if not isinstance(error, StoreError | OSError):
                     _logger.exception("recording %s failed", subject)
                     self.has_crashed = True
-                self.end_term(f"cannot record {subject}: {error!r}")
+                self.write_problem = f"cannot record {subject}: {error!r}"
+                self.end_term(self.write_problem)
             else:
                 self.dispatch(event)
 

@@ -28,7 +28,7 @@ from exactring.cluster.disk.preprocessing_files import (
 from exactring.cluster.protocol import WORKER_PATH
 from exactring.cluster.record import History
 from exactring.cluster.settings import CoordinatorSettings
-from exactring.cluster.status import CheckpointHolders, Status
+from exactring.cluster.status import FINAL_STATES, CheckpointHolders, Status
 from exactring.decoding import DECODE_ERRORS
 from exactring.ledger.entry import encode_entries
 
@@ -64,7 +64,8 @@ class HttpApi:
         route = self._route_to_leader
         application.add_routes(
             [
-                web.get("/v1/status", route(_get_status, _respond_with_json)),
+                web.get("/v1/status", route(self._get_status, _respond_with_json)),
+                web.get("/healthz", get_health),
                 web.get("/metrics", route(self._get_metrics, self._respond_with_metrics)),
                 web.get("/v1/ledger", route(_get_ledger), allow_head=False),
                 web.get("/v1/history", route(_get_history)),
@@ -98,7 +99,8 @@ class HttpApi:
             reason = self._candidate.problem or "waiting for a leading coordinator"
             if respond_without_leader is None:
                 raise web.HTTPServiceUnavailable(text=reason)
-            return respond_without_leader(Status(state="recovering", reason=reason))
+            status = Status(state="recovering", reason=reason)
+            return respond_without_leader(self._add_write_problem(status))
 
         return handle_request
 
@@ -106,6 +108,15 @@ class HttpApi:
         if (driver := self._candidate.driver) is None:
             raise web.HTTPServiceUnavailable(text="this coordinator is not the leader")
         return await driver.serve_worker(request)
+
+    async def _get_status(self, _: web.Request, driver: LeaderDriver) -> web.Response:
+        return _respond_with_json(self._add_write_problem(await _read_status(driver)))
+
+    def _add_write_problem(self, status: Status) -> Status:
+        if (problem := self._candidate.write_problem) is None or status.state in FINAL_STATES:
+            return status
+        reasons = status.reason, f"nothing can be published, because the coordinator {problem}"
+        return msgspec.structs.replace(status, reason="; ".join(filter(None, reasons)))
 
     async def _get_metrics(self, _: web.Request, driver: LeaderDriver) -> web.Response:
         return self._respond_with_metrics(await _read_status(driver))
@@ -155,8 +166,9 @@ class HttpApi:
         return _respond_with_json(await _read_status(driver))
 
 
-async def _get_status(_: web.Request, driver: LeaderDriver) -> web.Response:
-    return _respond_with_json(await _read_status(driver))
+async def get_health(_: web.Request) -> web.Response:
+    """A liveness probe: a follower, a paused job and a store outage are no reason to restart."""
+    return web.Response(text="ok\n")
 
 
 async def _get_ledger(request: web.Request, driver: LeaderDriver) -> web.StreamResponse:

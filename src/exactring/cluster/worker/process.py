@@ -20,6 +20,7 @@ from exactring.cluster.worker.backup_upload import BackupUploader
 from exactring.cluster.worker.connection import Receive, maintain_connection
 from exactring.cluster.worker.health import HealthMeter
 from exactring.cluster.worker.history_copy import copy_history
+from exactring.cluster.worker.link_reports import LinkReportFilter
 from exactring.cluster.worker.loading import copy_chunks
 from exactring.cluster.worker.machine_requests import answer_request, read_promise
 from exactring.cluster.worker.resources import Resources, Send
@@ -53,6 +54,7 @@ class _WorkerProcess:
         self._resources = Resources(settings, history, tls, ThreadPool(settings.thread_count))
         self._training = TrainingThread(self._resources)
         self._health = HealthMeter(self._resources, self._training)
+        self._link_reports = LinkReportFilter(self._training)
         self._history_thread = SerialThread("history")
         self._promise_thread = SerialThread("promise")  # reads while the other waits for an fsync
         self._repair_thread = SerialThread("repair")
@@ -140,7 +142,7 @@ class _WorkerProcess:
         )
 
     def _open_session(self, send: Send) -> Receive:
-        self._send = send
+        self._send = send = self._link_reports.wrap_send(send)
         directory = self._resources.settings.data_directory
         entries = LedgerSpool(directory)
         plan_relay = self._training.plan_relay
@@ -179,6 +181,7 @@ class _WorkerProcess:
                     lambda: send(protocol.EpochConfirmation(number, *read_promise(resources)))
                 )
             case protocol.Survey(number):
+                self._link_reports.surveyed_number = number
                 self._training.survey(number, send)
             case protocol.Start():
                 self._training.start(message, send)

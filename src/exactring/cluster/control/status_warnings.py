@@ -1,0 +1,44 @@
+"""What the status adds to its reason, because the state alone would look healthier than it is."""
+
+from exactring.cluster.control.roster import STALL_LIMIT
+from exactring.cluster.control.stalls import format_names
+from exactring.cluster.control.term_state import TermState
+from exactring.cluster.status import State
+
+MAX_NAMED_CONFLICTS = 3
+
+
+def add_warnings(term: TermState, state: State, reason: str | None) -> str | None:
+    if state == "paused" and _trains_without_quorum(term):
+        reason = f"the workers train, but nothing can be published: {reason}"
+    elif state == "running" and (wait := _describe_publication_wait(term)):
+        reason = f"the workers train, but nothing has been published for {wait}"
+    conflicts = (
+        f"the machine name {name} is taken, so the worker on {host} needs another --machine"
+        for name, host in term.roster.list_name_conflicts()[:MAX_NAMED_CONFLICTS]
+    )
+    return "; ".join(filter(None, (reason, *conflicts))) or None
+
+
+def _trains_without_quorum(term: TermState) -> bool:
+    if term.publisher and not term.publisher.missing_machines:
+        return False
+    heartbeats = [worker.heartbeat for worker in term.roster.workers.values()]
+    return any(h.step_s and h.no_progress_s < term.context.timeout_s for h in heartbeats)
+
+
+def _describe_publication_wait(term: TermState) -> str | None:
+    context, publisher = term.context, term.publisher
+    since_s = term.recovery.health.saving_since_s if term.recovery else None
+    if publisher is None or since_s is None:
+        return None
+    if (waited_s := context.now_s - since_s) <= STALL_LIMIT * context.timeout_s:
+        return None
+    if publisher.recording:
+        cause = "the control store or the coordinator's disk"
+    elif publisher.is_caught_up:
+        cause = "the disks of its holders"
+    else:
+        names = [name for name, m in term.roster.machines.items() if m.pending_request_worker]
+        cause = f"its voters {format_names(names)}".rstrip()
+    return f"{waited_s:.0f} s: the save waits for {cause}"
