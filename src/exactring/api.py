@@ -29,6 +29,7 @@ from exactring.saved_state.sources import Step, open_saved_run
 from exactring.scoring.metrics import Metrics
 from exactring.scoring.prediction import Model
 from exactring.tuning.job_writer import InitResult, write_job_file
+from exactring.tuning.next_job import write_next_job_file
 
 __all__ = [
     "Dialect",
@@ -70,11 +71,21 @@ def prepare(
     return prepare_dataset(inputs, output_directory, options, dialect, workers)
 
 
-def init(dataset: PathName, output_path: PathName, *, trials: int | None = None) -> InitResult:
+def init(
+    dataset: PathName,
+    output_path: PathName,
+    *,
+    trials: int | None = None,
+    warm_start: PathName | None = None,
+) -> InitResult:
     """Create the job file output_path, with every setting chosen for dataset.
 
     trials is the most settings to cross-validate; None means 20, or 0 from 500,000 records on.
+    warm_start is a bundle, whose model and settings the job continues without trials.
     """
+    if warm_start is not None:
+        paths = parse_path(dataset), parse_path(warm_start), parse_path(output_path)
+        return write_next_job_file(*paths, trials)
     return write_job_file(parse_path(dataset), parse_path(output_path), trials)
 
 

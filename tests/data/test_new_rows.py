@@ -160,7 +160,7 @@ def test_bundle_has_no_raw_key_and_reads_one_row_as_training_did(preparer):
         api.predict(bundle, one_row, dialect=dialect)[0] == api.predict(directory / "run", path)[0]
     )
     assert (
-        preparer.prepare_inputs(path, keys=["email"], preprocessing=bundle).dataset_hash
+        preparer.prepare_inputs(path, lifted_exclusions=["email"], preprocessing=bundle)[0]
         == api.export(directory / "run", directory / "again").dataset_hash
     )
     broken = preparer.write_file(text.replace("@example.com", "@EXAMPLE.COM"))

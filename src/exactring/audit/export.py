@@ -90,6 +90,7 @@ def _write_bundle(source: ClusterSource, directory: Path) -> None:
     dataset_path = None
     if job.data.dataset_hash is not None:
         source.copy_preprocessing(job, directory / PREPROCESSING_NAME)
+        source.copy_bitmaps(job, directory / PREPROCESSING_NAME)
         dataset_path = source.read_dataset_path(job.data.dataset_hash)
     if lineage := source.read_lineage(job):
         write_durably(directory / LINEAGE_NAME, lineage)

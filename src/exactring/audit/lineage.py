@@ -3,7 +3,9 @@
 from pathlib import Path
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
+from exactring.data.stored_exclusions import StoredExclusions
 from exactring.data.stored_lineage import (
     LINEAGE_NAME,
     DatasetLineage,
@@ -28,15 +30,17 @@ class ParentBundle(msgspec.Struct, frozen=True, kw_only=True):
 class Lineage(msgspec.Struct, frozen=True, kw_only=True):
     dataset: DatasetLineage | None = None
     parent: ParentBundle | None = None
+    exclusions: StoredExclusions | UnsetType = UNSET  # by value, of the dataset and the job
 
 
-def collect_lineage(job: Job, paths: JobPaths) -> bytes:
+def collect_lineage(job: Job, paths: JobPaths, exclusions: StoredExclusions) -> bytes:
     """Return a bundle's LINEAGE_NAME for job, with no raw key; no bytes if nothing is known."""
     dataset = None if paths.dataset is None else read_dataset_lineage(paths.dataset)
     is_of_job = dataset is not None and dataset.dataset_hash == job.data.dataset_hash
     lineage = Lineage(
         dataset=_redact_dataset(dataset) if dataset and is_of_job else None,
         parent=None if paths.warm_start is None else _describe_parent(paths.warm_start),
+        exclusions=UNSET if exclusions == StoredExclusions() else exclusions,
     )
     return (
         b"" if lineage == Lineage() else msgspec.json.format(msgspec.json.encode(lineage)) + b"\n"
@@ -49,9 +53,10 @@ def decode_lineage(content: bytes, job: Job) -> Lineage:
         lineage = msgspec.json.decode(content, type=Lineage) if content else Lineage()
     except DECODE_ERRORS as error:
         raise MismatchError(f"{LINEAGE_NAME} is malformed: {error}") from error
+    parent_hash = job.model.parent_weights_hash or job.model.warm_start_hash
     for name, actual, expected in (
         ("dataset hash", lineage.dataset and lineage.dataset.dataset_hash, job.data.dataset_hash),
-        ("parent", lineage.parent and lineage.parent.weights_hash, job.model.warm_start_hash),
+        ("parent", lineage.parent and lineage.parent.weights_hash, parent_hash),
     ):
         if actual not in (None, expected):
             raise MismatchError(f"{LINEAGE_NAME} has {name} {actual}, but the job has {expected}")
@@ -59,7 +64,7 @@ def decode_lineage(content: bytes, job: Job) -> Lineage:
 
 
 def _redact_dataset(lineage: DatasetLineage) -> DatasetLineage:
-    """A filter's bounds, or a hash of its values, would identify whose records were excluded."""
+    """Of the filters, only Lineage.exclusions has more than the column and a count."""
     filters = [
         {name: value for name, value in item.items() if name in ("column", "value_count")}
         for item in lineage.options.get("excluded_filters", ())

@@ -8,15 +8,16 @@ import msgspec
 
 from exactring.audit.lineage import collect_lineage
 from exactring.audit.verify import verify_bundle
-from exactring.audit.warm_start import check_warm_start, read_warm_start
+from exactring.audit.warm_start import read_warm_start, resolve_warm_start
 from exactring.cluster.backup.shards import is_backup
 from exactring.cluster.run_reader import BackupReader
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
 from exactring.data.manifest import Manifest, hash_manifest, read_manifest
+from exactring.data.stored_exclusions import StoredExclusions
 from exactring.errors import InputError, MismatchError
 from exactring.files import create_directory, write_durably
-from exactring.ingest.job_loading import load_job
-from exactring.job.spec import Job, JobPaths, hash_job_settings
+from exactring.ingest.job_loading import collect_value_exclusions, load_job
+from exactring.job.spec import Job, JobPaths, hash_job, hash_job_settings
 from exactring.object_store import parse_path
 from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
 
@@ -26,15 +27,22 @@ _logger = logging.getLogger(__name__)
 
 def load_job_or_bundle(path: Path, dataset: Path | None = None) -> tuple[Job, JobPaths]:
     """Return the job of a job file or bundle. dataset overrides the path that it names."""
-    if is_bundle(path):
-        bundle = Bundle(path)
-        job, recorded_path = bundle.job, bundle.summary.dataset_path
-        paths = JobPaths(parse_path(recorded_path) if recorded_path else None)
-    else:
-        job, paths = load_job(path, read_warm_start)
+    if not is_bundle(path):
+        return _load_job_file(path, dataset)[:2]
+    bundle = Bundle(path)
+    recorded_path = parse_path(bundle.summary.dataset_path) if bundle.summary.dataset_path else None
+    dataset = recorded_path if dataset is None else dataset.resolve()
+    return bundle.job, JobPaths(dataset, bitmap_directory=path.resolve() / PREPROCESSING_NAME)
+
+
+def _load_job_file(path: Path, dataset: Path | None) -> tuple[Job, JobPaths, StoredExclusions]:
+    job, paths = load_job(path, read_warm_start)
+    exclusions = collect_value_exclusions(path, paths.dataset)
     if dataset is not None:
         paths = msgspec.structs.replace(paths, dataset=dataset.resolve())
-    return job, paths
+    if paths.warm_start is not None:
+        job, paths = resolve_warm_start(job, paths, exclusions)
+    return job, paths, exclusions
 
 
 def load_run_settings(
@@ -54,12 +62,9 @@ def load_run_settings(
     if replay_from_step is None and is_backup(path):
         return _load_backup_settings(path.resolve(), options, dataset)
     if replay_from_step is None and not is_bundle(path):
-        job, paths = load_job_or_bundle(path, dataset)
-        if paths.warm_start is not None:
-            check_warm_start(job, paths)
-        return RunSettings(
-            job=job, paths=paths, options=options, lineage=collect_lineage(job, paths)
-        )
+        job, paths, exclusions = _load_job_file(path, dataset)
+        lineage = collect_lineage(job, paths, exclusions)
+        return RunSettings(job=job, paths=paths, options=options, lineage=lineage)
 
     verify_bundle(path)
     bundle = Bundle(path.resolve())
@@ -92,6 +97,7 @@ def _load_backup_settings(path: Path, options: RunOptions, dataset: Path | None)
     history = reader.read_history()
     job, head = history.job, history.record.checkpoints[-1]
     dataset = dataset and dataset.resolve()
+    bitmaps = {item: reader.read_preprocessing_file(item) for item in job.list_bitmap_hashes()}
     if (dataset_hash := job.data.dataset_hash) is not None:
         recorded_path = reader.read_dataset_path(dataset_hash)
         dataset = dataset or (parse_path(recorded_path) if recorded_path else None)
@@ -101,10 +107,10 @@ def _load_backup_settings(path: Path, options: RunOptions, dataset: Path | None)
         _logger.warning("the resumed run has no backups; pass --backup %s to continue them", path)
     return RunSettings(
         job=job,
-        paths=JobPaths(dataset),
+        paths=JobPaths(dataset, bitmaps=bitmaps),
         options=options,
         expected_ledger=tuple(history.entries),
-        lineage=reader.read_lineage(hash_job_settings(job)),
+        lineage=reader.read_lineage(hash_job(job)) or reader.read_lineage(hash_job_settings(job)),
         origin=Origin(
             head.step, history.manifests[head.manifest_hash], reader.store.checkpoints.directory
         )

@@ -10,10 +10,12 @@ import msgspec
 from exactring.audit.lineage import decode_lineage
 from exactring.audit.signatures import check_signature
 from exactring.checkpoint.model_file import MODEL_FILE_NAME
+from exactring.data.bitmaps import get_bitmap_name
 from exactring.data.manifest import list_preprocessing_files, read_data_summary, read_manifest
 from exactring.errors import InputError, MismatchError
 from exactring.job.job_file import summarize_synthetic
 from exactring.job.layout import Layout
+from exactring.job.spec import hash_job_settings
 from exactring.ledger.entry import LedgerEntry
 from exactring.saved_state.bundle import EVENTS_NAME, PREPROCESSING_NAME, SUMMARY_NAME, Bundle
 from exactring.saved_state.checksums import (
@@ -126,9 +128,12 @@ def _check_job(bundle: Bundle, first_entry: LedgerEntry) -> None:
 def _check_preprocessing(bundle: Bundle) -> None:
     directory, data = bundle.directory / PREPROCESSING_NAME, bundle.job.data
     manifest = read_manifest(directory, data.dataset_hash)
-    if read_data_summary(directory) != data:
+    # By hash, because an earlier release listed the ranges that this one packs.
+    actual_job = msgspec.structs.replace(bundle.job, data=read_data_summary(directory))
+    if hash_job_settings(actual_job) != hash_job_settings(bundle.job):
         raise InputError("its data summary is not that of the dataset manifest")
-    for name, expected_hash in list_preprocessing_files(manifest).items():
+    bitmap_files = {get_bitmap_name(item): item for item in bundle.job.list_bitmap_hashes()}
+    for name, expected_hash in (list_preprocessing_files(manifest) | bitmap_files).items():
         if bundle.checksums.get(f"{PREPROCESSING_NAME}/{name}") != expected_hash:
             raise InputError(f"{directory / name} is not the file that the dataset hash covers")
 

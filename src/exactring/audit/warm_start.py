@@ -1,11 +1,29 @@
-"""Whether a bundle's weights can be step 0 of another job."""
+"""How a bundle's weights become step 0 of another job, and when they cannot."""
 
 from pathlib import Path
 
+import numpy as np
+from msgspec.structs import replace
+
 from exactring.audit.verify import verify_bundle
-from exactring.data.manifest import read_manifest
+from exactring.checkpoint.parent_model import NEW_ROW, ParentModel, build_row_map
+from exactring.data.manifest import (
+    OTHER_CATEGORY,
+    RESERVED_CATEGORY_COUNT,
+    CategoricalColumn,
+    get_vocabulary_name,
+    read_manifest,
+)
+from exactring.data.stored_exclusions import (
+    StoredExclusions,
+    find_dropped_column,
+    read_bundle_exclusions,
+)
 from exactring.errors import InputError
-from exactring.job.spec import Job, JobPaths, WarmStart
+from exactring.job.arrays import Int64Array
+from exactring.job.layout import Layout
+from exactring.job.spec import Job, JobPaths, RowMap, WarmStart
+from exactring.numerics.weights_hash import combine_digests, hash_master_chunk
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
 
 
@@ -15,30 +33,49 @@ def read_warm_start(directory: Path) -> WarmStart:
     return WarmStart(summary.weights_hash, summary.numerics_version)
 
 
-def check_warm_start(job: Job, paths: JobPaths) -> None:
-    """Raise InputError unless every weight of paths.warm_start means the same in job."""
+def resolve_warm_start(
+    job: Job, paths: JobPaths, exclusions: StoredExclusions
+) -> tuple[Job, JobPaths]:
+    """Return job and paths with the step 0 that paths.warm_start gives for the job's vocabularies.
+
+    exclusions are those by value of the job and its dataset. Raises InputError unless every
+    weight of the bundle means the same in job, and the bundle's exclusions still apply.
+    """
     assert paths.warm_start is not None
     bundle = Bundle(paths.warm_start)
-    old = _describe_inputs(bundle.job, bundle.directory / PREPROCESSING_NAME)
-    new = _describe_inputs(job, paths.dataset)
-    if names := sorted(name for name in old.keys() | new.keys() if old.get(name) != new.get(name)):
-        raise InputError(
-            f"model.warm_start: the data is not encoded as in {bundle.directory} "
-            f"({', '.join(names[:5])} differ); encode it with "
-            f"`prepare --preprocessing {bundle.directory}`"
-        )
-    if job.numerics_version != bundle.job.numerics_version:
-        raise InputError(
-            f"model.warm_start: numerics_version is {job.numerics_version}, but "
-            f"{bundle.directory} has {bundle.job.numerics_version}"
-        )
-    for name in ("hidden_sizes", "embedding_sizes", "residual", "level_table_width"):
-        actual, expected = getattr(job.model, name), getattr(bundle.job.model, name)
-        if actual != expected:
-            raise InputError(
-                f"model.warm_start: model.{name} is {actual}, but {bundle.directory} has {expected}"
-            )
+    _check_inputs(bundle, job, paths.dataset)
+    _check_model(bundle, job)
     verify_bundle(bundle.directory, job.model.warm_start_hash)
+    if job.synthetic is not None or paths.dataset is None:
+        return job, paths
+    _check_exclusions(bundle, exclusions)
+    if not (row_maps := _map_tables(bundle, paths.dataset)):
+        return job, paths
+    layout = Layout(job)
+    masters = ParentModel(bundle.directory, job, layout, row_maps).read_chunks(
+        range(layout.chunk_count)
+    )
+    digests = np.frombuffer(b"".join(map(hash_master_chunk, masters)), np.uint8)
+    model = replace(
+        job.model,
+        warm_start_hash=combine_digests(layout, digests).weights_hash,
+        parent_weights_hash=bundle.summary.weights_hash,
+    )
+    return replace(job, model=model), replace(paths, row_maps=row_maps)
+
+
+def _check_inputs(bundle: Bundle, job: Job, dataset: Path | None) -> None:
+    old = _describe_inputs(bundle.job, bundle.directory / PREPROCESSING_NAME)
+    new = _describe_inputs(job, dataset)
+    if names := sorted(name for name in old.keys() | new.keys() if old.get(name) != new.get(name)):
+        raise _build_encoding_error(bundle, f"{', '.join(names[:5])} differ")
+
+
+def _build_encoding_error(bundle: Bundle, cause: str) -> InputError:
+    return InputError(
+        f"model.warm_start: the data is not encoded as in {bundle.directory} ({cause}); "
+        f"encode it with `prepare --preprocessing {bundle.directory}`"
+    )
 
 
 def _describe_inputs(job: Job, dataset: Path | None) -> dict[str, object]:
@@ -51,5 +88,62 @@ def _describe_inputs(job: Job, dataset: Path | None) -> dict[str, object]:
     preprocessing = read_manifest(dataset, job.data.dataset_hash).preprocessing
     return {
         **{f"quantiles of {item.name!r}": item for item in preprocessing.numeric_columns},
-        **{f"vocabularies of {item.name!r}": item for item in preprocessing.categorical_columns},
+        # `prepare --preprocessing` changes only a column's keys.
+        **{
+            f"vocabularies of {item.name!r}": replace(item, cardinality=0, vocabulary_hash="")
+            for item in preprocessing.categorical_columns
+        },
     }
+
+
+def _check_model(bundle: Bundle, job: Job) -> None:
+    if job.numerics_version != bundle.job.numerics_version:
+        raise InputError(
+            f"model.warm_start: numerics_version is {job.numerics_version}, but "
+            f"{bundle.directory} has {bundle.job.numerics_version}"
+        )
+    for name in ("hidden_sizes", "embedding_sizes", "residual", "level_table_width"):
+        actual, expected = getattr(job.model, name), getattr(bundle.job.model, name)
+        if actual != expected:
+            raise InputError(
+                f"model.warm_start: model.{name} is {actual}, but {bundle.directory} has {expected}"
+            )
+
+
+def _check_exclusions(bundle: Bundle, exclusions: StoredExclusions) -> None:
+    if column := find_dropped_column(read_bundle_exclusions(bundle.directory), exclusions):
+        raise InputError(
+            f"model.warm_start: {bundle.directory} excludes values of column {column!r} that "
+            f"neither the dataset nor the job excludes; run `prepare --preprocessing "
+            f"{bundle.directory}`, with --lift-exclusion {column} to include those records again"
+        )
+
+
+def _map_tables(bundle: Bundle, dataset: Path) -> tuple[RowMap, ...]:
+    """Return no map if all vocabularies are the bundle's."""
+    directories = bundle.directory / PREPROCESSING_NAME, dataset
+    old, new = (read_manifest(path).preprocessing.categorical_columns for path in directories)
+    if old == new:
+        return ()
+    row_maps = []
+    for index, columns in enumerate(zip(old, new, strict=True)):
+        paths = [directory / get_vocabulary_name(index) for directory in directories]
+        parent_rows = _find_parent_rows(paths, columns)
+        if (np.diff(parent_rows[parent_rows != NEW_ROW]) <= 0).any():
+            raise _build_encoding_error(bundle, f"vocabularies of {columns[0].name!r} differ")
+        row_maps.append(build_row_map(parent_rows, columns[0].cardinality))
+    return tuple(row_maps)
+
+
+def _find_parent_rows(paths: list[Path], columns: tuple[CategoricalColumn, ...]) -> Int64Array:
+    """Both arguments have the parent's vocabulary first."""
+    if columns[0] == columns[1]:
+        return np.arange(columns[0].cardinality)
+    # Imported here, so that only a job with other vocabularies loads PyArrow.
+    from exactring.ingest.encoding import read_vocabulary
+    from exactring.ingest.fitting.vocabulary import Vocabularies
+
+    parent_keys, keys = map(read_vocabulary, paths, columns)
+    rows = Vocabularies([parent_keys]).find_categories(keys)
+    rows[rows == OTHER_CATEGORY] = NEW_ROW
+    return np.concatenate((np.arange(RESERVED_CATEGORY_COUNT), rows), dtype=np.int64)

@@ -58,14 +58,18 @@ class ModelFile:
         """
         for band in group_by_band(self._layout, chunk_indices):
             first = self._layout.chunks[band[0]]
-            width = self._layout.tensors[first.tensor_index].column_count
-            row_bytes = width * _MASTER_TYPE.itemsize
-            with self._path.open("rb", buffering=0) as file:
-                file.seek(self._offsets[first.tensor_index] + first.row_start * row_bytes)
-                content = file.read(first.row_count * row_bytes)
-            rows = np.frombuffer(content, _MASTER_TYPE).reshape(first.row_count, width)
+            rows = self.read_rows(first.tensor_index, first.row_start, first.row_count)
             for index in band:
                 yield np.array(rows[:, self._layout.chunks[index].slices[1]], np.int32).reshape(-1)
+
+    def read_rows(self, tensor_index: int, row_start: int, row_count: int) -> Int32Array:
+        """Return whole rows of one tensor, read-only."""
+        width = self._layout.tensors[tensor_index].column_count
+        row_bytes = width * _MASTER_TYPE.itemsize
+        with self._path.open("rb", buffering=0) as file:
+            file.seek(self._offsets[tensor_index] + row_start * row_bytes)
+            content = file.read(row_count * row_bytes)
+        return np.frombuffer(content, _MASTER_TYPE).reshape(row_count, width)
 
 
 def group_by_band(layout: Layout, chunk_indices: Iterable[int]) -> list[list[int]]:

@@ -69,8 +69,11 @@ def build_dialect(
 
 def run_prepare(
     inputs: Annotated[list[Path], Argument(metavar="FILE_OR_DIR...", help="Parquet or CSV.")],
-    label: Annotated[str, _declare_option("--label", "COLUMN", "The column to predict.")],
     output: Annotated[Path, _declare_option("--output", "DATASET", "The directory to create.")],
+    label: Annotated[
+        str | None,
+        _declare_option("--label", "COLUMN", "The column to predict; default: of --preprocessing."),
+    ] = None,
     categorical: Annotated[
         Texts, _declare_option("--categorical", "COLUMN", "Treat as categories.")
     ] = None,
@@ -122,6 +125,15 @@ def run_prepare(
         Path | None,
         _declare_option("--preprocessing", "DIR", "Reuse a dataset's or bundle's features."),
     ] = None,
+    lift_exclusion: Annotated[
+        Texts,
+        _declare_option(
+            "--lift-exclusion", "COLUMN[=VALUE]", "End an exclusion of --preprocessing."
+        ),
+    ] = None,
+    keep_vocabularies: Annotated[
+        bool, Option("--keep-vocabularies", help="Add and remove no key of --preprocessing.")
+    ] = False,
     allow_unknown: AllowUnknownOption = None,
     format_version: Annotated[
         int | None,
@@ -139,7 +151,7 @@ def run_prepare(
 ) -> None:
     """Encode Parquet or CSV files as a dataset, and print the inferred column types."""
     options = PrepareOptions(
-        label=label,
+        label=_read_stored_label(preprocessing) if label is None else label,
         positive_labels=positive_label or (),
         weight=weight,
         categorical=categorical or (),
@@ -157,6 +169,8 @@ def run_prepare(
         excluded_rows=[_parse_row_range(text) for text in exclude_rows or ()],
         excluded_filters=list(_parse_filters(exclude_value, exclude_file, exclude_range)),
         preprocessing=preprocessing,
+        lifted_exclusions=lift_exclusion or (),
+        keep_vocabularies=keep_vocabularies,
         format_version=format_version,
     )
     dialect = build_dialect(separator, decimal_mark, header_rows, encoding, column_names)
@@ -178,12 +192,13 @@ def run_samples(
     """Print the records of a step, or the steps of a record, one per line."""
     if (step is None) == (record is None):
         raise InputError("pass exactly one of --step and --record")
+    from exactring.data.bitmaps import open_bitmaps
     from exactring.ingest.job_loading import load_job
     from exactring.job.spec import WarmStart
     from exactring.numerics.sampling.schedule import Schedule
 
-    job, _ = load_job(job_path, lambda _: WarmStart("", 1))  # no effect on the samples
-    schedule = Schedule(job)
+    job, paths = load_job(job_path, lambda _: WarmStart("", 1))  # no effect on the samples
+    schedule = Schedule(job, open_bitmaps(job, paths))
     if record is not None:
         sys.stdout.writelines(f"{found}\n" for found in schedule.find_record_steps(record))
     elif step is None or not 1 <= step <= job.steps:
@@ -193,6 +208,15 @@ def run_samples(
         for start in range(0, samples.sample_count, _PRINTED_INDEX_COUNT):
             stop = min(start + _PRINTED_INDEX_COUNT, samples.sample_count)
             print("\n".join(map(str, samples.get_indices(start, stop).tolist())))
+
+
+def _read_stored_label(preprocessing: Path | None) -> str:
+    if preprocessing is None:
+        raise InputError("pass --label COLUMN, or --preprocessing DIR")
+    with shorten_imports():
+        from exactring.ingest.fitting.reuse import StoredFeatures
+
+    return StoredFeatures(parse_path(preprocessing)).preprocessing.label
 
 
 def _parse_row_range(text: str) -> tuple[int, int]:

@@ -21,9 +21,18 @@ def run_init(
             help="The most settings to cross-validate; by default 20, and 0 from 500,000 records.",
         ),
     ] = None,
+    warm_start: Annotated[
+        Path | None,
+        Option("--warm-start", metavar="BUNDLE", help="Continue this model, with its settings."),
+    ] = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Write a job file with every setting, chosen for the dataset."""
+    if warm_start is not None:
+        from exactring.tuning.next_job import write_next_job_file
+
+        print_result(write_next_job_file(dataset, warm_start, output_path, trial_count), as_json)
+        return
     from exactring.tuning.job_writer import write_job_file
     from exactring.tuning.trials import Score
 

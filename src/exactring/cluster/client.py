@@ -84,6 +84,9 @@ class CoordinatorClient:
         """Return the dataset's manifest or vocabulary whose SHA-256 is file_hash."""
         return self._request_with_retries("GET", f"/v1/preprocessing/{file_hash}")
 
+    def read_bitmap_part(self, bitmap_hash: str, part_index: int) -> bytes:
+        return self._request_with_retries("GET", f"/v1/bitmap/{bitmap_hash}/{part_index}")
+
     def read_sidecar(self, dataset_hash: str, kind: str) -> bytes:
         """Return the dataset's file SIDECAR_NAMES[kind], or no bytes if it has none."""
         return self._request_with_retries("GET", f"/v1/{kind}/{dataset_hash}")

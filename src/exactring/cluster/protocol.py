@@ -17,7 +17,7 @@ from exactring.cluster.record import (
 )
 from exactring.cluster.settings import ArchiveSchedule
 from exactring.collective.plan import Collective
-from exactring.job.spec import Job
+from exactring.job.spec import Job, RowMap
 from exactring.ledger.entry import LedgerEntry
 
 PROTOCOL_VERSION = 4  # it covers the ring's frames too
@@ -166,6 +166,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     job: Job
     dataset_path: str | None
     warm_start_path: str | None
+    row_maps: tuple[RowMap, ...] = ()  # as in JobPaths; only at step 0
     origin_path: str | None
     members: list[Member]
     holders: bytes  # little-endian int32 ranks, (chunk count, replica count), owner first

@@ -11,7 +11,7 @@ from msgspec import UNSET, Meta, UnsetType
 
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
-from exactring.job.spec import Count, DataSummary, Index, Spec
+from exactring.job.spec import MAX_LISTED_RANGE_COUNT, Count, DataSummary, Index, RecordSet, Spec
 
 DATASET_FORMAT_VERSIONS = (1, 2)
 DEFAULT_FORMAT_VERSION = 2
@@ -98,6 +98,7 @@ class Manifest(Spec, frozen=True, kw_only=True):
     key_columns: tuple[KeyColumn, ...]
     preprocessing: Preprocessing
     weight_sums: tuple[Index, Index] | UnsetType = UNSET  # of the included negatives and positives
+    excluded_records: RecordSet | UnsetType = UNSET  # a bitmap, instead of too many excluded_ranges
 
     def __post_init__(self) -> None:
         if self.positive_count > self.record_count:
@@ -106,8 +107,15 @@ class Manifest(Spec, frozen=True, kw_only=True):
         if bounds != sorted(bounds) or any(start == stop for start, stop in self.excluded_ranges):
             raise ValueError("excluded_ranges must be non-empty, sorted and below record_count")
 
+        if (records := self.excluded_records) is not UNSET:
+            if self.excluded_ranges or records.bitmap_hash is UNSET:
+                raise ValueError("excluded_records needs a bitmap_hash, and empty excluded_ranges")
+            records.check_bounds(0, self.record_count)
+
     @property
     def included_count(self) -> int:
+        if self.excluded_records is not UNSET:
+            return self.record_count - self.excluded_records.count
         return self.record_count - sum(stop - start for start, stop in self.excluded_ranges)
 
 
@@ -192,6 +200,11 @@ def list_preprocessing_files(manifest: Manifest) -> dict[str, str]:
 def read_data_summary(dataset_path: Path) -> DataSummary:
     manifest = read_manifest(dataset_path)
     columns = manifest.preprocessing.categorical_columns
+    ranges, records = manifest.excluded_ranges, manifest.excluded_records
+    if len(ranges) > MAX_LISTED_RANGE_COUNT:
+        from exactring.job.record_sets import pack_ranges  # loads NumPy
+
+        ranges, records = (), pack_ranges(ranges)
     return DataSummary(
         dataset_hash=hash_manifest(manifest),
         record_count=manifest.record_count,
@@ -200,6 +213,7 @@ def read_data_summary(dataset_path: Path) -> DataSummary:
         categorical_names=tuple(column.name for column in columns),
         categorical_cardinalities=tuple(column.cardinality for column in columns),
         has_weights=manifest.preprocessing.weight is not None,
-        excluded_ranges=manifest.excluded_ranges,
+        excluded_ranges=ranges,
+        excluded_records=records,
         weight_sums=manifest.weight_sums,
     )

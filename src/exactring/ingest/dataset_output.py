@@ -13,6 +13,7 @@ from exactring.object_store import S3Path
 
 _DATASET_FILE_NAME = re.compile(
     r"(records|index)\.bin|(vocabulary|keys)-\d+\.txt|(notation|lineage|distributions)\.json"
+    r"|exclusions\.json|excluded-[0-9a-f]{64}\.bin"
 )
 
 

@@ -3,13 +3,13 @@
 import math
 import operator
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from decimal import Decimal
 
 import numpy as np
 import pyarrow.compute as pc
 
-from exactring.data.manifest import RESERVED_CATEGORY_COUNT, ValueRules
+from exactring.data.manifest import RESERVED_CATEGORY_COUNT, ColumnKind, ValueRules
 from exactring.errors import InputError
 from exactring.ingest.fitting.vocabulary import Vocabularies
 from exactring.ingest.options import ColumnFilter
@@ -26,7 +26,6 @@ from exactring.ingest.tables.text import (
 from exactring.job.arrays import Int64Array
 
 _MAX_LISTED_COUNT = 20
-MAX_EXCLUDED_RANGE_COUNT = 1_000_000
 
 _NUMBER = re.compile(r"[-+]?\d+(\.\d+)?([eE][-+]?\d{1,3})?", re.ASCII)
 _INTEGER = re.compile(r"[-+]?\d+", re.ASCII)
@@ -40,22 +39,26 @@ class RowMatcher:
     """Says which rows match column_filter, and remembers which values did. Thread-safe.
 
     The filter's own texts decide whether the column is compared as dates, numbers or text.
-    A missing value never matches.
+    Only the empty value matches a missing one, and only if matches_missing is true.
     """
 
-    def __init__(self, column_filter: ColumnFilter, rules: ValueRules) -> None:
+    def __init__(
+        self, column_filter: ColumnFilter, rules: ValueRules, matches_missing: bool = False
+    ) -> None:
         self._filter, self.has_matched = column_filter, False
         self._values = list(dict.fromkeys(text.strip() for text in column_filter.values or ()))
+        self._matches_missing = matches_missing and "" in self._values
+        if self._matches_missing:
+            self._values.remove("")
         self._is_matched = np.zeros(len(self._values), np.bool_)
         self.interprets_cells = True  # so it raises InputError for a cell of another kind
         values = self._values
         if column_filter.values is None:
-            self._match = _build_range_matcher(column_filter)
-        elif values and all(map(_ISO_DATE.fullmatch, values)):
-            self._targets = np.array([_parse_iso_date(text) for text in values])
-            self._is_day = np.array([":" not in text for text in values])
+            self._match = build_range_matcher(column_filter)
+        elif (kind := classify_values(values)) == "date":
+            self._targets, self._is_day = parse_date_values(values)
             self._match = self._match_dates
-        elif all(map(_NUMBER.fullmatch, values)) and any("." in text for text in values):
+        elif kind == "number":
             self._targets, self._match = np.array(values, np.float64), self._match_numbers
         else:
             keys = pc.dictionary_encode(build_text_array(map(get_canonicalizer(rules), values)))
@@ -67,6 +70,8 @@ class RowMatcher:
 
     def match_rows(self, column: Column) -> Mask:
         is_match = self._match(column)
+        if self._matches_missing:
+            is_match = is_match | convert_to_mask(parse_texts(column).is_null())
         if is_match.any():
             self.has_matched = True
         return is_match
@@ -95,8 +100,7 @@ class RowMatcher:
 
     def _match_dates(self, column: Column) -> Mask:
         seconds = parse_dates(column)
-        midnights = np.floor(seconds / SECONDS_PER_DAY) * SECONDS_PER_DAY
-        is_day_match = self._match_targets(midnights, np.flatnonzero(self._is_day))
+        is_day_match = self._match_targets(floor_to_days(seconds), np.flatnonzero(self._is_day))
         return is_day_match | self._match_targets(seconds, np.flatnonzero(~self._is_day))
 
     def _match_numbers(self, column: Column) -> Mask:
@@ -109,7 +113,37 @@ class RowMatcher:
         return is_match
 
 
-def _build_range_matcher(column_filter: ColumnFilter) -> Callable[[Column], Mask]:
+def classify_values(values: Sequence[str]) -> ColumnKind:
+    """Return how cells are compared with these stripped values."""
+    if values and all(map(_ISO_DATE.fullmatch, values)):
+        return "date"
+    is_numeric = all(map(_NUMBER.fullmatch, values)) and any("." in text for text in values)
+    return "number" if is_numeric else "text"
+
+
+def parse_date_values(values: Sequence[str]) -> tuple[FloatArray, Mask]:
+    """Return the seconds of ISO dates, and which of them stand for a whole day."""
+    is_day = np.array([":" not in text for text in values])
+    return np.array([_parse_iso_date(text) for text in values]), is_day
+
+
+def floor_to_days(seconds: FloatArray) -> FloatArray:
+    midnights: FloatArray = np.floor(seconds / SECONDS_PER_DAY) * SECONDS_PER_DAY
+    return midnights
+
+
+def convert_point_range(column_filter: ColumnFilter) -> ColumnFilter:
+    """Return a range that has one value as that value, which can be hashed, and others as is."""
+    value = (column_filter.minimum or "").strip()
+    is_point = value and value == (column_filter.maximum or "").strip()
+    if not is_point or _MONTH_OR_QUARTER.fullmatch(value):
+        return column_filter
+    if _INTEGER.fullmatch(value) and abs(int(value)) < 2**53:  # a range compares it as a number
+        value += ".0"
+    return ColumnFilter(column=column_filter.column, values=[value])
+
+
+def build_range_matcher(column_filter: ColumnFilter) -> Callable[[Column], Mask]:
     bounds = {"greater_equal": column_filter.minimum, "less_equal": column_filter.maximum}
     texts = {name: text.strip() for name, text in bounds.items() if text is not None}
     compare = _compare_texts
@@ -127,14 +161,6 @@ def _build_range_matcher(column_filter: ColumnFilter) -> Callable[[Column], Mask
 
 def _is_date(text: str) -> bool:
     return bool(_SHORT_DATE.match(text)) or math.isfinite(parse_date(text, DateRules()))
-
-
-def check_range_count(range_count: int) -> None:
-    if range_count > MAX_EXCLUDED_RANGE_COUNT:
-        raise InputError(
-            f"the exclusions select more than {MAX_EXCLUDED_RANGE_COUNT} separate ranges of rows; "
-            "sort the files by the column, or remove those rows from them"
-        )
 
 
 def _compare_texts(column: Column, name: str, bound: str) -> Mask:

@@ -3,11 +3,18 @@
 from collections.abc import Callable
 from datetime import date
 from decimal import Decimal
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from exactring.data.bitmaps import open_bitmaps
 from exactring.data.manifest import read_data_summary, read_manifest
+from exactring.data.stored_exclusions import (
+    StoredExclusions,
+    merge_exclusions,
+    read_dataset_exclusions,
+)
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.job.job_file import (
@@ -17,8 +24,9 @@ from exactring.job.job_file import (
     resolve_job,
     summarize_synthetic,
 )
-from exactring.job.spec import Exclusion, Job, JobPaths, WarmStart
-from exactring.numerics.sampling.ranges import count_indices, merge_ranges
+from exactring.job.record_sets import pack_ranges
+from exactring.job.spec import MAX_LISTED_RANGE_COUNT, Exclusion, Job, JobPaths, WarmStart
+from exactring.numerics.sampling.excluded_records import collect_excluded_records
 
 
 def load_job(
@@ -40,46 +48,86 @@ def load_job(
         warm_start_hash, default_version = warm_start.weights_hash, warm_start.numerics_version
     if job_file.numerics_version is None:
         job_file = replace(job_file, numerics_version=default_version)
+    bitmaps: dict[str, bytes] = {}
     exclusions = [
-        Exclusion(start=start, stop=stop, from_step=section.from_step, reason=section.reason)
+        exclusion
         for section in job_file.data.exclusions
-        for start, stop in _resolve_section(section, paths.dataset)
+        for exclusion in _resolve_section(section, paths.dataset, bitmaps)
     ]
+    paths = replace(paths, bitmaps=bitmaps)
     job = resolve_job(_normalize_column_names(job_file), data, exclusions, warm_start_hash)
-    _check_records_remain(job)
+    _check_records_remain(job, paths)
     return job, paths
 
 
-def _resolve_section(section: ExclusionSection, dataset: Path | None) -> list[tuple[int, int]]:
+def collect_value_exclusions(job_path: Path, dataset: Path | None) -> StoredExclusions:
+    """Return the exclusions by value of a valid job file and of its dataset."""
+    if dataset is None:
+        return StoredExclusions()
+    exclusions = read_dataset_exclusions(dataset)
+    sections = parse_job_file(job_path)[0].data.exclusions
+    if filters := [_build_filter(section) for section in sections if section.column is not None]:
+        from exactring.ingest.carried_exclusions import digest_filters  # loads PyArrow
+
+        added = digest_filters(filters, read_manifest(dataset).preprocessing.rules)
+        return replace(exclusions, items=merge_exclusions([*exclusions.items, *added]))
+    return exclusions
+
+
+def _resolve_section(
+    section: ExclusionSection, dataset: Path | None, bitmaps: dict[str, bytes]
+) -> list[Exclusion]:
+    """Add the section's bitmap to bitmaps, if it needs one."""
     has_index = (section.start, section.stop) != (None, None)
     has_values = section.values is not None
     has_bounds = (section.minimum, section.maximum) != (None, None)
+    build_exclusion = partial(Exclusion, from_step=section.from_step, reason=section.reason)
     if has_index + has_values + has_bounds == 1:
         if section.column is None and section.start is not None and section.stop is not None:
-            return [(section.start, section.stop)]
+            return [build_exclusion(start=section.start, stop=section.stop)]
         if section.column is not None and not has_index:
-            return _resolve_column(section, dataset)
+            return _resolve_column(_build_filter(section), dataset, bitmaps, build_exclusion)
     raise InputError(
         "each of data.exclusions needs either start and stop, or column and values, "
         "or column and minimum and/or maximum"
     )
 
 
-def _resolve_column(section: ExclusionSection, dataset: Path | None) -> list[tuple[int, int]]:
-    assert section.column is not None
+def _resolve_column(
+    column_filter: ColumnFilter,
+    dataset: Path | None,
+    bitmaps: dict[str, bytes],
+    build_exclusion: Callable[..., Exclusion],
+) -> list[Exclusion]:
     if dataset is None:
-        raise InputError(f"an exclusion names column {section.column!r}, but the data is synthetic")
-    column_filter = ColumnFilter(
+        raise InputError(
+            f"an exclusion names column {column_filter.column!r}, but the data is synthetic"
+        )
+    # Imported here, so that only jobs with such an exclusion load PyArrow.
+    from exactring.ingest.key_columns import find_matching_records
+
+    selected = find_matching_records(dataset, column_filter)
+    if selected.bitmap is not None:
+        records = selected.describe_bitmap()
+        bitmaps[str(records.bitmap_hash)] = selected.bitmap.tobytes()
+        return [build_exclusion(start=0, stop=selected.record_count, records=records)]
+    ranges = selected.list_ranges()
+    if len(ranges) > MAX_LISTED_RANGE_COUNT:
+        start, stop = int(ranges[0, 0]), int(ranges[-1, 1])
+        return [build_exclusion(start=start, stop=stop, records=pack_ranges(ranges))]
+    return [build_exclusion(start=start, stop=stop) for start, stop in ranges.tolist()]
+
+
+def _build_filter(section: ExclusionSection) -> ColumnFilter:
+    """A key file does not tell a missing value from an excluded one, so "" selects nothing."""
+    assert section.column is not None
+    values = [text for text in map(_format_value, section.values or ()) if text.strip()]
+    return ColumnFilter(
         column=section.column,
-        values=None if section.values is None else [_format_value(item) for item in section.values],
+        values=None if section.values is None else values,
         minimum=None if section.minimum is None else _format_value(section.minimum),
         maximum=None if section.maximum is None else _format_value(section.maximum),
     )
-    # Imported here, so that only jobs with such an exclusion load PyArrow.
-    from exactring.ingest.key_columns import find_matching_ranges
-
-    ranges = find_matching_ranges(dataset, column_filter)
-    return [(start, stop) for start, stop in ranges.tolist()]
 
 
 def _format_value(value: object) -> str:
@@ -95,7 +143,6 @@ def _normalize_column_names(job_file: JobFile) -> JobFile:
     return replace(job_file, model=replace(job_file.model, embedding_sizes=sizes))
 
 
-def _check_records_remain(job: Job) -> None:
-    ranges = [*job.data.excluded_ranges, *((item.start, item.stop) for item in job.exclusions)]
-    if count_indices(merge_ranges(ranges)) == job.data.record_count:
+def _check_records_remain(job: Job, paths: JobPaths) -> None:
+    if collect_excluded_records(job, open_bitmaps(job, paths)).included_count == 0:
         raise InputError(f"the exclusions cover all {job.data.record_count} records")

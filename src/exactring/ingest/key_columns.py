@@ -18,15 +18,14 @@ from exactring.data.manifest import (
     read_manifest,
 )
 from exactring.errors import InputError
-from exactring.ingest.filters import RowMatcher, check_range_count
+from exactring.ingest.filters import RowMatcher
 from exactring.ingest.options import ColumnFilter, normalize_name
+from exactring.ingest.selected_records import SelectedRecords
 from exactring.ingest.tables.chunk import Column
 from exactring.ingest.tables.dates import parse_dates
 from exactring.ingest.tables.lines import split_lines
 from exactring.ingest.tables.numbers import parse_numbers
 from exactring.ingest.tables.text import DEFAULT_MISSING_VALUES, parse_texts
-from exactring.job.arrays import Int64Array
-from exactring.numerics.sampling.ranges import convert_mask_to_ranges, merge_ranges
 
 _READ_BYTES = 8 << 20
 _STORED_RULES = ValueRules(literal_values=DEFAULT_MISSING_VALUES)  # only an empty line is missing
@@ -51,8 +50,8 @@ def format_keys(column: Column, kind: ColumnKind) -> pa.Array:
     return pc.if_else(is_integer, texts, parse_texts(Column(column.name, column.spelling, others)))
 
 
-def find_matching_ranges(directory: Path, column_filter: ColumnFilter) -> Int64Array:
-    """Return the merged index ranges of the records of a dataset that column_filter selects.
+def find_matching_records(directory: Path, column_filter: ColumnFilter) -> SelectedRecords:
+    """Return the records of a dataset that column_filter selects.
 
     Raises InputError if it selects none, and logs the values that match no record.
     """
@@ -66,18 +65,17 @@ def find_matching_ranges(directory: Path, column_filter: ColumnFilter) -> Int64A
             f"{directory} are {names}; run `prepare` with --key {column_filter.column}"
         )
     path = directory / get_keys_name(names.index(name))
-    matcher, ranges, first_index = RowMatcher(column_filter, rules), np.empty((0, 2), np.int64), 0
+    matcher, first_index = RowMatcher(column_filter, rules), 0
+    records = SelectedRecords(manifest.record_count)
     for texts in _read_keys(path, key_columns[names.index(name)].file_hash):
         column = _build_stored_column(path, name, texts, rules, first_index)
-        found = convert_mask_to_ranges(matcher.match_rows(column), first_index)
-        ranges = merge_ranges(np.vstack((ranges, found)))
-        check_range_count(len(ranges))
+        records.add_mask(first_index, matcher.match_rows(column))
         first_index += len(texts)
     if (message := matcher.describe_misses()) is not None:
-        if len(ranges) == 0:
+        if records.count == 0:
             raise InputError(message)
         _logger.warning(message)
-    return ranges
+    return records
 
 
 def _build_stored_column(

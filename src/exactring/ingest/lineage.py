@@ -44,11 +44,12 @@ class LineageRecorder:
     def encode_lineage(self, dataset_hash: str, options: PrepareOptions, dialect: Dialect) -> bytes:
         """Wait for the hashes, and return the content of LINEAGE_NAME."""
         filters = list(map(_describe_filter, options.excluded_filters))
+        lifted = [text.partition("=")[0] for text in options.lifted_exclusions]
         lineage = DatasetLineage(
             dataset_hash=dataset_hash,
             exactring_version=version("exactring"),
             sources=self.list_records(),
-            options=vars(options) | {"excluded_filters": filters},
+            options=vars(options) | {"excluded_filters": filters, "lifted_exclusions": lifted},
             dialect=dataclasses.asdict(dialect),
         )
         text = json.dumps(msgspec.to_builtins(lineage, enc_hook=str), indent=2, ensure_ascii=False)

@@ -104,10 +104,14 @@ class PrepareOptions:
     max_categories: int = DEFAULT_MAX_CATEGORIES
     excluded_rows: Sequence[tuple[int, int]] = ()
     excluded_filters: Sequence[ColumnFilter] = ()
-    preprocessing: Path | None = None  # a dataset or bundle whose features are reused unchanged
+    preprocessing: Path | None = None  # a dataset or bundle whose columns and exclusions carry over
     format_version: int | None = None  # None: that of preprocessing, else the newest
     weight_scale: float | None = None  # multiplies each weight before it is rounded
     allow_unknown: Sequence[str] = ()  # with preprocessing: columns whose values may be new
+    lifted_exclusions: Sequence[str] = ()  # of preprocessing: COLUMN, or COLUMN=VALUE or =MIN..MAX
+    # Rebuilds a dataset of a release that copied the vocabularies. It is off because an erased
+    # key keeps its embedding row, and a new key gets none (journal/weekly.md).
+    keep_vocabularies: bool = False
 
     def __post_init__(self) -> None:
         for name, value in vars(self).items():
@@ -126,6 +130,8 @@ class PrepareOptions:
             raise InputError(f"--allow-unknown {self.allow_unknown[0]} needs --preprocessing")
         if self.weight_scale is not None and not 0 < self.weight_scale < math.inf:
             raise InputError(f"--weight-scale {self.weight_scale} must be positive and finite")
+        if (self.lifted_exclusions or self.keep_vocabularies) and self.preprocessing is None:
+            raise InputError("--lift-exclusion and --keep-vocabularies need --preprocessing")
         if self.min_category_count < 1:
             raise InputError(f"--min-category-count {self.min_category_count} must be at least 1")
         if not 1 <= self.max_categories <= MAX_CATEGORIES:

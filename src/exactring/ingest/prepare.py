@@ -25,7 +25,7 @@ from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.dataset_output import stage_dataset
 from exactring.ingest.drift import DriftCheck
-from exactring.ingest.encoding import Encoder, get_feature_kinds, get_reading_rules, load_encoder
+from exactring.ingest.encoding import Encoder, get_reading_rules, load_encoder
 from exactring.ingest.fitting.diagnosis import diagnose_input
 from exactring.ingest.fitting.fit import FittedColumns, fit_columns
 from exactring.ingest.fitting.kind_checks import UncertainKindError
@@ -33,6 +33,7 @@ from exactring.ingest.fitting.label_leaks import find_label_leaks
 from exactring.ingest.fitting.passes import Passes
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.reuse import StoredFeatures
+from exactring.ingest.fitting.row_selection import OriginalDataset, RowSelector
 from exactring.ingest.fitting.schema import Schema
 from exactring.ingest.fitting.writer import DatasetWriter
 from exactring.ingest.histograms import summarize_sample
@@ -59,11 +60,12 @@ def prepare_dataset(
     options: PrepareOptions,
     dialect: Dialect | None = None,
     worker_count: int | None = None,
+    original: OriginalDataset | None = None,
 ) -> PrepareResult:
     """Encode inputs: a path, an Arrow table or a data frame, or a sequence of those.
 
     output_directory appears complete or not at all. An existing dataset with another hash, or any
-    other content, is never overwritten.
+    other content, is never overwritten. With original, another hash raises MismatchError.
     """
     dialect = resolve_dialect(dialect, options)
     warnings: set[str] = set()
@@ -77,6 +79,8 @@ def prepare_dataset(
     rules = _build_value_rules(options, format_version)
     if stored is not None:
         rules = get_reading_rules(stored.preprocessing, format_version)
+    carried = () if stored is None or original else stored.list_exclusions(options, rules)
+    selector = RowSelector(options, rules, carried, original)
     with (
         stage_dataset(parse_path(output_directory)) as directory,
         tempfile.TemporaryDirectory(dir=directory) as spill_directory,
@@ -86,10 +90,19 @@ def prepare_dataset(
         names = None if stored is None else stored.preprocessing.list_feature_names()
         notation = None if stored is None else stored.notation
         data = PrepareInput(
-            sources, options, rules, dialect or Dialect(), pool, warnings.add, names, notation
+            sources,
+            options,
+            rules,
+            dialect or Dialect(),
+            pool,
+            warnings.add,
+            names,
+            notation,
+            selector,
         )
-        schema = Schema(data, None if stored is None else get_feature_kinds(stored.preprocessing))
+        schema = Schema(data, None) if stored is None else stored.build_schema(data)
         manifest = _write_dataset(data, schema, stored, directory, Path(spill_directory))
+        selector.finish_dataset(hash_manifest(manifest), directory)
         if format_version > 1:
             lineage = recorder.encode_lineage(
                 hash_manifest(manifest), options, dialect or Dialect()
@@ -174,7 +187,7 @@ def _run_first_pass(
         try:
             if stored is None:
                 return passes, fit_columns(passes, schema, directory, spill_directory / "keys")
-            return passes, stored.copy_columns(passes, directory)
+            return passes, stored.update_columns(passes, directory, spill_directory / "keys")
         except UncertainKindError as error:
             schema.survey_columns(error.names, spill_directory / "survey")
         except CellError as error:

@@ -167,6 +167,20 @@ def resolve_job(
     )
 
 
+def describe_job_file(job: Job) -> dict[str, Any]:
+    """Invert resolve_job: return a table of JobFile, without exclusions and paths."""
+    table: dict[str, Any] = msgspec.to_builtins(job, builtin_types=(Decimal,))
+    model = table["model"]
+    model["embedding_sizes"] = dict(
+        zip(job.data.categorical_names, job.model.embedding_sizes, strict=True)
+    )
+    for name in ("warm_start_hash", "parent_weights_hash"):
+        model.pop(name, None)
+    table["data"] = {name: table.pop(name) for name in ("synthetic", "block_size")}
+    del table["exclusions"]
+    return table
+
+
 def _check_default_rate(synthetic: SyntheticSpec) -> Decimal:
     return _check_decimal("data.synthetic.default_rate", synthetic.default_rate, "0.001", "0.5")
 
@@ -286,4 +300,10 @@ def _resolve_exclusions(exclusions: Iterable[Exclusion], count: int) -> tuple[Ex
                 f"exclusion start = {exclusion.start}, stop = {exclusion.stop} must satisfy "
                 f"start < stop <= {count}, the record count"
             )
-    return tuple(sorted(unique, key=lambda e: (e.from_step, e.start, e.stop, e.reason)))
+    return tuple(
+        sorted(unique, key=lambda e: (e.from_step, e.start, e.stop, e.reason, _get_set_key(e)))
+    )
+
+
+def _get_set_key(exclusion: Exclusion) -> bytes:
+    return msgspec.json.encode(exclusion.records) if exclusion.records else b""

@@ -4,7 +4,7 @@ from typing import Any
 
 import msgspec
 
-from exactring.job.spec import Job
+from exactring.job.spec import MAX_INDEX, Job
 
 
 def list_changed_settings(stored: Job, edited: Job) -> list[str]:
@@ -13,7 +13,8 @@ def list_changed_settings(stored: Job, edited: Job) -> list[str]:
     return [
         f"{name} changed from {old.get(name)} to {new.get(name)}"
         for name in sorted(old.keys() | new.keys())
-        if name != "exclusions" and old.get(name) != new.get(name)
+        # The dataset hash covers the data's exclusions, which an earlier release did not pack.
+        if not name.startswith(("exclusions", "data.excluded_")) and old.get(name) != new.get(name)
     ]
 
 
@@ -21,14 +22,15 @@ def find_revision_problem(stored: Job, edited: Job, saved_step: int) -> str | No
     """Return why edited cannot replace stored after saved_step, or None if it can."""
     if changes := list_changed_settings(stored, edited):
         return "; ".join(changes)
-    for exclusion in set(stored.exclusions) - set(edited.exclusions):
+    from exactring.job.record_sets import find_absent_exclusion  # loads NumPy
+
+    if exclusion := find_absent_exclusion(stored.exclusions, edited.exclusions, MAX_INDEX):
         return f"exclusion start = {exclusion.start}, stop = {exclusion.stop} was removed or edited"
-    for exclusion in set(edited.exclusions) - set(stored.exclusions):
-        if exclusion.from_step <= saved_step:
-            return (
-                f"new exclusion start = {exclusion.start}, stop = {exclusion.stop} has from_step = "
-                f"{exclusion.from_step}, which is not past the saved step {saved_step}"
-            )
+    if exclusion := find_absent_exclusion(edited.exclusions, stored.exclusions, saved_step):
+        return (
+            f"new exclusion start = {exclusion.start}, stop = {exclusion.stop} has from_step = "
+            f"{exclusion.from_step}, which is not past the saved step {saved_step}"
+        )
     return None
 
 

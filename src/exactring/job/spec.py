@@ -13,6 +13,8 @@ from exactring.errors import InputError
 NUMERICS_VERSIONS = (1, 2)
 MAX_INDEX = 2**62
 MAX_LEVEL_TABLE_WIDTH = 4
+MAX_LISTED_RANGE_COUNT = 1000  # job/record_sets.py explains both limits
+MAX_PACKED_RANGE_COUNT = 1_000_000  # hashes depend on this one
 
 Index = Annotated[int, Meta(ge=0, le=MAX_INDEX)]
 Count = Annotated[int, Meta(ge=1, le=MAX_INDEX)]
@@ -32,6 +34,29 @@ class SyntheticSpec(Spec, frozen=True, kw_only=True):
     seed: Index = 0
 
 
+class RecordSet(Spec, frozen=True, kw_only=True):
+    """Many scattered records, as either packed ranges or the name of a bitmap."""
+
+    count: Count
+    packed_ranges: bytes | UnsetType = UNSET
+    bitmap_hash: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")] | UnsetType = UNSET
+
+    def check_bounds(self, start: int, stop: int) -> None:
+        """Raise ValueError unless the set is valid, and fits the indices from start to stop."""
+        if (self.packed_ranges is UNSET) == (
+            self.bitmap_hash is UNSET
+        ) or self.count > stop - start:
+            raise ValueError(f"a set needs packed_ranges or bitmap_hash, and a count up to {stop}")
+        if self.packed_ranges is not UNSET:
+            from exactring.job.record_sets import check_packed_ranges  # loads NumPy
+
+            check_packed_ranges(self, start, stop)
+
+
+def _get_bitmap_hash(records: RecordSet | UnsetType) -> str | None:
+    return None if records is UNSET or records.bitmap_hash is UNSET else records.bitmap_hash
+
+
 class DataSummary(Spec, frozen=True, kw_only=True):
     """What training needs to know about a dataset or the synthetic source."""
 
@@ -43,11 +68,24 @@ class DataSummary(Spec, frozen=True, kw_only=True):
     categorical_cardinalities: tuple[int, ...]  # embedding rows, reserved ones included
     has_weights: bool = False
     excluded_ranges: tuple[tuple[int, int], ...] = ()  # excluded by `prepare`; never scheduled
+    excluded_records: RecordSet | UnsetType = UNSET  # instead of many excluded_ranges
     # Of the included (negative, positive) records, in a format 2 dataset with a weight column.
     weight_sums: tuple[int, int] | UnsetType = UNSET
 
+    def __post_init__(self) -> None:
+        if self.excluded_records is not UNSET:
+            if self.excluded_ranges:
+                raise ValueError("excluded_records needs empty excluded_ranges")
+            self.excluded_records.check_bounds(0, self.record_count)
+
+    @property
+    def bitmap_hash(self) -> str | None:
+        return _get_bitmap_hash(self.excluded_records)
+
     @property
     def included_count(self) -> int:
+        if self.excluded_records is not UNSET:
+            return self.record_count - self.excluded_records.count
         return self.record_count - sum(stop - start for start, stop in self.excluded_ranges)
 
 
@@ -58,6 +96,19 @@ class Exclusion(Spec, frozen=True, kw_only=True):
     stop: Index
     from_step: Count = 1
     reason: str = ""
+    records: RecordSet | UnsetType = UNSET  # if set, only these of the indices are skipped
+
+    def __post_init__(self) -> None:
+        if self.records is not UNSET:
+            self.records.check_bounds(self.start, self.stop)
+
+    @property
+    def bitmap_hash(self) -> str | None:
+        return _get_bitmap_hash(self.records)
+
+    @property
+    def record_count(self) -> int:
+        return self.stop - self.start if self.records is UNSET else self.records.count
 
 
 class ModelSpec(Spec, frozen=True, kw_only=True):
@@ -65,7 +116,8 @@ class ModelSpec(Spec, frozen=True, kw_only=True):
     embedding_sizes: tuple[int, ...]  # one per categorical column
     residual: bool = False  # hidden layers of equal input and output width add their input
     dropout: Decimal = Decimal(0)
-    warm_start_hash: str | None = None  # weights hash of the bundle that step 0 copies
+    warm_start_hash: str | None = None  # weights hash of step 0, which a bundle provides
+    parent_weights_hash: str | UnsetType = UNSET  # that bundle's, if its vocabularies differ
     # A key of numerics version 2 is UNSET in a version 1 job, so that its JSON and hash omit it.
     level_table_width: int | UnsetType = UNSET  # inputs per numeric column
     column_dropout: Decimal | UnsetType = UNSET
@@ -93,12 +145,27 @@ class Job(Spec, frozen=True, kw_only=True):
     optimizer: OptimizerSpec
     exclusions: tuple[Exclusion, ...] = ()  # sorted by (from_step, start, stop, reason)
 
+    def list_bitmap_hashes(self) -> list[str]:
+        hashes = {self.data.bitmap_hash, *(item.bitmap_hash for item in self.exclusions)}
+        return sorted(filter(None, hashes))
+
+
+class RowMap(Struct, frozen=True, kw_only=True):
+    """Which rows of an embedding table are which rows of the warm start's bundle."""
+
+    parent_row_count: int
+    runs: bytes  # pack_pairs of half-open ranges of rows; all other rows are new
+    parent_runs: bytes  # the same ranges in the bundle's table
+
 
 class JobPaths(Struct, frozen=True):
     """Where a job's inputs are. Paths are not part of any hash."""
 
     dataset: Path | None = None
     warm_start: Path | None = None
+    row_maps: tuple[RowMap, ...] = ()  # by table, if warm_start has other vocabularies
+    bitmaps: dict[str, bytes] = {}
+    bitmap_directory: Path | None = None  # a bundle's, which has all bitmaps of its job
 
 
 class WarmStart(Struct, frozen=True):
@@ -134,9 +201,13 @@ def hash_json(value: object) -> str:
 
 def hash_job(job: Job) -> str:
     """Return the hash of one revision of job: all settings and all exclusions."""
-    return hash_json(job)
+    if job.data.excluded_records is UNSET and all(item.records is UNSET for item in job.exclusions):
+        return hash_json(job)
+    from exactring.job.record_sets import hash_listed_form  # loads NumPy
+
+    return hash_listed_form(msgspec.json.encode(job))
 
 
 def hash_job_settings(job: Job) -> str:
     """Return the hash of job without its exclusions, which enter the chain at their own steps."""
-    return hash_json(msgspec.structs.replace(job, exclusions=()))
+    return hash_job(msgspec.structs.replace(job, exclusions=()))

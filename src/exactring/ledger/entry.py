@@ -7,7 +7,7 @@ from collections.abc import Iterable
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from exactring.job.spec import Job, hash_job_settings, hash_json
+from exactring.job.spec import Job, hash_job_settings
 
 TENSOR_HASH_LENGTH = 8  # hexadecimal digits; enough to name the tensor that differs
 
@@ -37,8 +37,11 @@ def hash_job_input(job: Job, step: int) -> str:
     """Hash what enters the chain at step: the settings at 0, later the exclusions that start."""
     if step == 0:
         return hash_job_settings(job)
-    ranges = sorted({(item.start, item.stop) for item in job.exclusions if item.from_step == step})
-    return hash_json(ranges) if ranges else ""
+    if not (exclusions := [item for item in job.exclusions if item.from_step == step]):
+        return ""
+    from exactring.job.record_sets import hash_step_exclusions  # loads NumPy
+
+    return hash_step_exclusions(exclusions)
 
 
 def _get_fields(entry: LedgerEntry) -> dict[str, object]:

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.record import CheckpointId, Failure, Hash, Natural
@@ -14,7 +15,7 @@ from exactring.cluster.status import State, Status
 from exactring.data.stored_lineage import LINEAGE_NAME
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError
-from exactring.job.job_file import JobFile, resolve_job
+from exactring.job.job_file import JobFile, describe_job_file, resolve_job
 from exactring.job.spec import Job, check_numerics_version, hash_job
 from exactring.ledger.entry import (
     LedgerEntry,
@@ -187,12 +188,6 @@ def _resolve_again(job: Job) -> Job:
     """Apply the validation of a job file, because a bundle is untrusted input."""
     if len(job.data.categorical_cardinalities) != len(job.data.categorical_names):
         raise InputError("categorical_cardinalities and categorical_names differ in length")
-    table = msgspec.to_builtins(job)
-    model = table["model"]
-    model["embedding_sizes"] = dict(
-        zip(job.data.categorical_names, job.model.embedding_sizes, strict=True)
-    )
-    warm_start_hash = model.pop("warm_start_hash")
-    table["data"] = {name: table.pop(name) for name in ("synthetic", "block_size")}
-    del table["exclusions"]
-    return resolve_job(msgspec.convert(table, JobFile), job.data, job.exclusions, warm_start_hash)
+    job_file, model = msgspec.convert(describe_job_file(job), JobFile), job.model
+    job = resolve_job(job_file, job.data, job.exclusions, model.warm_start_hash)
+    return replace(job, model=replace(job.model, parent_weights_hash=model.parent_weights_hash))

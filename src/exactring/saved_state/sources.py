@@ -17,12 +17,13 @@ from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES
 from exactring.cluster.record import CheckpointId, History
 from exactring.cluster.run_reader import DirectoryReader, is_url, open_run
 from exactring.cluster.status import Status
+from exactring.data.bitmaps import Bitmaps, get_bitmap_name, open_bitmaps
 from exactring.data.manifest import MANIFEST_NAME, list_preprocessing_files, read_manifest
 from exactring.errors import InputError, MismatchError
 from exactring.files import create_directory, write_durably
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import Layout
-from exactring.job.spec import Job, hash_job_settings
+from exactring.job.spec import Job, JobPaths, hash_job, hash_job_settings
 from exactring.ledger.entry import LedgerEntry
 from exactring.object_store import parse_path
 from exactring.saved_state.best_checkpoint import BestCheckpoint
@@ -70,6 +71,10 @@ class BundleSource:
     def read_lineage(self, job: Job) -> bytes:
         return self.bundle.read_lineage()
 
+    def open_bitmaps(self, job: Job) -> Bitmaps:
+        directory = self.bundle.directory / PREPROCESSING_NAME
+        return open_bitmaps(job, JobPaths(bitmap_directory=directory))
+
     def read_snapshot(self, consume: Callable[[Snapshot], Result]) -> Result:
         entries = list(self.bundle.read_entries())[: self.step + 1]
         layout = Layout(self.bundle.job)
@@ -106,7 +111,8 @@ class ClusterSource:
         return self._reader.read_events()
 
     def read_lineage(self, job: Job) -> bytes:
-        return self._reader.read_lineage(hash_job_settings(job))
+        lineage = self._reader.read_lineage(hash_job(job))
+        return lineage or self._reader.read_lineage(hash_job_settings(job))
 
     def read_snapshot(self, consume: Callable[[Snapshot], Result]) -> Result:
         """Call consume, again with a later step if the save disappears while it reads."""
@@ -184,6 +190,16 @@ class ClusterSource:
 
     def read_dataset_path(self, dataset_hash: str) -> str | None:
         return self._reader.read_dataset_path(dataset_hash)
+
+    def open_bitmaps(self, job: Job) -> Bitmaps:
+        """The mappings outlive their temporary files."""
+        with tempfile.TemporaryDirectory(prefix="exactring-") as name:
+            self.copy_bitmaps(job, Path(name))
+            return open_bitmaps(job, JobPaths(bitmap_directory=Path(name)))
+
+    def copy_bitmaps(self, job: Job, directory: Path) -> None:
+        for bitmap_hash in job.list_bitmap_hashes():
+            self._copy_file(get_bitmap_name(bitmap_hash), bitmap_hash, directory)
 
     def copy_preprocessing(self, job: Job, directory: Path) -> None:
         assert job.data.dataset_hash is not None

@@ -8,12 +8,14 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from exactring.data.bitmaps import open_bitmaps
 from exactring.data.manifest import read_data_summary
 from exactring.data.source import open_source
 from exactring.errors import InputError
 from exactring.job.arrays import Batch
 from exactring.job.layout import Layout
-from exactring.job.spec import Job, hash_job
+from exactring.job.spec import Job, JobPaths, hash_job
+from exactring.numerics.sampling.excluded_records import collect_excluded_records
 from exactring.object_store import S3Path
 from exactring.saved_state.outputs import write_output_file
 from exactring.tuning.search import LocalSearch
@@ -47,10 +49,7 @@ def write_job_file(
     trial_count bounds the settings that are cross-validated; None chooses it by the dataset's size.
     report_trial receives each trial's number and score.
     """
-    if output_path.exists():
-        raise InputError(f"--output {output_path} exists; remove it or choose another name")
-    if output_path.resolve().is_relative_to(dataset.resolve()):
-        raise InputError(f"--output {output_path} is inside the dataset {dataset}")
+    check_output_path(output_path, dataset, "dataset")
     data = read_data_summary(dataset)
     settings = choose_settings(data)
     job, scores = build_job(settings, data), dict[Settings, Score]()
@@ -66,7 +65,7 @@ def write_job_file(
         settings = search.find_settings(settings, bool(data.categorical_names))
         job = build_job(settings, data)
     with write_output_file(output_path) as file:
-        file.write(_format_job(job, settings, _format_path(dataset, output_path)).encode())
+        file.write(_format_job(job, settings, format_relative_path(dataset, output_path)).encode())
     return InitResult(
         job_hash=hash_job(job),
         steps=job.steps,
@@ -76,6 +75,13 @@ def write_job_file(
         validation_log_loss=scores[settings].log_loss if scores else None,
         validation_auc=scores[settings].auc if scores else None,
     )
+
+
+def check_output_path(output_path: Path, input_directory: Path, input_kind: str) -> None:
+    if output_path.exists():
+        raise InputError(f"--output {output_path} exists; remove it or choose another name")
+    if output_path.resolve().is_relative_to(input_directory.resolve()):
+        raise InputError(f"--output {output_path} is inside the {input_kind} {input_directory}")
 
 
 def _choose_trial_count(job: Job, requested_count: int | None) -> int:
@@ -97,18 +103,17 @@ def _choose_trial_count(job: Job, requested_count: int | None) -> int:
 
 
 def _read_included_records(job: Job, dataset: Path) -> Batch:
-    bounds = [0, *(bound for item in job.data.excluded_ranges for bound in item)]
-    ranges = zip(bounds[::2], [*bounds[1::2], job.data.record_count], strict=True)
-    indices = np.concatenate([np.arange(start, stop) for start, stop in ranges])
+    excluded = collect_excluded_records(job, open_bitmaps(job, JobPaths(dataset)))
+    indices = excluded.find_included(np.arange(excluded.included_count))
     return open_source(job, dataset).read_batch(indices)
 
 
-def _format_path(dataset: Path, output_path: Path) -> str:
-    """Return dataset as a TOML string, relative to the job file if both are local."""
-    name = str(dataset.resolve())
-    if not isinstance(dataset, S3Path) and not isinstance(output_path, S3Path):
+def format_relative_path(directory: Path, output_path: Path) -> str:
+    """Return directory relative to the job file if both are local, and else absolute."""
+    name = str(directory.resolve())
+    if not isinstance(directory, S3Path) and not isinstance(output_path, S3Path):
         name = os.path.relpath(name, output_path.resolve().parent)
-    return json.dumps(name, ensure_ascii=False)
+    return name
 
 
 def _format_job(job: Job, settings: Settings, dataset: str) -> str:
@@ -122,7 +127,7 @@ steps = {job.steps}
 global_batch_size = {job.global_batch_size}
 
 [data]
-path = {dataset}
+path = {json.dumps(dataset, ensure_ascii=False)}
 block_size = {job.block_size}
 
 [model]

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from exactring.errors import OverflowRefusal
@@ -106,6 +107,7 @@ class CrossValidation:
             record_count=len(training.labels),
             positive_count=int(training.labels.sum()),
             excluded_ranges=(),
+            excluded_records=UNSET,
         )
         if data.weight_sums:
             sums = (int(training.weights[training.labels == label].sum()) for label in (0, 1))

@@ -20,7 +20,7 @@ from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.job.arrays import Batch, Int64Array
 from exactring.job.spec import Job
 from exactring.ledger.entry import LedgerEntry, find_broken_link
-from exactring.numerics.sampling.ranges import complement_ranges, merge_ranges
+from exactring.numerics.sampling.excluded_records import collect_excluded_records
 from exactring.object_store import parse_path
 from exactring.saved_state.sources import BundleSource, Source, open_saved_run
 from exactring.scoring.metrics import Curves, Evaluation, Metrics
@@ -143,22 +143,18 @@ def _sample_training(source: Source, job: Job, dataset: Path | None) -> Batch | 
     path = source.read_dataset_path(require_dataset_hash(job))
     try:
         records = open_source(job, dataset or (parse_path(path) if path else None))
-        return records.read_batch(_sample_indices(job))
+        return records.read_batch(_sample_indices(source, job))
     except (ExactringError, OSError):
         if dataset is not None:
             raise
         return None  # a bundle stands alone, so its dataset may be absent
 
 
-def _sample_indices(job: Job) -> Int64Array:
+def _sample_indices(source: Source, job: Job) -> Int64Array:
     """Return evenly spaced indices among the records that no exclusion covers."""
-    excluded = [*job.data.excluded_ranges, *((item.start, item.stop) for item in job.exclusions)]
-    included = complement_ranges(merge_ranges(excluded), job.data.record_count)
-    totals = np.cumsum(included[:, 1] - included[:, 0])
-    ranks = np.arange(0, totals[-1], -(-totals[-1] // SAMPLE_ROW_COUNT))
-    rows = np.searchsorted(totals, ranks, side="right")
-    indices: Int64Array = included[rows, 1] - (totals[rows] - ranks)
-    return indices
+    excluded = collect_excluded_records(job, source.open_bitmaps(job))
+    count = excluded.included_count
+    return excluded.find_included(np.arange(0, count, -(-count // SAMPLE_ROW_COUNT)))
 
 
 def _find_validation(event_log: bytes, step: int) -> Quality | None:

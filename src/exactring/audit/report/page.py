@@ -241,7 +241,7 @@ def _build_job(facts: Facts) -> Iterator[Element]:
             "seed": job.seed,
             "global_batch_size": job.global_batch_size,
             "record_count": job.data.record_count,
-            "records excluded by prepare": sum(b - a for a, b in job.data.excluded_ranges),
+            "records excluded by prepare": job.data.record_count - job.data.included_count,
             "numeric_column_count": job.data.numeric_column_count,
             "categorical columns": job.data.categorical_names,
             **msgspec.structs.asdict(job.model),
@@ -251,8 +251,8 @@ def _build_job(facts: Facts) -> Iterator[Element]:
     )
     if job.exclusions:
         yield _build("h3", "Exclusions")
-        rows = [msgspec.structs.astuple(exclusion) for exclusion in job.exclusions]
-        yield _build_table(["start", "stop", "from step", "reason"], rows)
+        rows = [(e.start, e.stop, e.record_count, e.from_step, e.reason) for e in job.exclusions]
+        yield _build_table(["start", "stop", "records", "from step", "reason"], rows)
     if facts.versions:
         yield _build("h3", "Software that exported the bundle")
         yield _build_fields(dict(facts.versions))

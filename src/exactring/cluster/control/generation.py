@@ -186,6 +186,7 @@ class Generation:
             job=self.job,
             dataset_path=str(run.paths.dataset) if run.paths.dataset else None,
             warm_start_path=str(run.paths.warm_start) if run.paths.warm_start else None,
+            row_maps=run.paths.row_maps if step == 0 else (),
             origin_path=str(run.origin.checkpoint_directory) if run.origin else None,
             members=self.members,
             holders=holders.astype("<i4").tobytes(),

@@ -19,6 +19,7 @@ from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.disk.preprocessing_files import (
+    PREPROCESSING_DIRECTORY,
     SIDECAR_NAMES,
     find_dataset_path,
     find_lineage,
@@ -29,7 +30,9 @@ from exactring.cluster.protocol import WORKER_PATH
 from exactring.cluster.record import History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, Status
+from exactring.data.bitmap_cache import read_bitmap_part
 from exactring.decoding import DECODE_ERRORS
+from exactring.errors import InputError
 from exactring.ledger.entry import encode_entries
 
 JSON_LINES_TYPE = "application/x-ndjson"
@@ -72,6 +75,7 @@ class HttpApi:
                 web.get("/v1/checkpoint", route(_get_checkpoint)),
                 web.get("/v1/events", route(self._get_events)),
                 web.get("/v1/preprocessing/{hash:[0-9a-f]{64}}", self._get_preprocessing_file),
+                web.get("/v1/bitmap/{hash:[0-9a-f]{64}}/{part:[0-9]{1,9}}", self._get_bitmap_part),
                 web.get("/v1/dataset-path/{hash:[0-9a-f]{64}}", self._get_dataset_path),
                 web.get(_SIDECAR_PATH, self._get_sidecar),
                 web.get("/v1/lineage/{hash:[0-9a-f]{64}}", self._get_lineage),
@@ -137,6 +141,14 @@ class HttpApi:
         if content is None:
             raise web.HTTPNotFound(text="the coordinator has no preprocessing file with this hash")
         return web.Response(body=content)
+
+    async def _get_bitmap_part(self, request: web.Request) -> web.Response:
+        path = self._settings.run_directory / PREPROCESSING_DIRECTORY / request.match_info["hash"]
+        try:
+            part = await asyncio.to_thread(read_bitmap_part, path, int(request.match_info["part"]))
+        except InputError as error:
+            raise web.HTTPNotFound(text="the coordinator has no bitmap with this hash") from error
+        return web.Response(body=part)
 
     async def _get_dataset_path(self, request: web.Request) -> web.Response:
         directory, dataset_hash = self._settings.run_directory, request.match_info["hash"]

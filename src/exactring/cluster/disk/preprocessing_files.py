@@ -20,8 +20,8 @@ from exactring.data.stored_distributions import (
     read_distributions,
 )
 from exactring.data.stored_notation import NOTATION_NAME, encode_notation, read_notation
-from exactring.files import create_directory, write_durably
-from exactring.job.spec import hash_job_settings
+from exactring.files import create_directory, replace_durably, write_durably
+from exactring.job.spec import hash_job, hash_job_settings
 
 PREPROCESSING_DIRECTORY = "preprocessing"
 # By kind, the files of a dataset that scoring uses and that its hash does not cover.
@@ -33,12 +33,18 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
     dataset = run.paths.dataset
     if dataset is None:
         return
+    from exactring.data.bitmaps import open_bitmaps  # loads NumPy, which `status` does not need
+
     manifest = read_manifest(dataset, run.job.data.dataset_hash)
     create_directory(run_directory / PREPROCESSING_DIRECTORY)
     for name, file_hash in list_preprocessing_files(manifest).items():
         if find_preprocessing_file(run_directory, file_hash) is None:
             content = read_verified_file(dataset / name, file_hash)
             write_durably(run_directory / PREPROCESSING_DIRECTORY / file_hash, content)
+    for bitmap_hash, bitmap in open_bitmaps(run.job, run.paths).items():
+        if find_preprocessing_file(run_directory, bitmap_hash) is None:
+            with replace_durably(run_directory / PREPROCESSING_DIRECTORY / bitmap_hash) as file:
+                file.write(bitmap.data)
     dataset_hash, contents = hash_manifest(manifest), {}
     if manifest.format_version > 1:
         contents["notation"] = encode_notation(read_notation(dataset))
@@ -50,16 +56,19 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
 
 
 def _store_lineage(run: RunSettings, run_directory: Path) -> None:
-    """The first start's lineage stays: a later one may read a copy of the dataset without it."""
-    settings_hash = hash_job_settings(run.job)
-    if run.lineage and not find_lineage(run_directory, settings_hash):
-        directory = run_directory / PREPROCESSING_DIRECTORY
-        create_directory(directory)
-        write_durably(directory / f"{settings_hash}.lineage", run.lineage)
+    """The first start's lineage stays: a later one may read a copy of the dataset without it.
+
+    A revision of the job has its own, because the lineage includes the exclusions by value.
+    """
+    for job_hash in {hash_job_settings(run.job), hash_job(run.job)}:
+        if run.lineage and not find_lineage(run_directory, job_hash):
+            directory = run_directory / PREPROCESSING_DIRECTORY
+            create_directory(directory)
+            write_durably(directory / f"{job_hash}.lineage", run.lineage)
 
 
 def find_lineage(run_directory: Path, settings_hash: str) -> bytes:
-    """Return the lineage of the job with that hash_job_settings; empty if there is none."""
+    """Return the lineage of the job with that hash_job or hash_job_settings, or no bytes."""
     return _read_optional_file(run_directory, f"{settings_hash}.lineage")
 
 

@@ -1,12 +1,17 @@
 """The parts of a worker that compute its slice of a step. They last as long as the job."""
 
+from pathlib import Path
 from typing import NamedTuple
 
 from exactring import failpoints
+from exactring.cluster.client import CoordinatorClient, UnavailableError
 from exactring.cluster.protocol import Plan
 from exactring.cluster.settings import WorkerSettings
+from exactring.cluster.worker.loading import ChunksUnavailableError
 from exactring.cluster.worker.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.resources import Resources
+from exactring.data.bitmap_cache import BitmapCache
+from exactring.data.bitmaps import Bitmaps
 from exactring.data.source import RecordSource, open_source
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
@@ -38,13 +43,32 @@ class Engine(NamedTuple):
         return self.source
 
 
+def _get_dataset(settings: WorkerSettings, plan: Plan) -> Path | None:
+    return settings.dataset or (parse_path(plan.dataset_path) if plan.dataset_path else None)
+
+
+def _load_bitmaps(resources: Resources, plan: Plan) -> Bitmaps:
+    settings = resources.settings
+
+    def request_part(bitmap_hash: str, part_index: int) -> bytes:
+        client = CoordinatorClient(",".join(settings.coordinator_urls), settings.credentials)
+        try:
+            return client.read_bitmap_part(bitmap_hash, part_index)
+        except UnavailableError as error:
+            raise ChunksUnavailableError(f"cannot fetch the excluded records: {error}") from error
+
+    cache = BitmapCache(settings.data_directory, request_part)
+    with resources.watchdog.declare_wait("peers"):  # each request has its own timeout
+        return cache.load_bitmaps(plan.job, _get_dataset(settings, plan))
+
+
 def _open_records(
     settings: WorkerSettings, plan: Plan, schedule: Schedule
 ) -> RecordSource | PagePrefetcher | None:
     if not settings.computes:
         return None
     failpoints.hit("data.open")
-    dataset = settings.dataset or (parse_path(plan.dataset_path) if plan.dataset_path else None)
+    dataset = _get_dataset(settings, plan)
     if isinstance(dataset, S3Path) and plan.job.synthetic is None:
         directory = settings.data_directory / SHARD_DIRECTORY
         return PagePrefetcher(plan.job, schedule, dataset, directory, settings.max_cache_bytes)
@@ -55,7 +79,7 @@ def create_engine(
     resources: Resources, plan: Plan, layout: Layout, prefetcher: PagePrefetcher | None = None
 ) -> Engine:
     """prefetcher is that of the same job's previous engine, which has opened the shard cache."""
-    job, schedule = plan.job, Schedule(plan.job)
+    job, schedule = plan.job, Schedule(plan.job, _load_bitmaps(resources, plan))
     source = prefetcher or _open_records(resources.settings, plan, schedule)
     weights = ComputeWeights(layout)
     return Engine(

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from exactring import failpoints
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import split_hashes
-from exactring.checkpoint.model_file import ModelFile, group_by_band
+from exactring.checkpoint.model_file import group_by_band
+from exactring.checkpoint.parent_model import ParentModel
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.backup.shards import ShardStore, open_checkpoints
 from exactring.cluster.network.chunk_transfer import (
@@ -96,7 +97,9 @@ class ChunkLoader:
             raise InputError("step 0 needs the bundle that model.warm_start names")
         bands, model_file = [[chunk] for chunk in chunks], None
         if plan.job.model.warm_start_hash and plan.warm_start_path:
-            model_file = ModelFile(parse_path(plan.warm_start_path), layout)
+            model_file = ParentModel(
+                parse_path(plan.warm_start_path), plan.job, layout, plan.row_maps
+            )
             bands = group_by_band(layout, chunks)
 
         def initialize_band(index: int) -> None:

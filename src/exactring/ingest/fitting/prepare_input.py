@@ -37,11 +37,12 @@ class PrepareInput:
         warn: Warn,
         feature_names: Sequence[str] | None,
         stored_notation: StoredNotation | None,
+        selector: RowSelector,
     ) -> None:
         """feature_names is None if every column without another role is a feature."""
         self.options, self.rules, self.pool, self.warn = options, rules, pool, warn
         self.format_version = options.format_version or DEFAULT_FORMAT_VERSION
-        self.selector = RowSelector(options, rules)
+        self.selector = selector
         self.ignored_names = frozenset(map(normalize_name, options.ignore))
         self.label = normalize_name(options.label)
         self.weight = None if options.weight is None else normalize_name(options.weight)
@@ -52,11 +53,16 @@ class PrepareInput:
         self.seen_labels: set[str] = set()
         self.negative_labels: Sequence[str] | None = None  # if set, other labels are refused
         self._request = ReadRequest(
-            required_columns=[*options.list_named_columns(), *(feature_names or ())],
+            required_columns=[
+                *options.list_named_columns(),
+                *selector.column_names,
+                *(feature_names or ()),
+            ],
             ignored_columns=self.ignored_names if feature_names is None else None,
             label=self.label,
             dialect=dialect,
             warn=warn,
+            keeps_blank_rows=selector.keeps_blank_rows,
         )
         if self.format_version == 1:
             sources = _remove_outer_partitions(sources, self._request.required_columns)

@@ -1,7 +1,11 @@
 """Reusing the features of an earlier dataset, as a warm start needs."""
 
+import re
+from collections.abc import Sequence
+from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 from exactring.data.manifest import (
     Preprocessing,
@@ -10,17 +14,40 @@ from exactring.data.manifest import (
     read_manifest,
     read_verified_file,
 )
+from exactring.data.stored_exclusions import (
+    StoredExclusion,
+    read_bundle_exclusions,
+    read_bundle_lineage,
+    read_dataset_exclusions,
+)
+from exactring.data.stored_lineage import read_dataset_lineage
 from exactring.data.stored_notation import read_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
+from exactring.ingest.carried_exclusions import carry_exclusions
 from exactring.ingest.drift import TrainingProfile
+from exactring.ingest.encoding import get_feature_kinds
 from exactring.ingest.fitting.fit import FittedColumns
+from exactring.ingest.fitting.key_counts import KeyCounter
 from exactring.ingest.fitting.passes import Passes
+from exactring.ingest.fitting.prepare_input import PrepareInput
+from exactring.ingest.fitting.schema import Schema
+from exactring.ingest.fitting.vocabulary_update import VocabularyUpdater
 from exactring.ingest.histograms import read_histograms
-from exactring.ingest.options import PrepareOptions, normalize_name
+from exactring.ingest.options import (
+    DEFAULT_MAX_CATEGORIES,
+    DEFAULT_MIN_CATEGORY_COUNT,
+    PrepareOptions,
+    normalize_name,
+)
 from exactring.ingest.tables.text import get_text_rules
 
 _BUNDLE_SUBDIRECTORY = "preprocessing"
+_BUNDLE_SUMMARY_NAME = "bundle.json"
+_VOCABULARY_DEFAULTS = {
+    "min_category_count": DEFAULT_MIN_CATEGORY_COUNT,
+    "max_categories": DEFAULT_MAX_CATEGORIES,
+}
 
 
 class StoredFeatures:
@@ -29,6 +56,7 @@ class StoredFeatures:
     def __init__(self, directory: Path) -> None:
         is_bundle = (directory / _BUNDLE_SUBDIRECTORY).is_dir()
         self._directory = directory / _BUNDLE_SUBDIRECTORY if is_bundle else directory
+        self._is_in_bundle = (self._directory.parent / _BUNDLE_SUMMARY_NAME).is_file()
         self._manifest = read_manifest(self._directory)
         self.preprocessing: Preprocessing = self._manifest.preprocessing
         self.notation = read_notation(self._directory)
@@ -56,12 +84,86 @@ class StoredFeatures:
         )
         if conflicts:
             raise InputError(f"columns {sorted(conflicts)} have other roles in {self._directory}")
-        if options.positive_labels or normalize_name(options.label) != stored.label:
-            return options
-        return replace(options, positive_labels=stored.positive_labels)
+        if not options.positive_labels and normalize_name(options.label) == stored.label:
+            options = replace(options, positive_labels=stored.positive_labels)
+        return self._adopt_vocabulary_limits(self._adopt_roles(options))
 
-    def copy_columns(self, passes: Passes, directory: Path) -> FittedColumns:
-        """Copy the vocabularies to directory, and count the records of passes."""
+    def list_exclusions(
+        self, options: PrepareOptions, rules: ValueRules
+    ) -> Sequence[StoredExclusion]:
+        """Return the stored exclusions by value that options do not lift."""
+        if self._is_in_bundle:
+            return carry_exclusions(read_bundle_exclusions(self._directory.parent), options, rules)
+        return carry_exclusions(read_dataset_exclusions(self._directory), options, rules)
+
+    def build_schema(self, data: PrepareInput) -> Schema:
+        """If the input lacks a column that only the stored options name, say how to drop it."""
+        try:
+            return Schema(data, get_feature_kinds(self.preprocessing))
+        except InputError as error:
+            names = {*self._list_key_names(), self.preprocessing.weight}
+            for name in sorted(filter(None, {*names, *data.selector.column_names})):
+                if re.search(f"(no column|nor) {re.escape(repr(name))}", str(error)):
+                    options = [f"--ignore {name}"] if name in names else []
+                    options += [f"--lift-exclusion {name}"] * (name in data.selector.column_names)
+                    raise InputError(
+                        f"{error}. To go on without this column of --preprocessing, pass "
+                        f"{' '.join(options)}"
+                    ) from error
+            raise
+
+    def update_columns(self, passes: Passes, directory: Path, spill_path: Path) -> FittedColumns:
+        """Write the vocabularies to directory, and count the records of passes."""
+        data, stored, manifest = passes.data, self.preprocessing, self._manifest
+        excluded_count = manifest.record_count - manifest.included_count
+        if manifest.format_version == 1 and excluded_count and not data.selector.column_names:
+            data.warn(
+                f"{self._directory} excludes {excluded_count} records, but format 1 does not say "
+                "by which options; pass any exclusions by value once more"
+            )
+        if data.options.keep_vocabularies:
+            return self._copy_columns(passes, directory)
+        with closing(KeyCounter(spill_path)) as counter, data.pool.drain_on_error():
+            updater = VocabularyUpdater(data, stored.categorical_columns, self._directory, counter)
+            data.selector.inspect_excluded = updater.add_excluded
+            try:
+                record_count = passes.run_first_pass(updater.add_included)
+            finally:
+                data.selector.inspect_excluded = None
+            columns = updater.write_vocabularies(directory)
+        return FittedColumns(record_count, stored.numeric_columns, columns)
+
+    def _list_key_names(self) -> list[str]:
+        return [column.name for column in self._manifest.key_columns]
+
+    def _adopt_roles(self, options: PrepareOptions) -> PrepareOptions:
+        """Default the weight and the keys to the stored ones that options do not ignore."""
+        ignored, weight = set(map(normalize_name, options.ignore)), self.preprocessing.weight
+        names = {*self._list_key_names(), weight}
+        return replace(
+            options,
+            weight=options.weight or (None if weight in ignored else weight),
+            keys=options.keys or [name for name in self._list_key_names() if name not in ignored],
+            # The input need not have such a column any more.
+            ignore=[name for name in options.ignore if normalize_name(name) not in names],
+        )
+
+    def _adopt_vocabulary_limits(self, options: PrepareOptions) -> PrepareOptions:
+        """Only the lineage has the limits, which keep rare keys out of the model."""
+        if self._is_in_bundle:
+            lineage = read_bundle_lineage(self._directory.parent).dataset
+        else:
+            lineage = read_dataset_lineage(self._directory)
+        limits: dict[str, Any] = {
+            name: lineage.options[name]
+            for name, default in _VOCABULARY_DEFAULTS.items()
+            if lineage
+            and getattr(options, name) == default
+            and isinstance(lineage.options.get(name), int)
+        }
+        return replace(options, **limits)
+
+    def _copy_columns(self, passes: Passes, directory: Path) -> FittedColumns:
         stored = self.preprocessing
         for index, column in enumerate(stored.categorical_columns):
             name = get_vocabulary_name(index)

@@ -1,45 +1,127 @@
 """The rows of a chunk that `prepare` does not exclude."""
 
-from typing import NamedTuple
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import Literal, NamedTuple
 
 import numpy as np
 
 from exactring.data.manifest import ValueRules
+from exactring.data.stored_exclusions import (
+    EXCLUSIONS_NAME,
+    StoredExclusion,
+    StoredExclusions,
+    encode_exclusions,
+    merge_exclusions,
+)
+from exactring.errors import InputError, MismatchError
+from exactring.files import write_durably
+from exactring.ingest.carried_exclusions import StoredMatcher, digest_filters
 from exactring.ingest.filters import RowMatcher
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.tables.chunk import Chunk, Mask
+from exactring.numerics.sampling.excluded_records import ExcludedRecords
 from exactring.numerics.sampling.ranges import convert_ranges_to_mask, merge_ranges
+
+# What the input has for excluded records. "unchanged": rows with any cells. "blank": some are CSV
+# rows of bare separators, which are otherwise no records. "absent": no row for any of them.
+ExcludedRowForm = Literal["unchanged", "blank", "absent"]
 
 
 class IncludedRows(NamedTuple):
     chunk: Chunk  # the included rows only
-    is_included: Mask  # for each row of the whole chunk
+    is_included: Mask  # for each record from chunk.first_index on
+
+
+class OriginalDataset(NamedTuple):
+    """The dataset that `rebuild` repeats. Its excluded records replace every exclusion option."""
+
+    dataset_hash: str
+    excluded_records: ExcludedRecords
+    exclusions: StoredExclusions
+    row_form: ExcludedRowForm = "unchanged"
 
 
 class RowSelector:
-    """Cells of excluded rows are never interpreted, so they may be invalid."""
+    """Cells of excluded rows are never interpreted, so they may be invalid.
 
-    def __init__(self, options: PrepareOptions, rules: ValueRules) -> None:
-        self._rules = rules
+    carried are the exclusions of an earlier dataset, which apply besides those of options.
+    """
+
+    def __init__(
+        self,
+        options: PrepareOptions,
+        rules: ValueRules,
+        carried: Sequence[StoredExclusion] = (),
+        original: OriginalDataset | None = None,
+    ) -> None:
+        self._rules, self._original, self._carried = rules, original, carried
         self._excluded_ranges = merge_ranges(options.excluded_rows)
-        self._matchers = [
-            (normalize_name(column_filter.column), RowMatcher(column_filter, rules))
-            for column_filter in options.excluded_filters
+        self._filter_matchers = [RowMatcher(item, rules, True) for item in options.excluded_filters]
+        self._matchers: list[tuple[str, RowMatcher | StoredMatcher]] = [
+            (normalize_name(item.column), matcher)
+            for item, matcher in zip(options.excluded_filters, self._filter_matchers, strict=True)
         ]
+        self._matchers += [(item.column, StoredMatcher(item)) for item in carried]
+        # Then a matcher that parses cells sees no row that another one excludes by its text.
+        self._matchers.sort(key=lambda item: item[1].interprets_cells)
+        self.column_names = [name for name, _ in self._matchers]  # that the exclusions read
+        self.exclusions = StoredExclusions(
+            items=merge_exclusions([*carried, *digest_filters(options.excluded_filters, rules)]),
+            lifted_columns=tuple(
+                sorted({normalize_name(text.split("=")[0]) for text in options.lifted_exclusions})
+            ),
+        )
+        self.keeps_blank_rows = original is not None and original.row_form == "blank"
+        if options.format_version == 1 and options.preprocessing is None:
+            self.exclusions = StoredExclusions()  # it repeats the files of the first release
+        if original is not None:
+            self.exclusions = original.exclusions
+        # If set, it receives the excluded rows of each chunk, on any thread.
+        self.inspect_excluded: Callable[[Chunk], None] | None = None
 
     def select_rows(self, chunk: Chunk) -> IncludedRows:
-        is_included = np.ones(chunk.row_count, np.bool_)
-        if len(self._excluded_ranges) > 0 or self._matchers:
-            stop = chunk.first_index + chunk.row_count
-            is_included = ~convert_ranges_to_mask(self._excluded_ranges, chunk.first_index, stop)
-            for name, matcher in self._matchers:
-                rows = np.flatnonzero(is_included | (not matcher.interprets_cells))
-                is_match = matcher.match_rows(chunk.get_column(name, self._rules).take_rows(rows))
-                is_included[rows[is_match]] = False
-            chunk = chunk.take_rows(np.flatnonzero(is_included))
+        if self._original is not None and self._original.row_form == "absent":
+            return _restore_indices(chunk, self._original.excluded_records)
+        is_included = self._match_rows(chunk)
+        if self.inspect_excluded is not None and not is_included.all():
+            self.inspect_excluded(chunk.take_rows(np.flatnonzero(~is_included)))
+        chunk = chunk.take_rows(np.flatnonzero(is_included))
         chunk.refuse_footer()
         return IncludedRows(chunk, is_included)
 
     def describe_misses(self) -> list[str]:
         """Describe the exclusions that have values, or a range, without a matching record."""
-        return [message for _, matcher in self._matchers if (message := matcher.describe_misses())]
+        return [message for item in self._filter_matchers if (message := item.describe_misses())]
+
+    def finish_dataset(self, dataset_hash: str, directory: Path) -> None:
+        """Check the hash against the original's, and write the exclusions to directory."""
+        if self._original is not None and dataset_hash != self._original.dataset_hash:
+            raise MismatchError(
+                f"the rows have dataset hash {dataset_hash}, but the bundle has "
+                f"{self._original.dataset_hash}"
+            )
+        if self.exclusions != StoredExclusions():
+            write_durably(directory / EXCLUSIONS_NAME, encode_exclusions(self.exclusions))
+
+    def _match_rows(self, chunk: Chunk) -> Mask:
+        start, stop = chunk.first_index, chunk.first_index + chunk.row_count
+        if self._original is not None:
+            return ~self._original.excluded_records.build_mask(start, stop)
+        is_included = ~convert_ranges_to_mask(self._excluded_ranges, start, stop)
+        for name, matcher in self._matchers:
+            rows = np.flatnonzero(is_included | (not matcher.interprets_cells))
+            is_match = matcher.match_rows(chunk.get_column(name, self._rules).take_rows(rows))
+            is_included[rows[is_match]] = False
+        return is_included
+
+
+def _restore_indices(chunk: Chunk, excluded: ExcludedRecords) -> IncludedRows:
+    """Give a chunk of an input without the excluded records those that follow each of its rows."""
+    ranks = np.array([chunk.first_index, chunk.first_index + chunk.row_count])
+    if ranks[1] > excluded.included_count:
+        raise InputError(f"the input has more than {excluded.included_count} rows")
+    bounds = excluded.find_included(ranks[ranks < excluded.included_count]).tolist()
+    start, stop = bounds[0] if ranks[0] > 0 else 0, [*bounds, excluded.record_count][1]
+    return IncludedRows(replace(chunk, first_index=start), ~excluded.build_mask(start, stop))

@@ -57,7 +57,7 @@ class Schema:
         self._data, self._stored_kinds = data, stored_kinds
         self._rules = get_text_rules(data.rules)
         self._surveys: dict[str, KindProfiles] = {}
-        if data.options.excluded_filters:  # they need the notation, which numeric columns show
+        if data.selector.column_names:  # they need the notation, which numeric columns show
             self._sample_columns(data.reader.read_chunks())
         self._sample_columns(data.iterate_included_chunks())
 

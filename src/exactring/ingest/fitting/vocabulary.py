@@ -118,9 +118,10 @@ class Vocabularies:
         slots, _ = index_keys(texts, columns)
         self._stored = (*get_text_buffers(texts), columns), slots, np.cumsum(sizes) - sizes
 
-    def find_categories(self, texts: pa.Array) -> Int32Array:
-        """Return the category of each of texts in the first column."""
-        keys = (*get_text_buffers(texts), np.zeros(len(texts), np.int32))
+    def find_categories(self, texts: pa.Array, columns: Int32Array | None = None) -> Int32Array:
+        """Return the category of each of texts in its one of columns, by default the first."""
+        columns = np.zeros(len(texts), np.int32) if columns is None else columns
+        keys = (*get_text_buffers(texts), columns)
         table, no_rows = np.empty(len(texts), np.int32), np.empty((0, 0), np.int32)
         _find_categories(*self._stored, keys, table, no_rows, no_rows)
         return table

@@ -7,8 +7,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 
+from exactring.data.bitmaps import get_bitmap_name
 from exactring.data.manifest import (
     INDEX_NAME,
     RECORDS_NAME,
@@ -21,12 +22,13 @@ from exactring.data.pages import pack_records, plan_pages, seal_groups
 from exactring.errors import InputError
 from exactring.files import replace_durably, write_durably
 from exactring.ingest.encoding import Encoder
-from exactring.ingest.filters import check_range_count
 from exactring.ingest.fitting.label_leaks import SAMPLE_ROW_COUNT
 from exactring.ingest.fitting.parsed_rows import ParsedRows
 from exactring.ingest.fitting.passes import Passes
+from exactring.ingest.selected_records import SelectedRecords
+from exactring.ingest.tables.chunk import Mask
 from exactring.job.arrays import Batch, Bytes, Int64Array
-from exactring.numerics.sampling.ranges import convert_mask_to_ranges, merge_ranges
+from exactring.job.spec import RecordSet
 
 _MIN_SEALED_BYTES = 8 << 20  # sealing makes as many calls that need the GIL for fewer bytes
 
@@ -34,7 +36,8 @@ _MIN_SEALED_BYTES = 8 << 20  # sealing makes as many calls that need the GIL for
 class _EncodedChunk(NamedTuple):
     records: Bytes
     positive_count: int
-    excluded_ranges: Int64Array
+    first_index: int
+    is_excluded: Mask
     key_lines: list[Bytes]
     weight_sums: Int64Array  # of negatives and positives
     sample: Batch
@@ -54,8 +57,7 @@ class DatasetWriter:
         self._encoder = encoder
         self._layout = plan_pages(preprocessing, record_count)
         self._key_digests = [hashlib.sha256() for _ in passes.keys]
-        self._excluded_ranges = [np.empty((0, 2), np.int64)]
-        self._range_count = 0
+        self._excluded = SelectedRecords(record_count)
         self._positive_count = 0
         self._weight_sums = np.zeros(2, np.int64)
         self._samples: list[Batch] = []
@@ -74,7 +76,7 @@ class DatasetWriter:
                 file.write(pages.data)
                 roots += page_roots.tobytes()
         write_durably(self._directory / INDEX_NAME, bytes(roots))
-        ranges = merge_ranges(np.vstack(self._excluded_ranges))
+        ranges = self._excluded.list_ranges()
         negative_sum, positive_sum = self._weight_sums.tolist()
         has_weight_sums = self._passes.data.format_version > 1 and self._preprocessing.weight
         return Manifest(
@@ -82,6 +84,7 @@ class DatasetWriter:
             record_count=self._layout.record_count,
             positive_count=self._positive_count,
             excluded_ranges=tuple((start, stop) for start, stop in ranges.tolist()),
+            excluded_records=self._write_bitmap(),
             index_hash=hashlib.sha256(roots).hexdigest(),
             key_columns=tuple(
                 KeyColumn(name=name, file_hash=digest.hexdigest())
@@ -90,6 +93,14 @@ class DatasetWriter:
             preprocessing=self._preprocessing,
             weight_sums=(negative_sum, positive_sum) if has_weight_sums else UNSET,
         )
+
+    def _write_bitmap(self) -> RecordSet | UnsetType:
+        if self._excluded.bitmap is None:
+            return UNSET
+        records = self._excluded.describe_bitmap()
+        with replace_durably(self._directory / get_bitmap_name(str(records.bitmap_hash))) as file:
+            file.write(self._excluded.bitmap.data)
+        return records
 
     def _iterate_groups(self) -> Iterator[Bytes]:
         """Yield the records in whole groups; the last one is filled with zeros."""
@@ -123,34 +134,26 @@ class DatasetWriter:
                 self._positive_count += encoded.positive_count
                 self._weight_sums += encoded.weight_sums
                 self._samples.append(encoded.sample)
-                if len(encoded.excluded_ranges) > 0:
-                    self._add_ranges(encoded.excluded_ranges)
+                self._excluded.add_mask(encoded.first_index, encoded.is_excluded)
                 for index, lines in enumerate(encoded.key_lines):
                     key_files[index].write(lines.data)
                     self._key_digests[index].update(lines.data)
                 yield encoded.records
-
-    def _add_ranges(self, ranges: Int64Array) -> None:
-        is_continued = self._range_count > 0 and self._excluded_ranges[-1][-1, 1] == ranges[0, 0]
-        self._range_count += len(ranges) - int(is_continued)
-        check_range_count(self._range_count)
-        self._excluded_ranges.append(ranges)
 
     def _encode_rows(self, rows: ParsedRows) -> _EncodedChunk:
         batch = self._encoder.encode_features(rows.features)
         batch = batch._replace(labels=rows.labels, weights=rows.weights)
         records = pack_records(self._layout, batch)
         stride = self._layout.record_count // SAMPLE_ROW_COUNT | 1
-        excluded_ranges = np.empty((0, 2), np.int64)
         if len(records) < len(rows.is_included):  # excluded rows keep their index and nothing else
             included_records = records
             records = np.zeros((len(rows.is_included), self._layout.record_bytes), np.uint8)
             records[rows.is_included] = included_records
-            excluded_ranges = convert_mask_to_ranges(~rows.is_included, rows.first_index)
         return _EncodedChunk(
             records,
             int(np.count_nonzero(rows.labels)),
-            excluded_ranges,
+            rows.first_index,
+            ~rows.is_included,
             rows.key_lines,
             np.bincount(rows.labels, rows.weights, 2).astype(np.int64),
             Batch._make(array[-rows.first_index % stride :: stride].copy() for array in batch),

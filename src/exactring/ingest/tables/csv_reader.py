@@ -176,7 +176,7 @@ class _BlockParser:
             return np.zeros(table.num_rows, np.bool_)
         if self._request.label is None and is_blank.any():
             self._request.warn(f"{self._source.name}: rows of bare separators are skipped")
-        return is_header | is_blank
+        return is_header if self._request.keeps_blank_rows else is_header | is_blank
 
     def _compare_rows(self, table: pa.Table) -> tuple[Mask, Mask]:
         """Return for each row of table whether it equals the header, and whether it is empty."""

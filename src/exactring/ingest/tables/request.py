@@ -25,6 +25,7 @@ class ReadRequest:
     warn: Warn
     optional_columns: frozenset[str] = frozenset()  # normalized; read if the file has them
     converts_periods: bool = True  # else a pandas Period is its ordinal number
+    keeps_blank_rows: bool = False  # else a CSV row of bare separators is no record
 
     def select_columns(
         self, source: Source, header: Sequence[str], index_names: Sequence[str] = ()

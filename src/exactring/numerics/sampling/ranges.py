@@ -38,7 +38,8 @@ def convert_mask_to_ranges(mask: NDArray[np.bool_], first_index: int) -> Int64Ar
 
 def convert_ranges_to_mask(merged: Int64Array, start: int, stop: int) -> NDArray[np.bool_]:
     """Return for each index from start to stop whether the merged ranges cover it."""
-    if len(merged) == 0:
-        return np.zeros(stop - start, np.bool_)
-    bound_counts = np.searchsorted(merged.ravel(), np.arange(start, stop), side="right")
-    return (bound_counts & 1).astype(np.bool_)
+    first, last = np.searchsorted(merged.ravel(), (start, stop), side="right").tolist()
+    if first == last:
+        return np.full(stop - start, first % 2 == 1)
+    lengths = np.diff(merged.ravel()[first:last], prepend=start, append=stop)
+    return np.repeat(np.arange(first, last + 1) % 2 == 1, lengths)

@@ -1,15 +1,16 @@
 """Which records each step trains on: a pure function of the job."""
 
 import bisect
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
 
 from exactring.errors import InputError
-from exactring.job.arrays import Int64Array
+from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.spec import MAX_INDEX, Job
 from exactring.kernels.random import Stream, derive_key
+from exactring.numerics.sampling.excluded_records import ExcludedRecords, collect_excluded_records
 from exactring.numerics.sampling.ranges import complement_ranges, count_indices, merge_ranges
 from exactring.numerics.sampling.step_samples import StepSamples, compute_index_digest
 from exactring.numerics.sampling.stream import locate_record, scan_stream
@@ -26,24 +27,30 @@ class _Phase(NamedTuple):
 
     first_step: int
     stop_step: int
-    included: Int64Array
-    included_count: int
+    excluded: ExcludedRecords
+    included: Int64Array  # the complement of excluded.ranges
+    bitmap_addresses: Int64Array  # of excluded.bitmaps
     sparse_blocks: Int64Array
+
+    @property
+    def included_count(self) -> int:
+        return self.excluded.included_count
 
 
 class Schedule:
-    """Raises InputError if the exclusions of job leave no record."""
+    """Raises InputError if the exclusions of job leave no record.
 
-    def __init__(self, job: Job) -> None:
-        self._job = job
+    bitmaps has the content of each of job.list_bitmap_hashes().
+    """
+
+    def __init__(self, job: Job, bitmaps: Mapping[str, Bytes] | None = None) -> None:
+        self._job, self._bitmaps = job, bitmaps or {}
         self._batch_size = job.global_batch_size
         self._record_count = job.data.record_count
         self._block_size = min(job.block_size, self._record_count)
         self._key = derive_key(job.seed, Stream.SHUFFLE)
         self._first_steps = sorted({1, *(exclusion.from_step for exclusion in job.exclusions)})
-        rows = [(start, stop, 1) for start, stop in job.data.excluded_ranges]
-        rows += [(item.start, item.stop, item.from_step) for item in job.exclusions]
-        self._exclusions = np.array(rows, np.int64).reshape(-1, 3)
+        self._run_capacity = min(self._batch_size, 2 * (self._batch_size // self._block_size) + 64)
         self._phase = self._build_phase(self._first_steps[-1])
         epoch_count = job.steps * self._batch_size // self._phase.included_count
         if (epoch_count + len(self._first_steps)) * self._record_count > MAX_INDEX:
@@ -55,13 +62,12 @@ class Schedule:
     def select_samples(self, step: int, cursor: int) -> StepSamples:
         """Return the batch of step, where cursor is the data cursor after the step before."""
         phase = self._get_phase(step)
-        capacity = min(self._batch_size, 2 * (self._batch_size // self._block_size) + 64)
         while True:
-            runs = np.empty((capacity, 2), np.int64)
+            runs = np.empty((self._run_capacity, 2), np.int64)
             next_cursor, _, run_count = self._scan(phase, cursor, MAX_INDEX, self._batch_size, runs)
-            if run_count <= capacity:
+            if run_count <= len(runs):
                 return StepSamples(runs[:run_count], next_cursor)
-            capacity = run_count
+            self._run_capacity = min(self._batch_size, run_count + run_count // 4)
 
     def find_cursor(self, step: int) -> int:
         """Return the data cursor after step. Scans at most two epochs per distinct from_step."""
@@ -76,7 +82,7 @@ class Schedule:
             raise InputError(f"record {index} is outside 0..{self._record_count - 1}")
         cursor = 0
         for phase, step_count in self._iterate_phases(self._job.steps):
-            if phase.included.ravel().searchsorted(index, side="right") % 2 == 0:
+            if phase.excluded.build_mask(index, index + 1)[0]:
                 return  # later phases only exclude more
             stop = self._skip_samples(phase, cursor, step_count * self._batch_size)
             first_epoch, offset = divmod(cursor, self._record_count)
@@ -109,14 +115,15 @@ class Schedule:
             raise ValueError(f"{step=} has no samples: steps count from 1")
         later = bisect.bisect_right(self._first_steps, step)
         first_step, stop_step = [*self._first_steps, MAX_INDEX + 1][later - 1 : later + 1]
-        excluded = merge_ranges(self._exclusions[self._exclusions[:, 2] <= step, :2])
-        included = complement_ranges(excluded, self._record_count)
-        if len(included) == 0:
+        excluded = collect_excluded_records(self._job, self._bitmaps, step)
+        if excluded.included_count == 0:
             raise InputError(
                 f"the exclusions cover all {self._record_count} records from step {first_step} on"
             )
+        included = complement_ranges(excluded.ranges, self._record_count)
+        addresses = np.array([bitmap.ctypes.data for bitmap in excluded.bitmaps], np.int64)
         sparse_blocks = self._list_sparse_blocks(included)
-        return _Phase(first_step, stop_step, included, count_indices(included), sparse_blocks)
+        return _Phase(first_step, stop_step, excluded, included, addresses, sparse_blocks)
 
     def _list_sparse_blocks(self, included: Int64Array) -> Int64Array:
         """List the included blocks if that is cheaper than scanning for a batch among all."""
@@ -147,6 +154,5 @@ class Schedule:
         self, phase: _Phase, start: int, stop: int, sample_limit: int, runs: Int64Array = _NO_RUNS
     ) -> tuple[int, int, int]:
         stream = (self._key, self._record_count, self._block_size)
-        return scan_stream(
-            *stream, phase.included, phase.sparse_blocks, start, stop, sample_limit, runs
-        )
+        selection = phase.included, phase.bitmap_addresses, phase.sparse_blocks
+        return scan_stream(*stream, *selection, start, stop, sample_limit, runs)

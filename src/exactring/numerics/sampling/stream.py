@@ -8,10 +8,13 @@ import numpy as np
 
 from exactring.job.arrays import Int64Array
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
+from exactring.kernels.memory import prefetch, to_byte_pointer
 from exactring.kernels.random import draw_bits
 from exactring.numerics.sampling.permutation import invert_value, permute_values
 
 _SLOTS_PER_PASS = 512
+_PREFETCHED_BLOCK_COUNT = 16
+_LOWEST_BITS = np.array([(byte & -byte).bit_length() - 1 for byte in range(256)], np.int8)
 
 
 @inline_kernel
@@ -30,6 +33,20 @@ def _find_range_after(included: Int64Array, index: int) -> int:
         else:
             high = middle
     return low
+
+
+@inline_kernel
+def _skip_bits(bitmap_addresses: Int64Array, index: int, stop: int, skipped_bit: int) -> int:
+    """Return the first index at which the bitmaps' union differs from skipped_bit, or else stop."""
+    while index < stop:
+        union = 0
+        for item in range(len(bitmap_addresses)):
+            union |= int(np.int64(to_byte_pointer(bitmap_addresses[item])[index >> 3]))
+        differing = (union ^ 255 * skipped_bit) >> (index & 7)
+        if differing != 0:
+            return min(stop, index + int(_LOWEST_BITS[differing]))
+        index = (index | 7) + 1
+    return stop
 
 
 @helper_kernel
@@ -59,14 +76,15 @@ def locate_record(
 
 
 @compile_kernel(
-    "UniTuple(int64, 3)(uint64, int64, int64, int64[:, ::1], int64[::1], int64, int64, int64,"
-    " int64[:, ::1])"
+    "UniTuple(int64, 3)(uint64, int64, int64, int64[:, ::1], int64[::1], int64[::1], int64, int64,"
+    " int64, int64[:, ::1])"
 )
 def scan_stream(
     key: np.uint64,
     record_count: int,
     block_size: int,
     included: Int64Array,
+    bitmap_addresses: Int64Array,
     sparse_blocks: Int64Array,
     cursor: int,
     stop_position: int,
@@ -75,6 +93,7 @@ def scan_stream(
 ) -> tuple[int, int, int]:
     """Take included records from cursor on, until there are sample_limit or at stop_position.
 
+    A record is included if it is in a range of included, and in no bitmap of bitmap_addresses.
     Returns (next cursor, sample count, run count), and stores as many of the maximal runs of
     consecutive indices in runs as fit. A non-empty sparse_blocks lists all blocks that have an
     included record; only their slots are then visited.
@@ -106,12 +125,21 @@ def scan_stream(
         for item in range(slot_count):
             position = epoch_start + _locate_slot(slots[item], short_slot, block_size, shortfall)
             block_start = blocks[item] * block_size
+            later_start = blocks[min(item + _PREFETCHED_BLOCK_COUNT, slot_count - 1)] * block_size
+            for bitmap in range(len(bitmap_addresses)):
+                prefetch(bitmap_addresses[bitmap] + (later_start >> 3))
             first = block_start + min(block_size, max(0, cursor - position))
             last = block_start + min(block_size, max(0, stop_position - position))
             row = _find_range_after(included, first)
             while first < last and row < len(included) and included[row, 0] < last:
-                start = max(first, included[row, 0])
-                length = min(min(last, included[row, 1]) - start, sample_limit - sample_count)
+                start, stop = max(first, included[row, 0]), min(last, included[row, 1])
+                if len(bitmap_addresses) > 0:
+                    start = _skip_bits(bitmap_addresses, start, stop, 1)
+                    stop = _skip_bits(bitmap_addresses, start, stop, 0)
+                first, row = stop, row + (stop == included[row, 1])
+                length = min(stop - start, sample_limit - sample_count)
+                if length == 0:
+                    continue
                 run_count += start != run_stop
                 if run_count <= len(runs):
                     if start != run_stop:
@@ -121,6 +149,5 @@ def scan_stream(
                 sample_count += length
                 if sample_count == sample_limit:
                     return position + run_stop - block_start, sample_count, run_count
-                row += 1
         cursor = epoch_start + _locate_slot(stop_slot, short_slot, block_size, shortfall)
     return stop_position, sample_count, run_count

@@ -1,0 +1,156 @@
+"""Exclusions of many scattered records, in three forms (journal/scattered-exclusions.md).
+
+A job lists up to MAX_LISTED_RANGE_COUNT ranges of one exclusion. It packs more, but is still hashed
+as if it listed them, as earlier releases did. Above MAX_PACKED_RANGE_COUNT it names a bitmap.
+"""
+
+import functools
+import hashlib
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
+
+import msgspec
+import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from exactring.job.arrays import Int64Array
+from exactring.job.packed_integers import pack_pairs, unpack_pairs
+from exactring.job.spec import (
+    MAX_PACKED_RANGE_COUNT,
+    DataSummary,
+    Exclusion,
+    Job,
+    RecordSet,
+)
+
+_ROWS_PER_PART = 1 << 14
+
+
+def pack_ranges(ranges: Sequence[tuple[int, int]] | Int64Array) -> RecordSet:
+    """ranges are ascending, and neither overlap nor touch."""
+    merged = np.asarray(ranges, np.int64)
+    count = int((merged[:, 1] - merged[:, 0]).sum())
+    return RecordSet(count=count, packed_ranges=pack_pairs(merged))
+
+
+def unpack_ranges(records: RecordSet) -> Int64Array:
+    """Return no ranges for a bitmap."""
+    if records.packed_ranges is UNSET:
+        return np.empty((0, 2), np.int64)
+    return unpack_pairs(records.packed_ranges, MAX_PACKED_RANGE_COUNT)
+
+
+def check_packed_ranges(records: RecordSet, start: int, stop: int) -> None:
+    """Raise ValueError unless the fields that the job hash leaves out follow from the ranges."""
+    bounds = unpack_ranges(records).ravel()
+    is_inside = len(bounds) > 0 and start <= bounds[0] and bounds[-1] <= stop
+    if not is_inside or (bounds[1:] < bounds[:-1]).any():
+        raise ValueError(f"packed_ranges must be ascending, from {start} to {stop}")
+    if (count := int((bounds[1::2] - bounds[::2]).sum())) != records.count:
+        raise ValueError(f"packed_ranges has {count} records, but count is {records.count}")
+
+
+def list_data_ranges(data: DataSummary) -> Int64Array:
+    """Return the ranges that `prepare` excluded, unless it wrote a bitmap."""
+    if data.excluded_records is UNSET:
+        return np.array(data.excluded_ranges, np.int64).reshape(-1, 2)
+    return unpack_ranges(data.excluded_records)
+
+
+def list_exclusion_ranges(exclusions: Sequence[Exclusion]) -> Int64Array:
+    """Return the distinct ranges of exclusions in ascending order, without those of bitmaps."""
+    listed = [(item.start, item.stop) for item in exclusions if item.records is UNSET]
+    packed = (unpack_ranges(item.records) for item in exclusions if item.records is not UNSET)
+    return _sort_distinct(np.vstack([np.array(listed, np.int64).reshape(-1, 2), *packed]))
+
+
+def _sort_distinct(rows: Int64Array) -> Int64Array:
+    if (rows[1:, 0] > rows[:-1, 0]).all():
+        return rows
+    rows = rows[np.lexsort(rows.T[::-1])]
+    distinct: Int64Array = rows[np.r_[True, (rows[1:] != rows[:-1]).any(axis=1)]]
+    return distinct
+
+
+def find_absent_exclusion(
+    exclusions: Sequence[Exclusion], others: Sequence[Exclusion], last_step: int
+) -> Exclusion | None:
+    """Return a range or bitmap of exclusions up to last_step that others have in no form."""
+    other_set = set(others)
+    groups: dict[tuple[int, str], list[Exclusion]] = {}
+    for item in exclusions:
+        if item.from_step <= last_step and item not in other_set:
+            if item.bitmap_hash is not None:
+                return item
+            groups.setdefault((item.from_step, item.reason), []).append(item)
+    for (step, reason), items in groups.items():
+        matching = [item for item in others if (item.from_step, item.reason) == (step, reason)]
+        own, known = (list_exclusion_ranges(part).view("V16").ravel() for part in (items, matching))
+        for start, stop in np.setdiff1d(own, known)[:1].view(np.int64).reshape(-1, 2).tolist():
+            return Exclusion(start=start, stop=stop, from_step=step, reason=reason)
+    return None
+
+
+def hash_step_exclusions(exclusions: Sequence[Exclusion]) -> str:
+    """Return the hash_json of the sorted distinct ranges, followed by the hashes of the bitmaps."""
+    bitmap_hashes = sorted({item.bitmap_hash for item in exclusions if item.bitmap_hash})
+    parts = _split_rows(list_exclusion_ranges(exclusions))
+    return _hash_parts(_encode_list(parts, bitmap_hashes))
+
+
+@functools.lru_cache(maxsize=8)
+def hash_listed_form(job_json: bytes) -> str:
+    """Return the hash_json of that job with its packed ranges listed, in little memory."""
+    job = msgspec.json.decode(job_json, type=Job)
+    data = replace(job.data, excluded_ranges=())
+    if data.excluded_records is not UNSET and data.excluded_records.bitmap_hash is UNSET:
+        data = replace(data, excluded_records=UNSET)
+    content = msgspec.json.encode(replace(job, data=data, exclusions=()), order="sorted")
+    # Inside a JSON string, each of these quotes would follow a backslash.
+    head, first_key, rest = content.partition(b'"excluded_ranges":')
+    middle, second_key, tail = rest[2:].partition(b'"exclusions":')
+    bitmaps = [item for item in job.exclusions if item.bitmap_hash is not None]
+    return _hash_parts(
+        [head, first_key],
+        _encode_list(_split_rows(list_data_ranges(job.data))),
+        [middle, second_key],
+        _encode_list(_expand_exclusions(job.exclusions), bitmaps),
+        [tail[2:]],
+    )
+
+
+def _expand_exclusions(exclusions: Sequence[Exclusion]) -> Iterator[list[Exclusion]]:
+    """Yield in parts one exclusion for each range, in the order of Job.exclusions."""
+    groups: dict[int, dict[str, list[Exclusion]]] = {}
+    for item in exclusions:
+        groups.setdefault(item.from_step, {}).setdefault(item.reason, []).append(item)
+    for step, by_reason in sorted(groups.items()):
+        reasons = sorted(by_reason)
+        tables = (list_exclusion_ranges(by_reason[reason]) for reason in reasons)
+        rows = np.vstack([np.insert(table, 2, index, axis=1) for index, table in enumerate(tables)])
+        for part in _split_rows(_sort_distinct(rows)):
+            yield [
+                Exclusion(start=start, stop=stop, from_step=step, reason=reasons[index])
+                for start, stop, index in part
+            ]
+
+
+def _split_rows(rows: Int64Array) -> Iterator[list[list[int]]]:
+    for start in range(0, len(rows), _ROWS_PER_PART):
+        yield rows[start : start + _ROWS_PER_PART].tolist()
+
+
+def _encode_list(parts: Iterable[Sequence[object]], last: Sequence[object] = ()) -> Iterator[bytes]:
+    """Yield the JSON of the concatenation of parts and last."""
+    yield b"["
+    for index, part in enumerate(filter(None, itertools.chain(parts, [last]))):
+        yield b"," * (index > 0) + msgspec.json.encode(part, order="sorted")[1:-1]
+    yield b"]"
+
+
+def _hash_parts(*groups: Iterable[bytes]) -> str:
+    digest = hashlib.sha256()
+    for part in itertools.chain(*groups):
+        digest.update(part)
+    return digest.hexdigest()

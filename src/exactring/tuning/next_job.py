@@ -1,0 +1,88 @@
+"""The job file of `init --warm-start`: a bundle's settings, for a later dataset."""
+
+import json
+import math
+import tempfile
+from collections.abc import Iterator
+from decimal import Decimal
+from fractions import Fraction
+from pathlib import Path
+from typing import Any
+
+from exactring.audit.run_settings import load_job_or_bundle
+from exactring.data.manifest import read_data_summary
+from exactring.errors import InputError
+from exactring.job.job_file import MAX_STEPS, describe_job_file
+from exactring.job.layout import Layout
+from exactring.job.spec import Job, hash_job
+from exactring.saved_state.bundle import Bundle
+from exactring.saved_state.outputs import write_output_file
+from exactring.tuning.job_writer import InitResult, check_output_path, format_relative_path
+
+
+def write_next_job_file(
+    dataset: Path, bundle_directory: Path, output_path: Path, trial_count: int | None = None
+) -> InitResult:
+    """Create the job file output_path, which continues the bundle's model on dataset."""
+    if trial_count:
+        raise InputError(
+            f"--trials {trial_count} cannot go with --warm-start: the bundle's model may have "
+            "trained on the validation records"
+        )
+    check_output_path(output_path, dataset, "dataset")
+    check_output_path(output_path, bundle_directory, "bundle")
+    parent = Bundle(bundle_directory).job
+    table = _choose_table(parent, read_data_summary(dataset).included_count)
+    table["data"]["path"] = str(dataset.resolve())
+    table["model"]["warm_start"] = str(bundle_directory.resolve())
+    with tempfile.TemporaryDirectory(prefix="exactring-") as name:  # refuses what `train` would
+        (draft_path := Path(name) / "job.toml").write_text("".join(_format_table(table)), "utf-8")
+        job, _ = load_job_or_bundle(draft_path)
+    table["data"]["path"] = format_relative_path(dataset, output_path)
+    table["model"]["warm_start"] = format_relative_path(bundle_directory, output_path)
+    count = job.data.included_count
+    header = (
+        f"# Written by `exactring init --warm-start` for {count:,} records: "
+        f"{job.steps * job.global_batch_size / count:.1f} epochs.\n"
+    )
+    with write_output_file(output_path) as file:
+        file.write("".join([header, *_format_table(table)]).encode())
+    return InitResult(
+        job_hash=hash_job(job),
+        steps=job.steps,
+        global_batch_size=job.global_batch_size,
+        parameter_count=Layout(job).parameter_count,
+        trial_count=0,
+        validation_log_loss=None,
+        validation_auc=None,
+    )
+
+
+def _choose_table(parent: Job, record_count: int) -> dict[str, Any]:
+    """Keep the parent's settings and epochs. journal/weekly.md compares other schedules."""
+    table = describe_job_file(parent)
+    del table["data"]["synthetic"]
+    steps = math.ceil(parent.steps * Fraction(record_count, parent.data.included_count))
+    table["steps"] = min(steps, MAX_STEPS)
+    return table
+
+
+def _format_table(table: dict[str, Any]) -> Iterator[str]:
+    """Yield the lines of a TOML file in which each dict of table is a section."""
+    for name, value in sorted(table.items(), key=lambda item: isinstance(item[1], dict)):
+        if isinstance(value, dict):
+            yield f"\n[{name}]\n"
+            yield from (f"{key} = {_format_value(item)}\n" for key, item in value.items())
+        else:
+            yield f"{name} = {_format_value(value)}\n"
+
+
+def _format_value(value: object) -> str:
+    if isinstance(value, dict):
+        pairs = (" = ".join(map(_format_value, pair)) for pair in value.items())
+        return f"{{{', '.join(pairs)}}}"
+    if isinstance(value, list | tuple):
+        return f"[{', '.join(map(_format_value, value))}]"
+    if isinstance(value, Decimal):
+        return f"{value:f}"
+    return json.dumps(value, ensure_ascii=False).replace("\x7f", "\\u007f")
