@@ -76,6 +76,9 @@ class Lanes:
     def rotate_right(self, count: int) -> "Lanes":
         return self._call("fshr", self, count)
 
+    def count_bits(self) -> "Lanes":
+        return self._call("ctpop")
+
     def swap_bytes(self) -> "Lanes":
         return self._call("bswap")
 

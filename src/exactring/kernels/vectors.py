@@ -163,6 +163,11 @@ def take_magnitude(site: CallSite, lanes: Lanes) -> Lanes:
 
 
 @define_vector_function()
+def count_lane_bits(site: CallSite, lanes: Lanes) -> Lanes:
+    return lanes.count_bits()
+
+
+@define_vector_function()
 def keep_where_below(site: CallSite, lanes: Lanes, keys: Lanes, limit: Value) -> Lanes:
     """Return lanes where keys < limit as unsigned numbers, and 0 elsewhere."""
     return keys.compare_unsigned("<", limit).select(lanes, 0)

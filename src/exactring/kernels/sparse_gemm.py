@@ -1,0 +1,290 @@
+"""The exact 8-bit GEMM for a left operand with many zeros (journal/sparse-gemm.md).
+
+Rows with similar zeros form *groups* of GROUP_ROWS. A group keeps only the steps of the summed
+dimension at which one of its rows is not zero. Two panels of the right operand are unpacked into a
+*strip* with one cache line per step, and a tile interleaves four such lines into quads as it goes.
+Those shuffles use execution ports that the multiplications leave idle.
+"""
+
+import itertools
+from typing import Any, NamedTuple
+
+import numpy as np
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+
+from exactring.job.arrays import Bytes, Int32Array, Int64Array
+from exactring.kernels.gemm import PANEL_WIDTH, QUAD_BYTES
+from exactring.kernels.instruction_sets import INSTRUCTION_SETS, has_features
+from exactring.kernels.intrinsics import (
+    INT8,
+    INT16,
+    INT32,
+    INT64,
+    CallSite,
+    Value,
+    define_intrinsic,
+    emit_broadcast,
+    to_pointer,
+)
+from exactring.kernels.jit import helper_kernel, inline_kernel
+from exactring.kernels.lanes import LANE_COUNT, Lanes, build_constant, build_mask, load_vector
+from exactring.kernels.memory import CACHE_LINE_BYTES, emit_prefetch, get_address
+from exactring.kernels.parallel import divide_up
+from exactring.kernels.vectors import (
+    broadcast_lanes,
+    count_lane_bits,
+    define_vector_function,
+    find_largest_lane,
+    find_nonzero_bytes,
+    get_lane_indices,
+    keep_where_below,
+    load_lanes,
+    sum_lanes,
+    take_maximum,
+)
+
+GROUP_ROWS = 6  # their 24 accumulators and the shuffles fill the registers
+STRIP_WIDTH = 2 * PANEL_WIDTH
+
+_BACKEND_INDEX = 0
+_VNNI = INSTRUCTION_SETS[_BACKEND_INDEX]
+IS_SUPPORTED = _VNNI.is_supported() and has_features("avx512vbmi", "avx512vbmi2", "avx512vpopcntdq")
+
+# The dense tile is faster outside these limits.
+_MIN_ROW_COUNT = 48
+_MIN_WEIGHT_COUNT = 1 << 19
+_MIN_DEPTH, _MAX_DEPTH = 512, 4096
+_MAX_KEPT_SHARE = 0.8  # of the steps, in the mean over the groups
+
+_SIGNATURE_WORDS = _MIN_DEPTH // 32  # rows are compared by the zeros of their first steps
+_CANDIDATE_BITS = 16
+_OFFSET_SCALE = 8  # the largest that an x86 address applies
+_VECTOR_COUNT = STRIP_WIDTH // LANE_COUNT
+
+
+class RowGroups(NamedTuple):
+    """A left operand without its zero steps. quad_counts is empty if the dense tile is faster."""
+
+    rows: Int64Array  # group g has those from index g * GROUP_ROWS on
+    quad_counts: Int64Array  # by group
+    offsets: Any  # uint16[group, step]: of the kept steps in a strip, in units of _OFFSET_SCALE
+    values: Bytes  # [index in rows, step]
+
+
+@inline_kernel
+def _allocate_lines(row_count: int, byte_count: int) -> Bytes:
+    """Return uninitialized rows that start at cache lines, and that use all cache sets."""
+    stride = (divide_up(byte_count, CACHE_LINE_BYTES) | 1) * CACHE_LINE_BYTES
+    buffer = np.empty(row_count * stride + CACHE_LINE_BYTES, np.uint8)
+    start = -get_address(buffer, 0) % CACHE_LINE_BYTES
+    return buffer[start : start + row_count * stride].reshape(row_count, stride)
+
+
+@helper_kernel
+def _order_rows(left: Bytes, rows: Int64Array, row_count: int) -> float:
+    """Reorder rows so that each adds the fewest steps to its group; estimate the kept share."""
+    signatures = np.zeros((_SIGNATURE_WORDS, row_count + LANE_COUNT), np.int32)
+    for row in range(row_count):
+        for word in range(0, _SIGNATURE_WORDS, 2):
+            mask = find_nonzero_bytes(left, (row, 32 * word))
+            signatures[word, row], signatures[word + 1, row] = mask, mask >> 32
+    group, kept_count = np.zeros(_SIGNATURE_WORDS, np.int32), 0
+    for index in range(row_count):
+        scores = broadcast_lanes(0)
+        for start in range(index, row_count if index % GROUP_ROWS else index + 1, LANE_COUNT):
+            skipped_counts = broadcast_lanes(_MIN_DEPTH + 1)
+            for word in range(_SIGNATURE_WORDS):
+                skipped_counts -= count_lane_bits(load_lanes(signatures, (word, start)) | group[word])
+            candidates = get_lane_indices() + start
+            stop = row_count if index % GROUP_ROWS else index + 1
+            keys = keep_where_below(skipped_counts << _CANDIDATE_BITS | candidates, candidates, stop)
+            scores = take_maximum(scores, keys)
+        best = find_largest_lane(scores) & (1 << _CANDIDATE_BITS) - 1
+        rows[index], rows[best] = rows[best], rows[index]
+        for word in range(_SIGNATURE_WORDS):
+            group[word] |= signatures[word, best]
+            signatures[word, best] = signatures[word, index]
+        if index % GROUP_ROWS == GROUP_ROWS - 1 or index == row_count - 1:
+            kept_count += sum_lanes(count_lane_bits(load_lanes(group, 0)))
+            group.fill(0)
+    return kept_count * GROUP_ROWS / (row_count * _MIN_DEPTH)
+
+
+@define_vector_function(types.void)
+def _compress_values(site: CallSite, target: Value, source: Value, mask: Value) -> None:
+    """Store at address target those of the 64 bytes at source that mask selects, and then zeros."""
+    if IS_SUPPORTED:
+        values = load_vector(site.builder, source, CACHE_LINE_BYTES, 8)
+        values.move_masked("compress", build_mask(site.builder, mask, CACHE_LINE_BYTES)).store(target)
+
+
+@define_vector_function(types.int64)
+def _compress_offsets(site: CallSite, target: Value, first_step: Value, mask: Value) -> Value:
+    """Store at address target the offsets of the 64 steps that mask selects; return their count."""
+    builder, count = site.builder, INT64(0)
+    for start in (0, 32) if IS_SUPPORTED else ():
+        selected = build_mask(builder, builder.lshr(mask, INT64(start)), 32)
+        steps = build_constant(builder, range(start, start + 32)).resize(16) + first_step
+        offsets = (steps * (STRIP_WIDTH // _OFFSET_SCALE)).move_masked("compress", selected)
+        offsets.store(builder.add(target, builder.mul(count, INT64(2))))
+        count = builder.add(count, selected.count_set_lanes())
+    return count
+
+
+@helper_kernel
+def _compress_group(left: Bytes, depth: int, groups: RowGroups, group: int) -> None:
+    first, count = group * GROUP_ROWS, 0
+    rows, values, offsets = groups.rows, groups.values, groups.offsets
+    # The last round stores only zeros, which pad the last quad.
+    for start in range(0, depth + CACHE_LINE_BYTES, CACHE_LINE_BYTES):
+        mask, source = 0, start if start < depth else 0
+        for index in range(first, first + GROUP_ROWS):
+            mask |= find_nonzero_bytes(left, (rows[index], source))
+        if depth - start < CACHE_LINE_BYTES:
+            mask &= (1 << max(depth - start, 0)) - 1
+        for index in range(first, first + GROUP_ROWS):
+            addresses = get_address(values, (index, count)), get_address(left, (rows[index], source))
+            _compress_values(*addresses, mask)
+        count += _compress_offsets(get_address(offsets, (group, count)), start, mask)
+    groups.quad_counts[group] = divide_up(count, 4)
+
+
+@helper_kernel
+def group_rows(backend: int, left: Bytes, row_count: int, depth: int, width: int) -> RowGroups:
+    """Prepare the first rows of left for a product with depth steps and width columns."""
+    group_count = divide_up(row_count, GROUP_ROWS)
+    rows = np.minimum(np.arange(group_count * GROUP_ROWS), row_count - 1)
+    is_large = row_count >= _MIN_ROW_COUNT and depth * width >= _MIN_WEIGHT_COUNT
+    is_possible = IS_SUPPORTED and backend == _BACKEND_INDEX and _MIN_DEPTH <= depth <= _MAX_DEPTH
+    if is_large and is_possible and _order_rows(left, rows, row_count) <= _MAX_KEPT_SHARE:
+        rows[row_count:] = rows[row_count - 1]
+    else:
+        rows, group_count = np.arange(row_count), 0
+    capacity = depth + CACHE_LINE_BYTES
+    groups = RowGroups(
+        rows,
+        np.empty(group_count, np.int64),
+        _allocate_lines(group_count, 2 * capacity).view(np.uint16),
+        _allocate_lines(group_count * GROUP_ROWS, capacity),
+    )
+    for group in range(group_count):
+        _compress_group(left, depth, groups, group)
+    return groups
+
+
+def _locate_in_line(vector_index: int, column: int) -> int:
+    """Return the byte of a strip's line that _interleave_lines moves to that column of a vector."""
+    return column // 4 * 16 + vector_index * 4 + column % 4
+
+
+def _interleave_lines(lines: list[Lanes]) -> list[Lanes]:
+    """Return the quads of four lines, with shuffles that stay inside 128 bits."""
+
+    def interleave(first: Lanes, second: Lanes, bit_count: int) -> list[Lanes]:
+        first, second = first.reinterpret(bit_count), second.reinterpret(bit_count)
+        half, count = 64 // bit_count, first.lane_count
+        return [
+            first.shuffle(
+                second,
+                [
+                    start + index + side
+                    for start in range(offset, count, 2 * half)
+                    for index in range(half)
+                    for side in (0, count)
+                ],
+            )
+            for offset in (0, half)
+        ]
+
+    pairs = zip(interleave(*lines[:2], 8), interleave(*lines[2:], 8), strict=True)
+    return [quads.reinterpret(32) for pair in pairs for quads in interleave(*pair, 16)]
+
+
+@define_vector_function(types.void)
+def _unpack_quad(site: CallSite, lines: Value, quad: Value, panel_stride: Value) -> None:
+    """Write the four lines at address lines from the same quad of two panels."""
+    builder, step_count = site.builder, 4
+    panels = [
+        load_vector(builder, address, QUAD_BYTES, 8)
+        for address in (quad, builder.add(quad, panel_stride))
+    ]
+    for step in range(step_count if IS_SUPPORTED else 0):
+        sources = [0] * STRIP_WIDTH
+        for column in range(STRIP_WIDTH):
+            sources[_locate_in_line(*divmod(column, LANE_COUNT))] = step_count * column + step
+        panels[0].shuffle(panels[1], sources).store(builder.add(lines, INT64(step * STRIP_WIDTH)))
+
+
+@inline_kernel
+def allocate_strip(groups: RowGroups, depth: int) -> Bytes:
+    return _allocate_lines(1, 4 * divide_up(depth, 4) * STRIP_WIDTH * (len(groups.quad_counts) > 0))
+
+
+@helper_kernel
+def unpack_strip(strip: Bytes, panel_address: int, panel_stride: int, depth: int) -> None:
+    """Fill strip from the panel at panel_address and the next one."""
+    for quad in range(divide_up(depth, 4)):
+        lines = get_address(strip, (0, 4 * STRIP_WIDTH * quad))
+        _unpack_quad(lines, panel_address + quad * QUAD_BYTES, panel_stride)
+
+
+def _emit_tile(builder: Any, is_left_signed: bool, arguments: list[Value]) -> None:
+    values, values_stride, offsets, quad_count, strip, tile, prefetch, prefetch_stride = arguments
+    vector = ir.VectorType(INT32, LANE_COUNT)
+    cells = list(itertools.product(range(GROUP_ROWS), range(_VECTOR_COUNT)))
+    totals = {cell: cgutils.alloca_once_value(builder, vector(None)) for cell in cells}
+
+    def load_element(element_type: Any, base: Value, index: Value) -> Value:
+        return builder.load(builder.gep(to_pointer(builder, base, element_type), [index]), align=1)
+
+    with cgutils.for_range(builder, quad_count) as quad:
+        emit_prefetch(builder, builder.add(prefetch, builder.mul(quad.index, prefetch_stride)), 2)
+        lines = []
+        for step in range(4):
+            index = builder.add(builder.mul(quad.index, INT64(4)), INT64(step))
+            offset = builder.zext(load_element(INT16, offsets, index), INT64)
+            line = builder.gep(to_pointer(builder, strip, INT8), [builder.mul(offset, INT64(_OFFSET_SCALE))])
+            lines.append(load_vector(builder, line, STRIP_WIDTH, 8))
+        rights = [_VNNI.emit_operand(builder, q.value, False) for q in _interleave_lines(lines)]
+        for row in range(GROUP_ROWS):
+            address = builder.add(values, builder.mul(values_stride, INT64(row)))
+            quads = emit_broadcast(builder, load_element(INT32, address, quad.index), vector)
+            left = _VNNI.emit_operand(builder, quads, is_left_signed)
+            for vector_index, right in enumerate(rights):
+                total = totals[row, vector_index]
+                pair = (right, left) if is_left_signed else (left, right)
+                builder.store(_VNNI.emit_step(builder, builder.load(total), *pair), total)
+    for index, total in enumerate(totals.values()):
+        Lanes(builder, builder.load(total)).store(builder.add(tile, INT64(4 * LANE_COUNT * index)))
+
+
+@define_intrinsic(types.void)
+def _multiply_lines(site: CallSite, is_signed: Value, operands: Value) -> None:
+    if not IS_SUPPORTED:
+        return
+    with site.builder.if_else(is_signed) as branches:
+        for branch, is_left_signed in zip(branches, (True, False), strict=True):
+            with branch:
+                _emit_tile(site.builder, is_left_signed, cgutils.unpack_tuple(site.builder, operands))
+
+
+@inline_kernel
+def multiply_group(
+    groups: RowGroups,
+    group: int,
+    is_signed: bool,
+    strip: Bytes,
+    tile: Int32Array,
+    prefetch_address: int,
+    prefetch_stride: int,
+) -> None:
+    """Write a group's products with strip to the first rows of tile, of STRIP_WIDTH columns.
+
+    is_signed describes the group. Quad i prefetches prefetch_address + i * prefetch_stride.
+    """
+    values = get_address(groups.values, (group * GROUP_ROWS, 0)), groups.values.strides[0]
+    offsets = get_address(groups.offsets, (group, 0)), groups.quad_counts[group]
+    addresses = get_address(strip, (0, 0)), get_address(tile, (0, 0))
+    _multiply_lines(is_signed, (*values, *offsets, *addresses, prefetch_address, prefetch_stride))
