@@ -15,8 +15,10 @@ from exactring.numerics.checksummed_arrays import ChecksummedArrays
 from exactring.numerics.model.backward_sampler import BackwardSampler, KeptRows
 from exactring.numerics.model.checked_rows import count_checked_rows
 from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.model.early_blocks import WaitForUnits
 from exactring.numerics.model.embedding_gradients import NO_ROWS, EmbeddingGradients, merge_row_sums
 from exactring.numerics.model.formats import describe_dropout
+from exactring.numerics.model.forward import ALL_UNITS
 from exactring.numerics.model.level_tables import build_entries
 from exactring.numerics.model.micro_batch import ForwardRows, MicroBatch
 from exactring.numerics.model.network import describe_network
@@ -87,6 +89,7 @@ class SliceTrainer:
         row_count = _MICRO_BATCH_BYTES * pool.thread_count // self._micro_batch.packed_bytes_per_row
         self._max_micro_batch_size = micro_batch_size or min(max(row_count, smallest), largest)
         self._dense_sums = _NO_SUMS  # of all micro-batches but the last
+        self._has_dense_sums = False
         self._embeddings = EmbeddingGradients(layout, pool, 0)
         self._embedding_lock = threading.Lock()
         self._step = 0
@@ -101,19 +104,40 @@ class SliceTrainer:
         """The factors of the last micro-batch's finished layers, until the next slice."""
         return self._micro_batch.operands
 
-    def start_slice(self, step: int, start: int, stop: int, read_batch: ReadBatch) -> None:
-        """Start the positions start to stop of a step's batch."""
+    def start_slice(
+        self,
+        step: int,
+        start: int,
+        stop: int,
+        read_batch: ReadBatch,
+        wait_for_units: WaitForUnits = lambda _: ALL_UNITS,
+    ) -> None:
+        """Start the positions start to stop of a step's batch, as its weights become final.
+
+        The previous slice's results stay valid until wait_for_units first returns, and its
+        gradients and operands until that returns ALL_UNITS.
+        """
+
+        def prepare_units(unit_count: int) -> int:
+            stop_unit = wait_for_units(unit_count)
+            add_up_sums(*self._weight_sums)  # those of an unfinished layer are not used
+            return stop_unit
+
+        stop_unit = wait_for_units(0)
+        while stop_unit != ALL_UNITS and not (self._sampler and start < stop):
+            stop_unit = wait_for_units(stop_unit)
         self._reset(stop - start)
         self._step = step
-        add_up_sums(*self._weight_sums)  # also for an empty slice, since check_rows needs both
-        if self._level_tables.width:
+        if self._level_tables.width:  # also for an empty slice, since check_rows needs them
             build_entries(self._level_tables)
             self._checksummed_entries = ChecksummedArrays(
                 "level tables", self._level_tables.entries
             )
-        if self._sampler is not None:
-            self._start_sampled_slice(self._sampler, step, range(start, stop), read_batch)
+        if self._sampler is not None and start < stop:
+            self._start_sampled_slice(step, range(start, stop), read_batch, prepare_units)
             return
+        self._has_dense_sums = False
+        add_up_sums(*self._weight_sums)
         count = -(-(stop - start) // self._micro_batch_size)
         for index in range(count):
             span = [start + (stop - start) * i // count for i in (index, index + 1)]
@@ -200,7 +224,6 @@ class SliceTrainer:
             self._micro_batch_size = max(self._micro_batch_size, sample_count)
         if not sample_count:
             self._micro_batch.clear_gradients()
-        self._has_dense_sums = False
         self._checked_rows: list[Bytes] = []  # of all micro-batches but the last
         self._statistics = np.zeros(get_statistic_count(self._layout), np.int64)
         self._embedding_sums, self._embedding_total = NO_ROWS, 0
@@ -208,16 +231,19 @@ class SliceTrainer:
         self._unsummed_count = 0  # samples whose embedding deltas are not in _embedding_sums
 
     def _start_sampled_slice(
-        self, sampler: BackwardSampler, step: int, positions: range, read_batch: ReadBatch
+        self, step: int, positions: range, read_batch: ReadBatch, wait_for_units: WaitForUnits
     ) -> None:
         """Run forward until the kept rows fill most of a micro-batch, and then backward."""
-        capacity = min(len(positions), self._micro_batch_size)
+        sampler, capacity = self._sampler, min(len(positions), self._micro_batch_size)
+        assert sampler is not None
+        first_position = positions.start
         while positions:
             sampler.clear_rows(capacity)
             while positions and sampler.row_count <= capacity * _FULL_MICRO_BATCH_SHARE:
                 part_count = -(-len(positions) // (capacity - sampler.row_count))
                 part = positions[: -(-len(positions) // part_count)]
-                sampler.run_forward(step, part, read_batch(part.start, part.stop))
+                sampler.run_forward(step, part, read_batch(part.start, part.stop), wait_for_units)
+                self._has_dense_sums &= part.start != first_position
                 positions = positions[len(part) :]
             self._statistics += sampler.get_statistics()
             if sampler.row_count:

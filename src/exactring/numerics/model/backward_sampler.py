@@ -33,10 +33,12 @@ from exactring.kernels.signatures import (
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.block_checksums import sum_layer_inputs, sum_samples
 from exactring.numerics.model.deltas import compute_errors
+from exactring.numerics.model.early_blocks import EarlyBlocks, WaitForUnits
 from exactring.numerics.model.forward import (
+    ALL_UNITS,
     build_category_error,
     check_batch_shapes,
-    run_forward_block,
+    run_forward_units,
 )
 from exactring.numerics.model.keep_probability import compute_threshold, sample_error
 from exactring.numerics.model.network import (
@@ -81,6 +83,8 @@ class _ForwardRun(NamedTuple):
     counters: Int64s1D
     activations: Bytes4D  # these two have an entry for each thread
     statistics: Int64s2D
+    early_activations: Bytes4D  # by block, for the first blocks
+    early_unit_count: Integer  # the units that those blocks have computed already
 
 
 class BackwardSampler:
@@ -92,6 +96,7 @@ class BackwardSampler:
         self._activations = np.empty((0, 0, 0, 0), np.uint8)
         statistics_shape = pool.thread_count, get_statistic_count(layout)
         self._statistics = np.zeros(statistics_shape, np.int64)
+        self._early_blocks = EarlyBlocks(layout, network, pool)
         self._allocate_rows(0)
         self.row_count = 0
 
@@ -103,7 +108,9 @@ class BackwardSampler:
         self._statistics.fill(0)
         self.row_count = 0
 
-    def run_forward(self, step: int, positions: range, batch: Batch) -> None:
+    def run_forward(
+        self, step: int, positions: range, batch: Batch, wait_for_units: WaitForUnits
+    ) -> None:
         """Run batch forward, and append its kept rows. There must be room for all its rows."""
         network = self._network
         check_batch_shapes(network, batch, len(positions))
@@ -111,15 +118,22 @@ class BackwardSampler:
         block_starts = find_block_starts(network, len(positions), self._pool.thread_count)
         thread_count = min(self._pool.thread_count, len(block_starts) - 1)
         self._reserve_activations(thread_count, int(np.diff(block_starts).max()))
+        dropout_key = derive_signed_key(self._seed, Stream.DROPOUT, step)
+        early = self._early_blocks.run_arrived_units(
+            wait_for_units, dropout_key, positions.start, block_starts, batch
+        )
+        self._statistics[0] += early.statistics.sum(axis=0)
         run = _ForwardRun(
             first_position=positions.start,
-            dropout_key=derive_signed_key(self._seed, Stream.DROPOUT, step),
+            dropout_key=dropout_key,
             sampling_key=derive_signed_key(self._seed, Stream.BACKWARD_SAMPLING, step),
             threshold=self._threshold,
             block_starts=block_starts,
             counters=np.array([0, 0, self.row_count], np.int64),
             activations=self._activations[:thread_count],
             statistics=self._statistics,
+            early_activations=early.activations,
+            early_unit_count=early.unit_count,
         )
         _run_blocks(self._pool.get_thread_state_address(), network, run, self._rows, *batch)
         if run.counters[_FAILURE_COUNT]:
@@ -199,11 +213,8 @@ def _run_thread(
     batch: tuple[Int8Array, Int32Array, Bytes, Int32Array],
 ) -> None:
     levels, categories, labels, sample_weights = batch
-    activations, statistics = run.activations[thread_index], run.statistics[thread_index]
-    logits, errors = (
-        np.empty(activations.shape[1], np.int32),
-        np.empty(activations.shape[1], np.int32),
-    )
+    statistics, max_row_count = run.statistics[thread_index], run.activations.shape[2]
+    logits, errors = np.empty(max_row_count, np.int32), np.empty(max_row_count, np.int32)
     kept_rows = np.empty(len(errors), np.int64)
     traces = np.empty((len(errors), TRACE_COLUMN_COUNT), np.int64)
     while True:
@@ -214,8 +225,12 @@ def _run_thread(
         position, block_logits = run.first_position + start, logits[: stop - start]
         positions = np.arange(position, position + stop - start)
         inputs = levels[start:stop], categories[start:stop], np.uint64(run.dropout_key), positions
-        if not run_forward_block(
-            thread_state_address, network, *inputs, activations, block_logits, statistics
+        activations, first_unit = run.activations[thread_index], 0
+        if block_index < len(run.early_activations):
+            activations, first_unit = run.early_activations[block_index], run.early_unit_count
+        outputs = activations, block_logits, statistics
+        if not run_forward_units(
+            thread_state_address, network, *inputs, *outputs, first_unit, ALL_UNITS
         ):
             fetch_and_add(run.counters, _FAILURE_COUNT, 1)
             return

@@ -5,7 +5,6 @@ backward GEMM. Differences are added to both copies directly, so a step never re
 """
 
 import mmap
-from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -89,7 +88,7 @@ class ComputeWeights:
 
         assert arrays[0].base is not None
         self.storage: Bytes = arrays[0].base
-        # The part that a machine's workers may share.
+        # The part that all workers compare at a save.
         self.dense_pages: Bytes = self.storage[: round_up(self.get_offset(padding), mmap.PAGESIZE)]
         self.locations = self._locate_chunks(dict(zip(plain_tensors, plain_arrays, strict=True)))
         sum_starts = sum_counts.cumsum().reshape(sum_counts.shape) - sum_counts
@@ -124,20 +123,6 @@ class ComputeWeights:
                 index, compute_bytes[start : start + len(previous)] - previous
             )
             start += len(previous)
-
-    def rebuild_dense_pages(self, zero_pages: Callable[[Bytes], None]) -> None:
-        """Read the dense chunks, call zero_pages(dense_pages), and write them again.
-
-        The two copies of each matrix then agree, also if another process changed only one so far.
-        get_chunks reads one copy, and set_chunks adds to both, so they rely on that.
-        """
-        chunk_indices = np.arange(self._layout.dense_chunk_count)
-        try:
-            compute_bytes = self.get_chunks(chunk_indices)
-        finally:  # without memory for the bytes, zero weights are still safe: they get repaired
-            zero_pages(self.dense_pages)
-            self._add_unsigned_offsets()
-        self.add_dense_differences(chunk_indices, compute_bytes)
 
     def add_dense_differences(self, chunk_indices: Int64Array, differences: Bytes) -> None:
         """Add differences to the compute bytes of those chunks, modulo 256."""

@@ -44,6 +44,18 @@ from exactring.numerics.model.statistics import BALANCE_INDEX, FIRST_SATURATION_
 UNIT_INCREMENT = 0x9E3779B9  # consecutive units add this to a sample's 32 random bits
 _HASH_MULTIPLIERS = (0x21F0AAAD, 0x735A2D97)
 _PREFETCH_ROW_DISTANCE = 4
+ALL_UNITS = 1 << 62  # as a stop_unit, it includes the output layer
+_BLOCK_TYPES = (
+    types.int64,
+    NETWORK_TYPE,
+    describe_input(types.int8, 2),
+    describe_input(types.int32, 2),
+    types.uint64,
+    types.int64[::1],
+    types.uint8[:, :, ::1],
+    types.int32[::1],
+    types.int64[::1],
+)
 
 
 @inline_kernel
@@ -114,6 +126,7 @@ def _run_hidden_columns(
     _thread_state_address: int,
     task_index: int,
     task_width: int,
+    columns: tuple[int, int],
     network: Network,
     layer: Layer,
     inputs: Bytes,
@@ -123,7 +136,7 @@ def _run_hidden_columns(
     outputs: Bytes,
     statistics: Int64Array,
 ) -> None:
-    """Compute some columns of outputs.
+    """Compute task_width of the columns (start, stop) of outputs.
 
     statistics starts at this layer's count of outputs at ACTIVATION_LIMIT.
     """
@@ -137,8 +150,8 @@ def _run_hidden_columns(
     tile_address, quad_count = get_address(tile, (0, 0)), (layer.fan_in + 3) // 4
     row_count = len(input_sums)
     saturation_counts = balance = broadcast_lanes(0)
-    first_column = task_index * task_width
-    stop_column = min(first_column + task_width, layer.fan_out)
+    first_column = columns[0] + task_index * task_width
+    stop_column = min(first_column + task_width, columns[1])
     for panel in range(first_column // PANEL_WIDTH, divide_up(stop_column, PANEL_WIDTH)):
         address = layer.forward_address + panel * layer.forward_stride
         next_address = address + layer.forward_stride
@@ -203,19 +216,59 @@ def _run_output_layer(
         logits[row] = (total + (1 << shift - 1)) >> shift
 
 
-@compile_kernel(
-    types.boolean(
-        types.int64,
-        NETWORK_TYPE,
-        describe_input(types.int8, 2),
-        describe_input(types.int32, 2),
-        types.uint64,
-        types.int64[::1],
-        types.uint8[:, :, ::1],
-        types.int32[::1],
-        types.int64[::1],
-    )
-)
+@compile_kernel(types.boolean(*_BLOCK_TYPES, types.int64, types.int64))
+def run_forward_units(
+    thread_state_address: int,
+    network: Network,
+    levels: Int8Array,
+    categories: Int32Array,
+    dropout_key: np.uint64,
+    positions: Int64Array,
+    activations: Bytes,
+    logits: Int32Array,
+    statistics: Int64Array,
+    first_unit: int,
+    stop_unit: int,
+) -> bool:
+    """Run the part of run_forward_block from first_unit up to stop_unit, and read no other weights.
+
+    Units are numbered as by Layer.first_unit. Both bounds are multiples of PANEL_WIDTH, and
+    neither is inside layer 0. activations must have the results of all earlier units.
+    """
+    input_sums = np.zeros(len(logits), np.int32)
+    if first_unit == 0:
+        samples = levels, categories, dropout_key, positions
+        if not _encode_inputs(network, *samples, activations[0], input_sums):
+            return False
+        statistics[BALANCE_INDEX] += input_sums.sum()
+    for index in range(len(network.layers)):
+        layer = network.layers[index]
+        start = max(first_unit - layer.first_unit, 0)
+        stop = min(stop_unit - layer.first_unit, layer.fan_out)
+        if start >= stop:
+            continue
+        if stop == layer.fan_out:
+            statistics[BALANCE_INDEX] -= _predict_layer_products(
+                network, layer, activations[index], len(logits)
+            )
+        width = choose_task_width(len(logits), layer.fan_in)
+        inputs = activations[index], input_sums, draw_bits(dropout_key, index), positions
+        outputs = (
+            activations[index + 1],
+            statistics[FIRST_SATURATION_INDEX + LAYER_STRIDE * index :],
+        )
+        _run_hidden_columns(
+            thread_state_address,
+            divide_up(stop - start, width),
+            (width, (start, stop), network, layer, *inputs, *outputs),
+        )
+    if stop_unit == ALL_UNITS:
+        weights, bias = network.output_weights, network.output_bias[0]
+        _run_output_layer(activations[-1], weights, bias, network.output_fraction, logits)
+    return True
+
+
+@compile_kernel(types.boolean(*_BLOCK_TYPES))
 def run_forward_block(
     thread_state_address: int,
     network: Network,
@@ -232,30 +285,9 @@ def run_forward_block(
     positions are those of the rows in the step's batch; only dropout reads them. activations has
     whole tiles of rows, each of network.row_stride bytes. Return false for a category out of range.
     """
-    input_sums = np.empty(len(logits), np.int32)
     samples = levels, categories, dropout_key, positions
-    if not _encode_inputs(network, *samples, activations[0], input_sums):
-        return False
-    statistics[BALANCE_INDEX] += input_sums.sum()
-    for index in range(len(network.layers)):
-        layer = network.layers[index]
-        statistics[BALANCE_INDEX] -= _predict_layer_products(
-            network, layer, activations[index], len(logits)
-        )
-        width = choose_task_width(len(logits), layer.fan_in)
-        inputs = activations[index], input_sums, draw_bits(dropout_key, index), positions
-        outputs = (
-            activations[index + 1],
-            statistics[FIRST_SATURATION_INDEX + LAYER_STRIDE * index :],
-        )
-        _run_hidden_columns(
-            thread_state_address,
-            divide_up(layer.fan_out, width),
-            (width, network, layer, *inputs, *outputs),
-        )
-    weights, bias = network.output_weights, network.output_bias[0]
-    _run_output_layer(activations[-1], weights, bias, network.output_fraction, logits)
-    return True
+    outputs = activations, logits, statistics
+    return run_forward_units(thread_state_address, network, *samples, *outputs, 0, ALL_UNITS)
 
 
 def check_batch_shapes(network: Network, batch: Batch, row_count: int) -> None:
