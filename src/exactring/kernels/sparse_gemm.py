@@ -14,8 +14,8 @@ from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 
-from exactring.job.arrays import Bytes, Int32Array, Int64Array
-from exactring.kernels.gemm import PANEL_WIDTH, QUAD_BYTES
+from exactring.job.arrays import Bytes, Int8Array, Int32Array, Int64Array
+from exactring.kernels.gemm import PANEL_WIDTH, QUAD_BYTES, TILE_ROWS, multiply_tile
 from exactring.kernels.instruction_sets import INSTRUCTION_SETS, has_features
 from exactring.kernels.intrinsics import (
     INT8,
@@ -50,7 +50,7 @@ STRIP_WIDTH = 2 * PANEL_WIDTH
 
 _BACKEND_INDEX = 0
 _VNNI = INSTRUCTION_SETS[_BACKEND_INDEX]
-IS_SUPPORTED = _VNNI.is_supported() and has_features("avx512vbmi", "avx512vbmi2", "avx512vpopcntdq")
+IS_SUPPORTED = _VNNI.is_supported() and has_features("avx512vbmi2", "avx512vpopcntdq")
 
 # The dense tile is faster outside these limits.
 _MIN_ROW_COUNT = 48
@@ -62,13 +62,14 @@ _SIGNATURE_WORDS = _MIN_DEPTH // 32  # rows are compared by the zeros of their f
 _CANDIDATE_BITS = 16
 _OFFSET_SCALE = 8  # the largest that an x86 address applies
 _VECTOR_COUNT = STRIP_WIDTH // LANE_COUNT
+_TILE_BYTES = 4 * TILE_ROWS * STRIP_WIDTH
 
 
 class RowGroups(NamedTuple):
-    """A left operand without its zero steps. quad_counts is empty if the dense tile is faster."""
+    """A left operand without its zero steps. values is empty if the dense tile is faster."""
 
     rows: Int64Array  # group g has those from index g * GROUP_ROWS on
-    quad_counts: Int64Array  # by group
+    quad_starts: Int64Array  # the quad count of all earlier groups, and then that of all
     offsets: Any  # uint16[group, step]: of the kept steps in a strip, in units of _OFFSET_SCALE
     values: Bytes  # [index in rows, step]
 
@@ -96,10 +97,14 @@ def _order_rows(left: Bytes, rows: Int64Array, row_count: int) -> float:
         for start in range(index, row_count if index % GROUP_ROWS else index + 1, LANE_COUNT):
             skipped_counts = broadcast_lanes(_MIN_DEPTH + 1)
             for word in range(_SIGNATURE_WORDS):
-                skipped_counts -= count_lane_bits(load_lanes(signatures, (word, start)) | group[word])
+                skipped_counts -= count_lane_bits(
+                    load_lanes(signatures, (word, start)) | group[word]
+                )
             candidates = get_lane_indices() + start
             stop = row_count if index % GROUP_ROWS else index + 1
-            keys = keep_where_below(skipped_counts << _CANDIDATE_BITS | candidates, candidates, stop)
+            keys = keep_where_below(
+                skipped_counts << _CANDIDATE_BITS | candidates, candidates, stop
+            )
             scores = take_maximum(scores, keys)
         best = find_largest_lane(scores) & (1 << _CANDIDATE_BITS) - 1
         rows[index], rows[best] = rows[best], rows[index]
@@ -117,7 +122,9 @@ def _compress_values(site: CallSite, target: Value, source: Value, mask: Value) 
     """Store at address target those of the 64 bytes at source that mask selects, and then zeros."""
     if IS_SUPPORTED:
         values = load_vector(site.builder, source, CACHE_LINE_BYTES, 8)
-        values.move_masked("compress", build_mask(site.builder, mask, CACHE_LINE_BYTES)).store(target)
+        values.move_masked("compress", build_mask(site.builder, mask, CACHE_LINE_BYTES)).store(
+            target
+        )
 
 
 @define_vector_function(types.int64)
@@ -145,15 +152,24 @@ def _compress_group(left: Bytes, depth: int, groups: RowGroups, group: int) -> N
         if depth - start < CACHE_LINE_BYTES:
             mask &= (1 << max(depth - start, 0)) - 1
         for index in range(first, first + GROUP_ROWS):
-            addresses = get_address(values, (index, count)), get_address(left, (rows[index], source))
+            addresses = (
+                get_address(values, (index, count)),
+                get_address(left, (rows[index], source)),
+            )
             _compress_values(*addresses, mask)
         count += _compress_offsets(get_address(offsets, (group, count)), start, mask)
-    groups.quad_counts[group] = divide_up(count, 4)
+    groups.quad_starts[group + 1] = groups.quad_starts[group] + divide_up(count, 4)
 
 
 @helper_kernel
-def group_rows(backend: int, left: Bytes, row_count: int, depth: int, width: int) -> RowGroups:
-    """Prepare the first rows of left for a product with depth steps and width columns."""
+def group_rows(
+    backend: int, left: Bytes, row_count: int, depth: int, columns: tuple[int, int]
+) -> RowGroups:
+    """Prepare the first rows of left for their products with the columns (start, stop).
+
+    The right operand must have an even number of panels.
+    """
+    width = (columns[1] - columns[0]) * (columns[0] % STRIP_WIDTH == 0)
     group_count = divide_up(row_count, GROUP_ROWS)
     rows = np.minimum(np.arange(group_count * GROUP_ROWS), row_count - 1)
     is_large = row_count >= _MIN_ROW_COUNT and depth * width >= _MIN_WEIGHT_COUNT
@@ -165,7 +181,7 @@ def group_rows(backend: int, left: Bytes, row_count: int, depth: int, width: int
     capacity = depth + CACHE_LINE_BYTES
     groups = RowGroups(
         rows,
-        np.empty(group_count, np.int64),
+        np.zeros(group_count + 1, np.int64),
         _allocate_lines(group_count, 2 * capacity).view(np.uint16),
         _allocate_lines(group_count * GROUP_ROWS, capacity),
     )
@@ -174,13 +190,11 @@ def group_rows(backend: int, left: Bytes, row_count: int, depth: int, width: int
     return groups
 
 
-def _locate_in_line(vector_index: int, column: int) -> int:
-    """Return the byte of a strip's line that _interleave_lines moves to that column of a vector."""
-    return column // 4 * 16 + vector_index * 4 + column % 4
-
-
 def _interleave_lines(lines: list[Lanes]) -> list[Lanes]:
-    """Return the quads of four lines, with shuffles that stay inside 128 bits."""
+    """Return the quads of four lines, with shuffles that stay inside 128 bits.
+
+    Byte 4 * j + i of line k becomes byte 4 * i + k of result j, so three calls are the identity.
+    """
 
     def interleave(first: Lanes, second: Lanes, bit_count: int) -> list[Lanes]:
         first, second = first.reinterpret(bit_count), second.reinterpret(bit_count)
@@ -205,29 +219,14 @@ def _interleave_lines(lines: list[Lanes]) -> list[Lanes]:
 @define_vector_function(types.void)
 def _unpack_quad(site: CallSite, lines: Value, quad: Value, panel_stride: Value) -> None:
     """Write the four lines at address lines from the same quad of two panels."""
-    builder, step_count = site.builder, 4
-    panels = [
-        load_vector(builder, address, QUAD_BYTES, 8)
+    builder = site.builder
+    vectors = [
+        load_vector(builder, builder.add(address, INT64(offset)), LANE_COUNT)
         for address in (quad, builder.add(quad, panel_stride))
+        for offset in range(0, QUAD_BYTES, CACHE_LINE_BYTES)
     ]
-    for step in range(step_count if IS_SUPPORTED else 0):
-        sources = [0] * STRIP_WIDTH
-        for column in range(STRIP_WIDTH):
-            sources[_locate_in_line(*divmod(column, LANE_COUNT))] = step_count * column + step
-        panels[0].shuffle(panels[1], sources).store(builder.add(lines, INT64(step * STRIP_WIDTH)))
-
-
-@inline_kernel
-def allocate_strip(groups: RowGroups, depth: int) -> Bytes:
-    return _allocate_lines(1, 4 * divide_up(depth, 4) * STRIP_WIDTH * (len(groups.quad_counts) > 0))
-
-
-@helper_kernel
-def unpack_strip(strip: Bytes, panel_address: int, panel_stride: int, depth: int) -> None:
-    """Fill strip from the panel at panel_address and the next one."""
-    for quad in range(divide_up(depth, 4)):
-        lines = get_address(strip, (0, 4 * STRIP_WIDTH * quad))
-        _unpack_quad(lines, panel_address + quad * QUAD_BYTES, panel_stride)
+    for step, line in enumerate(_interleave_lines(_interleave_lines(vectors))):
+        line.store(builder.add(lines, INT64(step * STRIP_WIDTH)))
 
 
 def _emit_tile(builder: Any, is_left_signed: bool, arguments: list[Value]) -> None:
@@ -245,7 +244,9 @@ def _emit_tile(builder: Any, is_left_signed: bool, arguments: list[Value]) -> No
         for step in range(4):
             index = builder.add(builder.mul(quad.index, INT64(4)), INT64(step))
             offset = builder.zext(load_element(INT16, offsets, index), INT64)
-            line = builder.gep(to_pointer(builder, strip, INT8), [builder.mul(offset, INT64(_OFFSET_SCALE))])
+            line = builder.gep(
+                to_pointer(builder, strip, INT8), [builder.mul(offset, INT64(_OFFSET_SCALE))]
+            )
             lines.append(load_vector(builder, line, STRIP_WIDTH, 8))
         rights = [_VNNI.emit_operand(builder, q.value, False) for q in _interleave_lines(lines)]
         for row in range(GROUP_ROWS):
@@ -267,24 +268,57 @@ def _multiply_lines(site: CallSite, is_signed: Value, operands: Value) -> None:
     with site.builder.if_else(is_signed) as branches:
         for branch, is_left_signed in zip(branches, (True, False), strict=True):
             with branch:
-                _emit_tile(site.builder, is_left_signed, cgutils.unpack_tuple(site.builder, operands))
+                _emit_tile(
+                    site.builder, is_left_signed, cgutils.unpack_tuple(site.builder, operands)
+                )
 
 
 @inline_kernel
-def multiply_group(
-    groups: RowGroups,
-    group: int,
-    is_signed: bool,
-    strip: Bytes,
-    tile: Int32Array,
-    prefetch_address: int,
-    prefetch_stride: int,
-) -> None:
-    """Write a group's products with strip to the first rows of tile, of STRIP_WIDTH columns.
+def get_tile_shape(groups: RowGroups) -> tuple[int, int]:
+    """Return the rows and the columns that one call of multiply_rows computes."""
+    return (GROUP_ROWS, STRIP_WIDTH) if len(groups.values) else (TILE_ROWS, PANEL_WIDTH)
 
-    is_signed describes the group. Quad i prefetches prefetch_address + i * prefetch_stride.
+
+@inline_kernel
+def allocate_strip(groups: RowGroups) -> Bytes:
+    """Return one thread's memory for multiply_rows. It starts with the tile."""
+    line_count = groups.values.shape[1] if len(groups.values) else 0
+    return _allocate_lines(1, _TILE_BYTES + line_count * STRIP_WIDTH)
+
+
+@inline_kernel
+def get_tile(strip: Bytes) -> Int32Array:
+    tile: Int32Array = strip[0, :_TILE_BYTES].view(np.int32).reshape(TILE_ROWS, STRIP_WIDTH)
+    return tile
+
+
+@inline_kernel
+def multiply_rows(
+    backend: int,
+    is_signed: bool,
+    left: Bytes | Int8Array,
+    groups: RowGroups,
+    start: int,
+    panels: tuple[int, int, int],
+    strip: Bytes,
+) -> None:
+    """Write to get_tile(strip) the products of the rows of left from groups.rows[start] on.
+
+    panels is (address, stride, quad count), and is_signed describes left. For each address, start
+    must begin at 0 and ascend by whole tiles.
     """
-    values = get_address(groups.values, (group * GROUP_ROWS, 0)), groups.values.strides[0]
-    offsets = get_address(groups.offsets, (group, 0)), groups.quad_counts[group]
-    addresses = get_address(strip, (0, 0)), get_address(tile, (0, 0))
-    _multiply_lines(is_signed, (*values, *offsets, *addresses, prefetch_address, prefetch_stride))
+    address, stride, quad_count = panels
+    tile, lines = get_address(strip, (0, 0)), get_address(strip, (0, _TILE_BYTES))
+    if len(groups.values) == 0:
+        rows, right = (0, start, len(groups.rows)), (address, address + stride, quad_count)
+        multiply_tile(backend, is_signed, left, rows, *right, tile, 4 * STRIP_WIDTH)
+        return
+    for quad in range(quad_count if start == 0 else 0):
+        _unpack_quad(lines + 4 * STRIP_WIDTH * quad, address + QUAD_BYTES * quad, stride)
+    group, quad_starts = start // GROUP_ROWS, groups.quad_starts
+    # The groups share the work of prefetching the next two panels.
+    step = min(divide_up(2 * stride, quad_starts[-1] + 1), CACHE_LINE_BYTES)
+    prefetch = address + 2 * stride + step * quad_starts[group], step
+    values = get_address(groups.values, (start, 0)), groups.values.strides[0]
+    offsets = get_address(groups.offsets, (group, 0)), quad_starts[group + 1] - quad_starts[group]
+    _multiply_lines(is_signed, (*values, *offsets, lines, tile, *prefetch))

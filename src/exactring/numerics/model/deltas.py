@@ -11,12 +11,20 @@ from numpy.typing import NDArray
 
 from exactring.job.arrays import Bytes, Int8Array, Int32Array, Int64Array
 from exactring.job.layout import ERROR_FRACTION
-from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS, UNSIGNED_OFFSET, multiply_tile
+from exactring.kernels.gemm import PANEL_WIDTH, UNSIGNED_OFFSET
 from exactring.kernels.jit import helper_kernel, inline_kernel
 from exactring.kernels.lanes import LANE_COUNT
-from exactring.kernels.memory import fetch_and_add, get_address
+from exactring.kernels.memory import fetch_and_add, get_address, prefetch
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import draw_bits
+from exactring.kernels.sparse_gemm import (
+    RowGroups,
+    allocate_strip,
+    get_tile,
+    get_tile_shape,
+    group_rows,
+    multiply_rows,
+)
 from exactring.kernels.vectors import (
     broadcast_lanes,
     find_largest_lane,
@@ -135,7 +143,9 @@ def multiply_deltas(
             (len(mantissas), layer.fan_out),
         )
         statistics[BALANCE_INDEX] -= predict_product_sum(mantissas, *shape, weight_sums, offset)
-    arguments = width, network.backend, layer, mantissas, column_start, totals, statistics
+    backend, columns = network.backend, (column_start, layer.fan_in)
+    groups = group_rows(backend, mantissas.view(np.uint8), len(mantissas), layer.fan_out, columns)
+    arguments = width, backend, layer, mantissas, groups, column_start, totals, statistics
     _multiply_columns(thread_state_address, task_count, arguments)
 
 
@@ -147,6 +157,7 @@ def _multiply_columns(
     backend: int,
     layer: Layer,
     mantissas: Int8Array,
+    groups: RowGroups,
     column_start: int,
     totals: Int32Array,
     statistics: Int64Array,
@@ -154,23 +165,23 @@ def _multiply_columns(
     row_count, quad_count = len(mantissas), (layer.fan_out + 3) // 4
     sums = broadcast_lanes(0)
     first_column = column_start + task_index * task_width
-    for column in range(first_column, min(first_column + task_width, layer.fan_in), PANEL_WIDTH):
-        address = layer.backward_address + column // PANEL_WIDTH * layer.backward_stride
-        for row in range(0, row_count, TILE_ROWS):
-            multiply_tile(
-                backend,
-                True,
-                mantissas,
-                (0, row, row_count),
-                address,
-                address + layer.backward_stride,
-                quad_count,
-                get_address(totals, (row, column - column_start)),
-                totals.strides[0],
-            )
-            for lane in range(column, min(column + PANEL_WIDTH, layer.fan_in), LANE_COUNT):
-                for tile_row in range(row, min(row + TILE_ROWS, row_count)):
-                    sums += load_lanes(totals, (tile_row, lane - column_start))
+    stop_column = min(first_column + task_width, layer.fan_in)
+    strip, (tile_rows, tile_width) = allocate_strip(groups), get_tile_shape(groups)
+    tile, rows = get_tile(strip), groups.rows
+    for tile_column in range(first_column, stop_column, tile_width):
+        address = layer.backward_address + tile_column // PANEL_WIDTH * layer.backward_stride
+        panels = address, layer.backward_stride, quad_count
+        for start in range(0, row_count, tile_rows):
+            multiply_rows(backend, True, mantissas, groups, start, panels, strip)
+            for column in range(
+                tile_column, min(tile_column + tile_width, stop_column), LANE_COUNT
+            ):
+                for index in range(start, min(start + tile_rows, row_count)):
+                    products = load_lanes(tile, (index - start, column - tile_column))
+                    target = rows[np.uint64(index)], column - column_start
+                    store_lanes(totals, target, products)
+                    prefetch(get_address(totals, target) + 4 * tile_width)
+                    sums += products
     count = 2 if column_start == 0 else 1  # for the use of the totals, and for their prediction
     fetch_and_add(statistics, len(statistics) + BALANCE_INDEX, count * np.int64(sum_lanes(sums)))
 

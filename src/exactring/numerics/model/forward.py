@@ -1,18 +1,14 @@
 """The forward pass over a block of rows, shared by training and inference."""
 
 import numpy as np
-from numba import carray, types
+from numba import types
 from numpy.typing import NDArray
 
 from exactring.job.arrays import MISSING_LEVEL, Batch, Bytes, Int8Array, Int32Array, Int64Array
 from exactring.job.layout import ACTIVATION_FRACTION, INPUT_FRACTION, MASTER_FRACTION
 from exactring.kernels.gemm import (
     PANEL_WIDTH,
-    QUAD_BYTES,
-    TILE_ROWS,
     UNSIGNED_OFFSET,
-    allocate_tile,
-    multiply_tile,
 )
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.lanes import LANE_COUNT
@@ -20,6 +16,14 @@ from exactring.kernels.memory import CACHE_LINE_BYTES, fetch_and_add, get_addres
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import draw_bits
 from exactring.kernels.signatures import describe_input
+from exactring.kernels.sparse_gemm import (
+    RowGroups,
+    allocate_strip,
+    get_tile,
+    get_tile_shape,
+    group_rows,
+    multiply_rows,
+)
 from exactring.kernels.vectors import (
     Vector,
     broadcast_lanes,
@@ -130,6 +134,7 @@ def _run_hidden_columns(
     network: Network,
     layer: Layer,
     inputs: Bytes,
+    groups: RowGroups,
     input_sums: Int32Array,
     dropout_key: np.uint64,
     positions: Int64Array,
@@ -146,33 +151,25 @@ def _run_hidden_columns(
     weight_fraction = layer.weight_fraction
     fraction = weight_fraction + (INPUT_FRACTION if is_first else ACTIVATION_FRACTION)
     shift = fraction - ACTIVATION_FRACTION
-    tile = carray(allocate_tile(), (TILE_ROWS, PANEL_WIDTH))
-    tile_address, quad_count = get_address(tile, (0, 0)), (layer.fan_in + 3) // 4
+    strip, (tile_rows, tile_width) = allocate_strip(groups), get_tile_shape(groups)
+    tile, rows = get_tile(strip), groups.rows
     row_count = len(input_sums)
     saturation_counts = balance = broadcast_lanes(0)
     first_column = columns[0] + task_index * task_width
     stop_column = min(first_column + task_width, columns[1])
-    for panel in range(first_column // PANEL_WIDTH, divide_up(stop_column, PANEL_WIDTH)):
-        address = layer.forward_address + panel * layer.forward_stride
-        next_address = address + layer.forward_stride
-        for start in range(0, row_count, TILE_ROWS):
-            rows = (0, start, row_count)
-            multiply_tile(
-                backend,
-                is_first,
-                inputs,
-                rows,
-                address,
-                next_address,
-                quad_count,
-                tile_address,
-                QUAD_BYTES,
-            )
-            for lane in range(0, PANEL_WIDTH, LANE_COUNT):
-                column = panel * PANEL_WIDTH + lane
+    stop_column += -stop_column % PANEL_WIDTH
+    for tile_column in range(first_column, stop_column, tile_width):
+        address = layer.forward_address + tile_column // PANEL_WIDTH * layer.forward_stride
+        panels = address, layer.forward_stride, divide_up(layer.fan_in, 4)
+        for start in range(0, row_count, tile_rows):
+            multiply_rows(backend, is_first, inputs, groups, start, panels, strip)
+            for column in range(
+                tile_column, min(tile_column + tile_width, stop_column), LANE_COUNT
+            ):
                 bias = ((load_lanes(biases, column) >> MASTER_FRACTION - fraction - 1) + 1) >> 1
-                for row in range(start, min(start + TILE_ROWS, row_count)):
-                    products = load_lanes(tile, (row - start, lane))
+                for index in range(start, min(start + tile_rows, row_count)):
+                    row = rows[np.uint64(index)]
+                    products = load_lanes(tile, (index - start, column - tile_column))
                     totals = products + bias
                     if is_first:
                         totals = totals - UNSIGNED_OFFSET * input_sums[np.uint64(row)]
@@ -252,7 +249,9 @@ def run_forward_units(
                 network, layer, activations[index], len(logits)
             )
         width = choose_task_width(len(logits), layer.fan_in)
-        inputs = activations[index], input_sums, draw_bits(dropout_key, index), positions
+        left = activations[index]
+        groups = group_rows(network.backend, left, len(logits), layer.fan_in, (start, stop))
+        inputs = left, groups, input_sums, draw_bits(dropout_key, index), positions
         outputs = (
             activations[index + 1],
             statistics[FIRST_SATURATION_INDEX + LAYER_STRIDE * index :],
