@@ -9,6 +9,7 @@ import pytest
 from benchmarks.workloads import WORKLOADS, build_job
 from exactring.data.source import open_source
 from exactring.errors import CorruptionError
+from exactring.job.arrays import SparseRows
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.statistics import DENSE_TOTAL_INDEX
 from exactring.numerics.model.weight_gradients import store_all_gradients
@@ -93,3 +94,71 @@ def test_flipped_digest_is_detected_even_after_its_leaf_is_rehashed(model):
     model.compute_weights_digest()
     with pytest.raises(CorruptionError, match="1 cached digest trees"):
         trees.verify_checksums()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_flipped_master_weight_or_moment_is_detected_without_a_second_holder(model, seed):
+    held_state, generator = model.held_state, random.Random(seed)
+    held_state.verify_checksums(ThreadPool(1))
+    chunk = [0, model.layout.chunk_count - 1][seed % 2]
+    flip_bit(held_state._get_state(chunk), generator)
+    if seed % 2:  # an embedding chunk's checksum only follows the changes, so the flip persists
+        model.run_step()
+    with pytest.raises(CorruptionError, match=rf"chunks \[{chunk}\]"):
+        held_state.verify_checksums(ThreadPool(1))
+
+
+def test_checksums_of_the_held_state_survive_a_rollback_and_a_change_of_chunks(model):
+    held_state, chunks = model.held_state, model.held_state.chunk_indices
+    ones = np.ones(len(chunks), np.int64)
+    checksum = held_state.combine_checksums(ones)
+    held_state.apply_dense(4, chunks[:1], np.arange(model.layout.chunk_value_counts[0]), None)
+    held_state.apply_sparse(4, SparseRows(np.array([3]), np.arange(16) << 20), False)
+    assert held_state.combine_checksums(ones) != checksum
+    held_state.verify_checksums(ThreadPool(1))
+    held_state.rollback()
+    assert held_state.combine_checksums(ones) == checksum
+    held_state.set_chunks(chunks[1::2])
+    held_state.set_chunks(chunks)
+    held_state.verify_checksums(ThreadPool(1))
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("name", ["_placements", "_newest_offsets"])
+def test_flip_in_a_table_of_chunk_offsets_stops_the_commit(model, name, seed):
+    flip_bit(
+        getattr(model.held_state, name)[model.layout.dense_chunk_count - 1 :], random.Random(seed)
+    )
+    with pytest.raises(CorruptionError, match="offset"):
+        model.held_state.commit()
+
+
+@pytest.mark.parametrize("name", ["biases", "output_weights", "output_bias", "level_weights"])
+def test_flipped_weight_outside_the_matrices_is_detected_in_the_same_step(model, name):
+    model.weights.verify_vector_checksum()
+    array = getattr(model.weights, name)
+    flip_bit(array[-1] if isinstance(array, list) else array, random.Random(1))
+    trainer = start_slice(model)
+    trainer.run_layers(0)
+    with pytest.raises(CorruptionError, match="a bias, an output weight or a level table"):
+        trainer.check_rows(trainer.select_checked_rows())
+
+
+def test_flip_in_a_copied_embedding_table_is_detected_after_further_steps(model):
+    weights = model.weights
+    weights.verify_table_checksum(keeps_tables=True)
+    model.run_step()
+    weights.verify_table_checksum(keeps_tables=True)
+    weights.storage[weights.embedding_offsets[-1] + 100_000] ^= 16
+    model.run_step()
+    with pytest.raises(CorruptionError, match="copied embedding table"):
+        weights.verify_table_checksum(keeps_tables=False)
+
+
+def test_fetched_rows_may_overwrite_tables_that_are_not_kept(model):
+    weights = model.weights
+    weights.verify_table_checksum(keeps_tables=True)
+    weights.verify_table_checksum(keeps_tables=False)
+    weights.storage[weights.embedding_offsets[0]] += 1
+    weights.verify_table_checksum(keeps_tables=True)
+    assert weights._is_table_sum_valid
