@@ -212,7 +212,7 @@ def _interleave_lines(lines: list[Lanes]) -> list[Lanes]:
             for offset in (0, half)
         ]
 
-    pairs = zip(interleave(*lines[:2], 8), interleave(*lines[2:], 8), strict=True)
+    pairs = zip(interleave(lines[0], lines[1], 8), interleave(lines[2], lines[3], 8), strict=True)
     return [quads.reinterpret(32) for pair in pairs for quads in interleave(*pair, 16)]
 
 
