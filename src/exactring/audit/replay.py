@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from exactring.audit.parallel_intervals import plan_local_intervals
 from exactring.audit.run_settings import load_run_settings
 from exactring.audit.signatures import (
     SigningKey,
@@ -26,6 +27,7 @@ from exactring.cluster.status import State, Status
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError, build_error
 from exactring.files import write_durably
+from exactring.ledger.comparison import describe_differing_moments
 from exactring.saved_state.bundle import Bundle, BundleSummary
 from exactring.saved_state.checksums import CHECKSUMS_NAME, hash_file
 
@@ -60,6 +62,7 @@ def replay_bundle(
     dataset: Path | None = None,
     from_step: int = 0,
     until_step: int | None = None,
+    parallel_interval_count: int | None = None,
     worker_count: int = 1,
     thread_count: int | None = None,
     recompute_fraction: float = DEFAULT_RECOMPUTE_FRACTION,
@@ -90,6 +93,7 @@ def replay_bundle(
         thread_count=thread_count,
         credentials=credentials,
     )
+    settings = plan_local_intervals(settings, bundle_directory, parallel_interval_count)
     return conclude_replay(bundle_directory, run, run_directory, run_cluster(settings), signing_key)
 
 
@@ -173,10 +177,7 @@ def _find_difference(
     # The ledger does not cover the moments, from which the next interval starts.
     for checkpoint in recomputed:
         if checkpoint != expected[checkpoint.step]:
-            return (
-                f"step {checkpoint.step} does not match the bundle's checkpoint: "
-                "the optimizer moments differ"
-            )
+            return describe_differing_moments(checkpoint.step)
     return None
 
 

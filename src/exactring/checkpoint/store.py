@@ -8,7 +8,7 @@ import contextlib
 import functools
 import secrets
 import shutil
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 
 from exactring.checkpoint.chunk_file import (
@@ -74,8 +74,11 @@ class CheckpointStore:
         return steps
 
     def delete_steps(self, below_step: int, retained_steps: Collection[int]) -> None:
+        self.delete_other_steps(lambda step: step >= below_step or step in retained_steps)
+
+    def delete_other_steps(self, is_retained: Callable[[int], bool]) -> None:
         for step in self._list_steps():
-            if step < below_step and step not in retained_steps:
+            if not is_retained(step):
                 shutil.rmtree(self._get_step_directory(step), ignore_errors=True)
 
     def delete_lone_manifest(self, step: int, manifest_hash: str) -> None:

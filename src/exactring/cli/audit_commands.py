@@ -110,6 +110,7 @@ def run_replay(
         int, Option("--from-step", min=0, help="Start from this checkpoint of the bundle.")
     ] = 0,
     until_step: options.UntilStepOption = None,
+    parallel_interval_count: run_options.ParallelIntervalsOption = None,
     recompute_fraction: run_options.RecomputeFractionOption = DEFAULT_RECOMPUTE_FRACTION,
     signing_key_path: options.SigningKeyOption = None,
     credentials: options.CredentialsOption = None,
@@ -125,6 +126,7 @@ def run_replay(
         dataset=dataset,
         from_step=from_step,
         until_step=until_step,
+        parallel_interval_count=parallel_interval_count,
         recompute_fraction=recompute_fraction,
         worker_count=worker_count,
         thread_count=thread_count,

@@ -123,6 +123,7 @@ def run_coordinator(
     from_step: Annotated[
         int | None, Option("--from-step", min=0, help="Replay a bundle from this archive step.")
     ] = None,
+    parallel_interval_count: run_options.ParallelIntervalsOption = None,
     resumes_bundle: Annotated[
         bool,
         Option(
@@ -136,11 +137,13 @@ def run_coordinator(
     as_json: options.JsonOption = False,
 ) -> None:
     """Run one coordinator of a real cluster. Given a bundle, it replays it."""
+    from exactring.audit.parallel_intervals import plan_cluster_intervals
     from exactring.audit.replay import conclude_replay
     from exactring.audit.run_settings import load_run_settings
     from exactring.audit.signatures import load_signing_key
     from exactring.cluster.backup.shards import is_backup
     from exactring.cluster.coordinator import server
+    from exactring.cluster.intervals.server import run_interval_coordinator
     from exactring.cluster.launch.logs import configure_logging
     from exactring.saved_state.bundle import is_bundle
 
@@ -149,7 +152,11 @@ def run_coordinator(
     if not resumes_bundle and is_backup(job):
         raise InputError(f"{job} is a backup; pass --resume to continue from it")
     is_replay = is_bundle(job) and not resumes_bundle
-    for name, value in (("--from-step", from_step), ("--signing-key", signing_key_path)):
+    for name, value in (
+        ("--from-step", from_step),
+        ("--signing-key", signing_key_path),
+        ("--parallel-intervals", parallel_interval_count),
+    ):
         if value is not None and not is_replay:
             raise InputError(f"{name} applies only to the replay of a bundle")
     if is_replay and backup_path is not None:
@@ -180,7 +187,10 @@ def run_coordinator(
         credentials=credentials,
         exit_when_done=exit_when_done,
     )
-    status = server.run_coordinator(settings, advertised_host=advertise)
+    if is_replay:
+        settings = plan_cluster_intervals(settings, job, parallel_interval_count)
+    serve = run_interval_coordinator if settings.run.intervals else server.run_coordinator
+    status = serve(settings, advertised_host=advertise)
     if is_replay:
         result = conclude_replay(job, settings.run, run_directory, status, signing_key)
         print_replay_result(result, as_json)

@@ -24,17 +24,23 @@ LINE_INTERVAL_S = 10.0  # when standard error is not a terminal
 def run_with_progress(settings: LocalClusterSettings) -> Status:
     """Like run_local_cluster, for a command: SIGTERM and Ctrl-C save and stop."""
     check_settings(settings)
-    print(
-        f"Workers: {settings.worker_count}. Threads of each: {choose_thread_count(settings)}. "
-        f"The {len(plan_machines(settings, ''))} machines are "
-        "separate directories on this one host, so they do not protect against its loss.",
-        file=sys.stderr,
-    )
+    print(_describe_layout(settings), file=sys.stderr)
     with _show_bar() if sys.stderr.isatty() else _show_lines() as show_status:
         status = run_local_cluster(settings, show_status, handles_signals=True)
         if status.state != "failed":
             show_status(status)
     return status
+
+
+def _describe_layout(settings: LocalClusterSettings) -> str:
+    thread_count = choose_thread_count(settings)
+    if intervals := settings.run.intervals:
+        return f"Intervals at once: {intervals.max_parallel_count}. Threads in all: {thread_count}."
+    return (
+        f"Workers: {settings.worker_count}. Threads of each: {thread_count}. "
+        f"The {len(plan_machines(settings, ''))} machines are "
+        "separate directories on this one host, so they do not protect against its loss."
+    )
 
 
 def print_validation(metrics: "Metrics") -> None:

@@ -69,6 +69,17 @@ RecomputeFractionOption = Annotated[
         help="The share of the steps whose rows a second machine recomputes; 1 checks all.",
     ),
 ]
+ParallelIntervalsOption = Annotated[
+    int | None,
+    Option(
+        "--parallel-intervals",
+        metavar="N",
+        min=1,
+        max=MAX_WORKER_COUNT,
+        help="How many intervals between a bundle's checkpoints are replayed at once; 1 is one "
+        "replay from start to end. By default the fastest number that fits in memory.",
+    ),
+]
 CollectiveOption = Annotated[
     Collective | None,
     Option(

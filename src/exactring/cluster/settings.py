@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
 
+from exactring.cluster.record import CheckpointId
 from exactring.collective.plan import Collective
 from exactring.job.spec import Job, JobPaths, hash_job_settings, hash_json
 from exactring.ledger.entry import LedgerEntry
@@ -55,6 +56,16 @@ class Origin:
 
 
 @dataclass(frozen=True, kw_only=True)
+class IntervalSettings:
+    """A replay whose intervals between checkpoints run side by side, each on one machine."""
+
+    checkpoints: tuple[CheckpointId, ...]  # all of the bundle
+    checkpoint_directory: Path  # the bundle's CheckpointStore
+    max_parallel_count: int
+    is_one_host: bool  # that host runs max_parallel_count intervals, and keeps their checkpoints
+
+
+@dataclass(frozen=True, kw_only=True)
 class RunSettings:
     """Everything that the coordinator's decisions depend on."""
 
@@ -66,6 +77,7 @@ class RunSettings:
     origin: Origin | None = None  # requires expected_ledger to reach origin.step
     expected_machines: tuple[str, ...] = ()  # `train` knows them, so start-up need not guess
     replay_id: str | None = None  # keeps a replay from adopting the run that it should check
+    intervals: IntervalSettings | None = None  # None: one ring computes all steps in order
     lineage: bytes = b""  # opaque: the coordinator stores it for `export`
 
     def hash_settings(self) -> str:

@@ -24,3 +24,7 @@ def describe_mismatch(
     else:
         cause = "the loss or the bound counters differ"
     return f"step {actual.step} does not match the ledger: {cause}"
+
+
+def describe_differing_moments(step: int) -> str:
+    return f"step {step} does not match the bundle's checkpoint: the optimizer moments differ"

@@ -5,7 +5,8 @@ import logging
 import os
 import signal
 import socket
-from contextlib import AsyncExitStack, ExitStack, closing
+from collections.abc import Iterator
+from contextlib import AsyncExitStack, ExitStack, closing, contextmanager
 
 from aiohttp import web
 
@@ -51,6 +52,19 @@ def run_coordinator(
 
     listener replaces settings.host and settings.port with a socket that outlives this process.
     """
+    backend = _open_backend(settings)
+    with open_coordinator(settings, advertised_host, listener) as (listener, lock, url, event_log):
+        store = ControlStore(backend, url, is_exclusive=settings.store_url is None)
+        return asyncio.run(
+            _serve_requests(settings, listener, CoordinatorStorage(store, lock), event_log)
+        )
+
+
+@contextmanager
+def open_coordinator(
+    settings: CoordinatorSettings, advertised_host: str | None, listener: socket.socket | None
+) -> Iterator[tuple[socket.socket, DirectoryLock, str, EventLog]]:
+    """Check settings, and yield the listener, the run directory's lock, the URL and the log."""
     directory, credentials = settings.run_directory.absolute(), settings.credentials
     check_listen_host(settings.host, credentials)
     check_run_settings(settings.run)
@@ -58,7 +72,6 @@ def run_coordinator(
         raise InputError(f"{directory} is a run directory of `train`, not of `coordinator`")
     raise_open_file_limit()
     with ExitStack() as stack:
-        backend = _open_backend(settings)
         listener = stack.enter_context(listener or open_listener(settings.host, settings.port))
         lock = stack.enter_context(closing(DirectoryLock(directory)))
         copy_preprocessing_files(settings.run, directory)
@@ -69,11 +82,7 @@ def run_coordinator(
         credentials_name = None if credentials is None else str(credentials.absolute())
         write_cluster_info(directory, ClusterInfo(url, [process], credentials_name))
         _logger.info("listening", extra={"fields": {"url": url}})
-        store = ControlStore(backend, url, is_exclusive=settings.store_url is None)
-        event_log = stack.enter_context(closing(EventLog(directory)))
-        return asyncio.run(
-            _serve_requests(settings, listener, CoordinatorStorage(store, lock), event_log)
-        )
+        yield listener, lock, url, stack.enter_context(closing(EventLog(directory)))
 
 
 def _open_backend(settings: CoordinatorSettings) -> Backend:

@@ -11,6 +11,7 @@ from exactring.files import open_output
 
 CLUSTER_FILE = "cluster.json"
 EVENTS_FILE = "events.jsonl"
+INTERVALS_FILE = "intervals.msgpack"
 LOG_FILE = "log.jsonl"
 STORE_FILE = "store.sqlite"
 COORDINATOR_DIRECTORY = "coordinator"

@@ -17,12 +17,14 @@ from pathlib import Path
 import msgspec
 
 from exactring.cluster.coordinator.server import run_coordinator
+from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.run_directory import (
     COORDINATOR_DIRECTORY,
     ClusterInfo,
     ProcessInfo,
     write_cluster_info,
 )
+from exactring.cluster.intervals.server import run_interval_coordinator
 from exactring.cluster.launch.local_cluster import (
     LocalClusterSettings,
     choose_failure_timeout_s,
@@ -139,7 +141,8 @@ class Launcher:
             exit_when_done=True,
         )
         try:
-            _report_status(run_coordinator(settings, listener=self._listener))
+            run = run_interval_coordinator if settings.run.intervals else run_coordinator
+            _report_status(run(settings, listener=self._listener))
         except ExactringError as error:
             _report_error(error)
         return 0
@@ -149,11 +152,26 @@ class Launcher:
         self._listener.close()
         if self._settings.worker_count > CROWDED_WORKERS_PER_CORE * count_available_cores():
             os.nice(CROWDED_NICENESS)
-        return run_named_worker(self._worker_main, settings, _report_error)
+        worker_main = _run_agent if self._settings.run.intervals else self._worker_main
+        return run_named_worker(worker_main, settings, _report_error)
 
     def _close_locks(self) -> None:
         for lock in self._locks:
             lock.close()
+
+
+def _run_agent(settings: WorkerSettings) -> int:
+    """The checkpoints of its intervals go where the readers of a run directory expect them."""
+    from exactring.cluster.intervals.agent import Agent
+
+    try:
+        Agent(
+            settings, HistoryStore(settings.data_directory).checkpoints.directory
+        ).run_assignments()
+    except ExactringError as error:
+        _report_error(error)
+        return InputError.exit_code  # the only one after which the launcher starts no other
+    return 0
 
 
 def _open_listener(previous_url: str) -> socket.socket:

@@ -22,9 +22,6 @@ MAX_WORKER_COUNT = 4096
 MAX_THREAD_COUNT = 1024
 # At 62 threads a core, a 5 s timeout lost healthy workers (journal/start-up.md).
 NOMINAL_THREADS_PER_CORE = 16
-# A step's processor time: per multiplication, per dense weight, and per input of a sample.
-_PRODUCT_NS, _UPDATE_NS, _INPUT_NS = 0.004, 3, 3
-_MIN_THREAD_STEP_NS = 1_000_000  # with less work, waking a thread costs more than it saves
 PROCESS_ADDRESS_SPACE_BYTES = 450 << 20  # libraries and thread stacks; no job starts in less
 
 
@@ -39,12 +36,16 @@ class LocalClusterSettings:
     is_failure_timeout_fixed: bool = False  # even if it equals the default
 
 
-def check_settings(settings: LocalClusterSettings) -> None:
+def check_counts(settings: LocalClusterSettings) -> None:
     check_range("workers", settings.worker_count, 1, MAX_WORKER_COUNT)
     if settings.thread_count is not None:
         check_range("threads", settings.thread_count, 1, MAX_THREAD_COUNT)
     if settings.machine_count is not None:
         check_range("machines", settings.machine_count, MIN_MACHINE_COUNT, MAX_WORKER_COUNT)
+
+
+def check_settings(settings: LocalClusterSettings) -> None:
+    check_counts(settings)
     check_run_settings(settings.run)
     if (min_workers := settings.run.options.min_workers) > settings.worker_count:
         raise InputError(
@@ -89,15 +90,11 @@ def choose_failure_timeout_s(settings: LocalClusterSettings, core_count: int) ->
 
 def choose_thread_count(settings: LocalClusterSettings) -> int:
     """Return the threads per worker: by default its share of the cores, if a step can use them."""
-    from exactring.job.layout import Layout
+    from exactring.cluster.intervals.sizing import count_useful_threads
 
     if settings.thread_count is not None:
         return settings.thread_count
-    layout = Layout(settings.run.job)
-    sample_ns = 2 * _PRODUCT_NS * layout.dense_parameter_count + _INPUT_NS * layout.input_size
-    step_ns = settings.run.job.global_batch_size * sample_ns
-    step_ns += _UPDATE_NS * layout.dense_parameter_count
-    total_count = min(count_available_cores(), int(step_ns / _MIN_THREAD_STEP_NS))
+    total_count = min(count_available_cores(), count_useful_threads(settings.run.job))
     return min(max(1, total_count // settings.worker_count), MAX_THREAD_COUNT)
 
 
@@ -111,6 +108,8 @@ def plan_machines(settings: LocalClusterSettings, url: str) -> list[WorkerSettin
     That includes the machines of earlier runs, because their disks hold chunks and votes.
     """
     machine_count = settings.machine_count or choose_machine_count(settings.worker_count)
+    if settings.run.intervals:  # they can be recomputed from the bundle, so they need no replica
+        machine_count = 1
     quotient, remainder = divmod(settings.worker_count, machine_count)
     worker_counts = {f"machine-{i}": quotient + (i < remainder) for i in range(machine_count)}
     for directory in list_machine_directories(settings.run_directory):

@@ -17,13 +17,19 @@ from exactring.cluster.network.credentials import (
     is_loopback,
     load_client_context,
 )
-from exactring.cluster.processes import Child, ProcessGroup, raise_open_file_limit
+from exactring.cluster.processes import (
+    INTERVAL_REPLAY_EXIT_CODE,
+    Child,
+    ProcessGroup,
+    raise_open_file_limit,
+)
 from exactring.cluster.settings import WorkerSettings
 from exactring.errors import ExactringError, InputError
 from exactring.files import TEMPORARY_SUFFIX
 from exactring.locks import LOCK_TIMEOUT_S, DirectoryLock
 
 STOP_TIMEOUT_S = 120.0
+SNAPSHOT_DIRECTORY = "intervals"
 MAX_PORT = 65_535
 MAX_NAME_LENGTH = 255
 
@@ -45,14 +51,28 @@ def run_supervisor(settings: WorkerSettings) -> None:
             lock.close()
             return run_named_worker(run_worker, worker_settings, _print_error)
 
-        group = ProcessGroup(
-            Child(format_worker_name(item), partial(run_child, item), lock.refresh)
-            for item in list_worker_settings(settings)
-        )
-        try:
-            _supervise_workers(group)
-        finally:
-            group.terminate_children(STOP_TIMEOUT_S)
+        while True:
+            group = ProcessGroup(
+                Child(format_worker_name(item), partial(run_child, item), lock.refresh)
+                for item in list_worker_settings(settings)
+            )
+            try:
+                is_interval_replay = _supervise_workers(group)
+            finally:
+                group.terminate_children(STOP_TIMEOUT_S)
+            if not is_interval_replay or group.stop_signals or _replay_intervals(settings):
+                return
+
+
+def _replay_intervals(settings: WorkerSettings) -> bool:
+    """Return False if the coordinator is replaced by one that needs the workers again."""
+    from exactring.cluster.intervals.agent import Agent, NotIntervalReplayError
+
+    try:
+        Agent(settings, settings.data_directory / SNAPSHOT_DIRECTORY).run_assignments()
+    except NotIntervalReplayError:
+        return False
+    return True
 
 
 def lock_data_directory(directory: Path, timeout_s: float = LOCK_TIMEOUT_S) -> DirectoryLock:
@@ -101,17 +121,21 @@ def run_named_worker(
         return error.exit_code
 
 
-def _supervise_workers(group: ProcessGroup) -> None:
+def _supervise_workers(group: ProcessGroup) -> bool:
+    """Return whether the coordinator assigns the intervals of a replay instead of ranks."""
     finished_count = 0
     while not group.stop_signals and finished_count < len(group.children):
         group.start_due_children()
         for child, exit_code in group.wait_for_exits():
             if exit_code == InputError.exit_code:
                 raise InputError(f"worker {child.name} cannot take part, for the reason above")
+            if exit_code == INTERVAL_REPLAY_EXIT_CODE:
+                return True
             if exit_code == 0:
                 finished_count += 1
             else:
                 group.schedule_restart(child, exit_code)
+    return False
 
 
 def _check_settings(settings: WorkerSettings) -> None:

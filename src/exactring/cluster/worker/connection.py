@@ -7,8 +7,10 @@ therefore leaves an open connection only once it has a better one (journal/voter
 import asyncio
 import contextlib
 import logging
+import os
 import random
 from collections.abc import Callable
+from http import HTTPStatus
 from typing import NoReturn
 
 import aiohttp
@@ -16,6 +18,7 @@ from aiohttp import ClientWebSocketResponse as Socket
 
 from exactring.cluster import protocol
 from exactring.cluster.control.heartbeats import INTERVALS_PER_LEADER_TIMEOUT
+from exactring.cluster.processes import INTERVAL_REPLAY_EXIT_CODE
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.decoding import DECODE_ERRORS
 
@@ -77,6 +80,8 @@ class _Dialer:
                 try:
                     return url, await self._open_socket(url, timeouts[url])
                 except (aiohttp.ClientError, OSError) as error:
+                    if getattr(error, "status", None) == HTTPStatus.CONFLICT:
+                        os._exit(INTERVAL_REPLAY_EXIT_CODE)  # the supervisor takes over
                     # A longer wait for a paused coordinator would delay the failover of a ring.
                     may_wait_longer = len(urls) == 1 or not self._get_ring_size()
                     if isinstance(error, TimeoutError) and may_wait_longer:

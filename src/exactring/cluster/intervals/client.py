@@ -1,0 +1,26 @@
+"""A machine's requests to the coordinator of an interval replay."""
+
+import msgspec
+
+from exactring.cluster.client import CoordinatorClient
+from exactring.cluster.intervals import messages
+
+
+class IntervalClient(CoordinatorClient):
+    """A client of one URL. Its methods raise UnavailableError at once, and do not retry."""
+
+    def send_report(self, report: messages.MachineReport) -> messages.Reply:
+        body = msgspec.msgpack.encode(report)
+        content = self._request(self.urls[0], "POST", messages.REPORT_PATH, body)
+        return msgspec.msgpack.decode(content, type=messages.Reply)
+
+    def read_task_input(self, task: messages.Task) -> messages.TaskInput:
+        body = msgspec.msgpack.encode(task)
+        content = self._request(self.urls[0], "POST", messages.INPUT_PATH, body)
+        return msgspec.msgpack.decode(content, type=messages.TaskInput)
+
+    def read_chunks(self, step: int, first_index: int) -> list[bytes | None]:
+        """Return up to CHUNKS_PER_REQUEST chunk states of the bundle; None for a damaged one."""
+        path = f"{messages.CHUNKS_PATH}?step={step}&first_index={first_index}"
+        content = self._request(self.urls[0], "GET", path)
+        return msgspec.msgpack.decode(content, type=list[bytes | None])

@@ -1,0 +1,86 @@
+"""Loading the state from which an interval starts or continues, straight into memory."""
+
+import logging
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import TypeVar
+
+from exactring.checkpoint.manifest import hash_chunk_state, hash_manifest, split_hashes
+from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.client import UnavailableError
+from exactring.cluster.intervals.client import IntervalClient
+from exactring.cluster.intervals.messages import CHUNKS_PER_REQUEST, TaskInput
+from exactring.cluster.record import CheckpointId
+from exactring.data.source import RecordSource
+from exactring.errors import ExactringError, InputError
+from exactring.kernels.threads import ThreadPool
+from exactring.object_store import StoreUnavailableError, parse_path
+from exactring.step.local_trainer import LocalTrainer
+
+LOAD_THREAD_COUNT = 4
+RETRY_INTERVAL_S = 1.0
+
+Result = TypeVar("Result")
+ReadChunks = Callable[[list[tuple[int, bytes]]], Iterable[bytes | None]]
+_logger = logging.getLogger(__name__)
+
+
+def retry_while_unavailable(request: Callable[[], Result]) -> Result:
+    """Wait through an outage of the coordinator or the object store."""
+    while True:
+        try:
+            return request()
+        except (UnavailableError, StoreUnavailableError) as error:
+            _logger.warning("waiting: %s", error)
+            time.sleep(RETRY_INTERVAL_S)
+
+
+class TrainerLoader:
+    def __init__(self, task_input: TaskInput, source: RecordSource, pool: ThreadPool) -> None:
+        self._input, self._source, self._pool = task_input, source, pool
+
+    def load_snapshot(
+        self, store: CheckpointStore, checkpoint: CheckpointId
+    ) -> LocalTrainer | None:
+        """Return the trainer at a snapshot on this machine, or None if that is damaged."""
+        step = checkpoint.step
+        if manifest := store.read_manifest(step, checkpoint.manifest_hash):
+            with suppress(InputError):
+                return self._load_state(step, manifest, lambda keys: store.read_chunks(step, keys))
+        _logger.warning("the snapshot of step %d is damaged; restarting its interval", step)
+        return None
+
+    def load_origin(self, client: IntervalClient) -> LocalTrainer:
+        """Return the trainer at the interval's first step, from the bundle or the coordinator."""
+        step, manifest = self._input.entries[0].step, self._input.origin_manifest
+        if manifest is None:
+            return LocalTrainer(self._input.job, self._source, self._pool)
+        with suppress(ExactringError, OSError):  # this machine need not have access to the bundle
+            store = CheckpointStore(parse_path(self._input.checkpoint_path), is_read_only=True)
+            if store.read_manifest(step, hash_manifest(manifest)):
+                return self._load_state(step, manifest, lambda keys: store.read_chunks(step, keys))
+
+        def fetch_chunks(keys: list[tuple[int, bytes]]) -> Iterable[bytes | None]:
+            states = retry_while_unavailable(lambda: client.read_chunks(step, keys[0][0]))
+            for (_, state_hash), state in zip(keys, states, strict=True):
+                yield state if state and hash_chunk_state(state) == state_hash else None
+
+        return self._load_state(step, manifest, fetch_chunks)
+
+    def _load_state(self, step: int, manifest: bytes, read_chunks: ReadChunks) -> LocalTrainer:
+        entries, keys = self._input.entries, list(enumerate(split_hashes(manifest)))
+        position = step, entries[step - entries[0].step].data_cursor
+        trainer = LocalTrainer(self._input.job, self._source, self._pool, position=position)
+
+        def load_chunks(first_index: int) -> None:
+            part = keys[first_index : first_index + CHUNKS_PER_REQUEST]
+            for (index, _), state in zip(part, read_chunks(part), strict=True):
+                if state is None:
+                    raise InputError(f"the checkpoint of step {step} has no intact chunk {index}")
+                trainer.load_chunk(index, state)
+
+        with ThreadPoolExecutor(LOAD_THREAD_COUNT, "load") as executor:
+            list(executor.map(load_chunks, range(0, len(keys), CHUNKS_PER_REQUEST)))
+        return trainer

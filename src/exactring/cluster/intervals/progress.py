@@ -1,0 +1,177 @@
+"""What an interval replay has established so far, and its files in the coordinator's directory."""
+
+import secrets
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from exactring.checkpoint.manifest import hash_manifest
+from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.run_directory import INTERVALS_FILE
+from exactring.cluster.intervals.messages import Mismatch, Snapshot, Task
+from exactring.cluster.record import CheckpointId, CommitRecord, History
+from exactring.cluster.settings import RunSettings
+from exactring.decoding import DECODE_ERRORS
+from exactring.errors import InputError
+from exactring.files import write_durably
+from exactring.job.spec import hash_job, hash_json
+from exactring.ledger.comparison import describe_differing_moments
+
+MAX_ATTEMPT_COUNT = 8  # of mismatches that all differ; they point to faulty hardware
+
+
+class Interval(Struct):
+    """The steps between two of the bundle's checkpoints."""
+
+    start_step: int
+    end: CheckpointId  # the bundle's
+    saved: CheckpointId | None = None  # the newest snapshot; it is end once the interval matches
+    saved_manifest: bytes = b""  # of saved, unless that is end
+    snapshots: dict[str, CheckpointId] = msgspec.field(default_factory=dict)  # by disk id
+    mismatches: list[Mismatch] = msgspec.field(default_factory=list)
+    mismatch_disk_id: str | None = None  # of the last one
+
+    @property
+    def matched_step(self) -> int:
+        return self.saved.step if self.saved else self.start_step
+
+    @property
+    def confirmed_mismatch(self) -> Mismatch | None:
+        is_repeated = len(set(self.mismatches)) < len(self.mismatches)
+        return self.mismatches[-1] if is_repeated else None
+
+    def record_snapshot(self, disk_id: str, snapshot: Snapshot) -> None:
+        checkpoint = CheckpointId(snapshot.step, hash_manifest(snapshot.manifest))
+        if checkpoint.step == self.end.step and checkpoint != self.end:
+            # The ledger does not cover the moments, from which the next interval starts.
+            message = describe_differing_moments(checkpoint.step)
+            self.record_mismatch(
+                disk_id, Mismatch(snapshot.step, message, checkpoint.manifest_hash)
+            )
+        elif checkpoint == self.end:
+            self.saved, self.saved_manifest, self.snapshots = checkpoint, b"", {}
+        else:
+            self.snapshots[disk_id] = checkpoint
+            if checkpoint.step >= self.matched_step:
+                self.saved, self.saved_manifest = checkpoint, snapshot.manifest
+
+    def record_mismatch(self, disk_id: str, mismatch: Mismatch) -> None:
+        """The next attempt starts from the bundle: a snapshot's moments may be the cause."""
+        self.mismatches.append(mismatch)
+        self.snapshots, self.mismatch_disk_id = {}, disk_id
+
+
+class Progress(Struct):
+    run_id: str
+    replay_hash: str
+    intervals: list[Interval]  # in step order, from the replay's first step to the bundle's last
+
+    def find_head(self) -> CheckpointId | None:
+        """Return the last saved step up to which every step matches."""
+        head = None
+        for interval in self.intervals:
+            head = interval.saved or head
+            if interval.saved != interval.end:
+                break
+        return head
+
+    def list_open_intervals(self, until_step: int) -> list[Interval]:
+        """Return the intervals that still can change the verdict."""
+        intervals = []
+        for interval in self.intervals:
+            mismatch = interval.confirmed_mismatch
+            if interval.start_step >= until_step or (mismatch and mismatch.step <= until_step):
+                break
+            if interval.matched_step < min(interval.end.step, until_step):
+                intervals.append(interval)
+        return intervals
+
+    def find_mismatch(self, until_step: int) -> Mismatch | None:
+        """Return the lowest confirmed mismatch; an open interval may still have a lower one."""
+        mismatches = (interval.confirmed_mismatch for interval in self.intervals)
+        return next((item for item in mismatches if item and item.step <= until_step), None)
+
+    def build_task(self, interval: Interval, until_step: int) -> Task:
+        stop_step = min(interval.end.step, until_step)
+        return Task(interval.start_step, stop_step, self.replay_hash, len(interval.mismatches))
+
+
+def create_progress(run: RunSettings) -> Progress:
+    assert run.intervals is not None
+    first_step = run.origin.step if run.origin else 0
+    ends = [item for item in run.intervals.checkpoints if item.step > first_step]
+    start_steps = [first_step, *(item.step for item in ends)]
+    replay_hash = hash_json([run.hash_settings(), run.intervals.checkpoints])
+    return Progress(secrets.token_hex(16), replay_hash, list(map(Interval, start_steps, ends)))
+
+
+class ProgressStore:
+    """Stores a Progress, and its matching prefix as the history that all readers of a run know."""
+
+    def __init__(self, run: RunSettings, directory: Path) -> None:
+        assert run.intervals is not None
+        self._run, self._path = run, directory / INTERVALS_FILE
+        self._bundle_store = CheckpointStore(run.intervals.checkpoint_directory, is_read_only=True)
+        self._history_store = HistoryStore(directory)
+        self._stored_content = b""
+        self._stored_head: CheckpointId | None = None
+
+    def open_progress(self) -> Progress:
+        """Return the stored progress, or that of a new replay."""
+        progress = create_progress(self._run)
+        try:
+            stored = msgspec.msgpack.decode(self._path.read_bytes(), type=Progress)
+        except FileNotFoundError:
+            stored = progress
+        except (OSError, *DECODE_ERRORS) as error:
+            raise InputError(f"cannot read {self._path}: {error}; use a new --run-dir") from error
+        if stored.replay_hash != progress.replay_hash:
+            raise InputError(
+                f"{self._path} is of a bundle with other checkpoints; use a new --run-dir"
+            )
+        for interval in stored.intervals:
+            if len(interval.mismatches) >= MAX_ATTEMPT_COUNT and not interval.confirmed_mismatch:
+                interval.mismatches.clear()  # the hardware may have been replaced
+        write_durably(self._path, msgspec.msgpack.encode(stored))  # it marks the directory's kind
+        self._history_store.open_for_writing()
+        self.store_progress(stored)
+        return stored
+
+    def store_progress(self, progress: Progress) -> None:
+        if (content := msgspec.msgpack.encode(progress)) != self._stored_content:
+            write_durably(self._path, content)
+            self._stored_content = content
+        if (head := progress.find_head()) and head != self._stored_head:
+            self._history_store.store_published(self._build_history(progress, head))
+            self._stored_head = head
+
+    def _build_history(self, progress: Progress, head: CheckpointId) -> History:
+        run, entries = self._run, list(self._run.expected_ledger[: head.step + 1])
+        archives = tuple(item.end for item in progress.intervals if item.end.step <= head.step)
+        manifests = {
+            item.saved.manifest_hash: item.saved_manifest
+            for item in progress.intervals
+            if item.saved == head and item.saved_manifest
+        }
+        stored_step = self._stored_head.step if self._stored_head else 0
+        for item in archives:
+            if item.step > stored_step and (
+                manifest := self._bundle_store.read_manifest(item.step, item.manifest_hash)
+            ):
+                manifests[item.manifest_hash] = manifest
+        record = CommitRecord(
+            run_id=progress.run_id,
+            epoch=1,
+            sequence=head.step,
+            members=(),
+            settings_hash=run.hash_settings(),
+            job_hashes=(hash_job(run.job),),
+            step=head.step,
+            data_cursor=entries[-1].data_cursor,
+            chain_hash=entries[-1].chain_hash,
+            recent_saves=(head,),
+            archives=archives,
+        )
+        return History(record, run.job, entries, manifests)

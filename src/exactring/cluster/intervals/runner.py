@@ -1,0 +1,149 @@
+"""The process that recomputes one interval.
+
+It holds the whole state and needs no ring, replicas or recomputation: each step's result is
+compared with the ledger, so a wrong value cannot pass.
+"""
+
+import signal
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from exactring import failpoints
+from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.intervals.client import IntervalClient
+from exactring.cluster.intervals.loading import TrainerLoader, retry_while_unavailable
+from exactring.cluster.intervals.messages import Assignment, Mismatch, TaskInput, TaskReport
+from exactring.cluster.intervals.snapshots import SnapshotWriter
+from exactring.data.source import open_source
+from exactring.errors import OverflowRefusal
+from exactring.kernels.threads import ThreadPool
+from exactring.ledger.comparison import describe_mismatch
+from exactring.ledger.entry import LedgerEntry, link_entry
+from exactring.object_store import parse_path
+from exactring.step.local_trainer import LocalTrainer
+
+HEARTBEAT_INTERVAL_S = 0.1
+
+
+class IntervalRunner:
+    def __init__(
+        self,
+        assignment: Assignment,
+        client: IntervalClient,
+        store: CheckpointStore,
+        send_report: Callable[[TaskReport], None],
+        get_thread_count: Callable[[], int],
+    ) -> None:
+        """store has this machine's snapshots. get_thread_count may change between steps."""
+        self._assignment, self._client, self._store = assignment, client, store
+        self._send_report, self._get_thread_count = send_report, get_thread_count
+        self._pool = ThreadPool(get_thread_count())
+        self._matched_step = 0
+        self._is_stopping = False
+
+    def run_interval(self, dataset: Path | None) -> None:
+        """Report a mismatch or a last snapshot. dataset overrides the coordinator's path."""
+        threading.Thread(target=self._send_heartbeats, name="heartbeat", daemon=True).start()
+        task = self._assignment.task
+        task_input = retry_while_unavailable(lambda: self._client.read_task_input(task))
+        trainer = self._load_trainer(task_input, dataset)
+        first_step, entries = trainer.step, task_input.entries
+        if mismatch := _compare_first_step(trainer, entries[first_step - task.start_step]):
+            return self._report(mismatch=mismatch)
+        writer = SnapshotWriter(
+            self._store, trainer, task_input.save_interval_s, lambda s: self._report(snapshot=s)
+        )
+        signal.signal(signal.SIGTERM, self._request_stop)
+        while trainer.step < task.stop_step and not self._is_stopping:
+            if trainer.step > first_step:
+                writer.start_snapshot_if_due(self._pool)
+            self._resize_pool(trainer)
+            failpoints.hit("step.before_commit")
+            index = trainer.step - task.start_step
+            if mismatch := _compare_next_step(trainer, entries[index], entries[index + 1]):
+                return self._report(mismatch=mismatch)
+            self._matched_step = trainer.step
+        if trainer.step > first_step:
+            is_stored = task_input.stores_last_step or trainer.step < task.stop_step
+            self._report(snapshot=writer.finish_snapshots(self._pool, is_stored))
+        return None
+
+    def _load_trainer(self, task_input: TaskInput, dataset: Path | None) -> LocalTrainer:
+        if dataset is None and task_input.dataset_path:
+            dataset = parse_path(task_input.dataset_path)
+        source = retry_while_unavailable(lambda: open_source(task_input.job, dataset))
+        loader, snapshot_id = (
+            TrainerLoader(task_input, source, self._pool),
+            self._assignment.snapshot_id,
+        )
+        trainer = loader.load_snapshot(self._store, snapshot_id) if snapshot_id else None
+        return trainer or loader.load_origin(self._client)
+
+    def _resize_pool(self, trainer: LocalTrainer) -> None:
+        if (thread_count := self._get_thread_count()) != self._pool.thread_count:
+            self._pool.close()
+            self._pool = ThreadPool(thread_count)
+            trainer.set_pool(self._pool)
+
+    def _request_stop(self, *_: object) -> None:
+        self._is_stopping = True
+
+    def _send_heartbeats(self) -> None:
+        while True:
+            self._report()
+            time.sleep(HEARTBEAT_INTERVAL_S)
+
+    def _report(self, **results: Any) -> None:
+        self._send_report(TaskReport(self._assignment.task, self._matched_step, **results))
+
+
+def _compare_first_step(trainer: LocalTrainer, expected: LedgerEntry) -> Mismatch | None:
+    digest = trainer.compute_weights_digest()
+    actual = LedgerEntry(
+        step=0, weights_hash=digest.weights_hash, tensor_hashes=digest.tensor_hashes
+    )
+    actual = link_entry(trainer.job, None, actual)
+    if expected.step > 0:
+        actual = replace(
+            expected, weights_hash=actual.weights_hash, tensor_hashes=actual.tensor_hashes
+        )
+    return _compare_entries(trainer, expected, actual)
+
+
+def _compare_next_step(
+    trainer: LocalTrainer, previous: LedgerEntry, expected: LedgerEntry
+) -> Mismatch | None:
+    try:
+        summary = retry_while_unavailable(trainer.run_step)
+    except OverflowRefusal as error:
+        message = f"step {expected.step} does not match the ledger: {error}"
+        return Mismatch(expected.step, message, "")
+    samples, digest = trainer.samples, trainer.compute_weights_digest()
+    assert samples is not None
+    actual = LedgerEntry(
+        step=trainer.step,
+        weights_hash=digest.weights_hash,
+        samples_hash=samples.samples_hash,
+        sample_count=samples.sample_count,
+        data_cursor=samples.next_cursor,
+        loss=summary.loss,
+        bound_counts=summary.bound_counts,
+        tensor_hashes=digest.tensor_hashes,
+        backward_count=summary.backward_count,
+        backward_digest=summary.backward_digest,
+    )
+    return _compare_entries(trainer, expected, link_entry(trainer.job, previous, actual))
+
+
+def _compare_entries(
+    trainer: LocalTrainer, expected: LedgerEntry, actual: LedgerEntry
+) -> Mismatch | None:
+    if actual == expected:
+        return None
+    message = describe_mismatch(expected, actual, [item.name for item in trainer.layout.tensors])
+    return Mismatch(expected.step, message, actual.chain_hash + actual.weights_hash)

@@ -1,0 +1,263 @@
+"""The coordinator process of an interval replay: its HTTP routes, its signals and its exit."""
+
+import asyncio
+import signal
+import socket
+import time
+from collections import deque
+from contextlib import AsyncExitStack
+from typing import TypeVar
+
+import msgspec
+from aiohttp import hdrs, web
+
+from exactring.checkpoint.manifest import split_hashes
+from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.coordinator import metrics
+from exactring.cluster.coordinator.access import build_access_middleware
+from exactring.cluster.coordinator.http_api import JSON_LINES_TYPE, STOP_WAIT_S, parse_step
+from exactring.cluster.coordinator.server import SHUTDOWN_TIMEOUT_S, open_coordinator
+from exactring.cluster.coordinator.storage import EventLog
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.intervals import messages
+from exactring.cluster.intervals.progress import ProgressStore
+from exactring.cluster.intervals.scheduler import Scheduler
+from exactring.cluster.network.credentials import load_http_server_context
+from exactring.cluster.protocol import MAX_MESSAGE_BYTES, WORKER_PATH
+from exactring.cluster.settings import CoordinatorSettings
+from exactring.cluster.status import Status
+from exactring.decoding import DECODE_ERRORS
+from exactring.errors import InputError
+from exactring.job.spec import hash_job
+from exactring.ledger.entry import encode_entries
+
+TICK_INTERVAL_S = 0.02
+STOP_TIMEOUT_S = 60.0  # for the runners' snapshots
+SPEED_WINDOW_S = 20.0
+
+Body = TypeVar("Body")
+
+
+def run_interval_coordinator(
+    settings: CoordinatorSettings,
+    *,
+    advertised_host: str | None = None,
+    listener: socket.socket | None = None,
+) -> Status:
+    """Like coordinator.server.run_coordinator, for settings.run.intervals."""
+    with open_coordinator(settings, advertised_host, listener) as (listener, _, _, event_log):
+        return asyncio.run(_Server(settings, event_log).serve_requests(listener))
+
+
+class _Server:
+    def __init__(self, settings: CoordinatorSettings, event_log: EventLog) -> None:
+        run = settings.run
+        assert run.intervals is not None
+        self._settings, self._run, self._intervals = settings, run, run.intervals
+        self._event_log, self._job_hash = event_log, hash_job(run.job)
+        self._bundle_store = CheckpointStore(run.intervals.checkpoint_directory, is_read_only=True)
+        self._store = ProgressStore(run, settings.run_directory)
+        self._scheduler = Scheduler(run, self._store.open_progress(), event_log.append)
+        self._lock = asyncio.Lock()  # readers see no progress before it is stored
+        self._step_counts: deque[tuple[float, int]] = deque()  # times and computed steps
+        self._store_error: OSError | None = None
+
+    async def serve_requests(self, listener: socket.socket) -> Status:
+        stop_signals: list[int] = []
+        for number in (signal.SIGTERM, signal.SIGINT):
+            if signal.getsignal(number) != signal.SIG_IGN:
+                asyncio.get_running_loop().add_signal_handler(number, stop_signals.append, number)
+        credentials = self._settings.credentials
+        tls = load_http_server_context(credentials) if credentials else None
+        runner = web.AppRunner(
+            self._build_application(), access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S
+        )
+        async with AsyncExitStack() as stack:
+            await runner.setup()
+            stack.push_async_callback(runner.cleanup)
+            await web.SockSite(runner, listener, ssl_context=tls, backlog=socket.SOMAXCONN).start()
+            return await self._wait_for_end(stop_signals)
+
+    async def _wait_for_end(self, stop_signals: list[int]) -> Status:
+        scheduler, deadline_s = self._scheduler, float("inf")
+        while True:
+            await asyncio.sleep(TICK_INTERVAL_S)
+            async with self._lock:
+                if self._store_error is not None:
+                    directory = self._settings.run_directory
+                    raise InputError(f"cannot write to --run-dir {directory}: {self._store_error}")
+                now_s = time.monotonic()
+                scheduler.expire_machines(now_s)
+                if stop_signals:
+                    scheduler.is_stopping = True
+                    deadline_s = min(deadline_s, now_s + STOP_TIMEOUT_S)
+                if now_s >= deadline_s or signal.SIGINT in stop_signals[1:]:
+                    scheduler.machines.clear()
+                is_known = all(machine.knows_end for machine in scheduler.machines.values())
+                may_exit = stop_signals or (self._settings.exit_when_done and is_known)
+                if may_exit and scheduler.is_done:
+                    return self._build_status()
+
+    def _build_application(self) -> web.Application:
+        application = web.Application(
+            middlewares=[build_access_middleware(self._settings)], client_max_size=MAX_MESSAGE_BYTES
+        )
+        application.add_routes(
+            [
+                web.get("/healthz", _get_health),
+                web.get("/metrics", self._get_metrics),
+                web.get("/v1/status", self._get_status),
+                web.get("/v1/ledger", self._get_ledger),
+                web.get("/v1/history", self._get_history),
+                web.get("/v1/events", self._get_events),
+                web.get("/v1/own-events", self._get_events),
+                web.post("/v1/stop", self._post_stop),
+                web.get(WORKER_PATH, _refuse_ring_worker),
+                web.post(messages.REPORT_PATH, self._post_report),
+                web.post(messages.INPUT_PATH, self._post_input),
+                web.get(messages.CHUNKS_PATH, self._get_chunks),
+            ]
+        )
+        return application
+
+    def _build_status(self) -> Status:
+        scheduler, job = self._scheduler, self._run.job
+        state, reason, exit_code = scheduler.describe_state()
+        head = scheduler.progress.find_head()
+        entry = self._run.expected_ledger[head.step] if head else None
+        return Status(
+            state=state,
+            reason=reason,
+            exit_code=exit_code,
+            run_id=scheduler.progress.run_id,
+            job_hash=self._job_hash,
+            numerics_version=job.numerics_version,
+            saved_step=entry.step if entry else None,
+            total_steps=job.steps,
+            weights_hash=entry.weights_hash if entry else None,
+            chain_hash=entry.chain_hash if entry else None,
+            loss=entry.loss if entry else None,
+            worker_count=sum(item.report.worker_count for item in scheduler.machines.values()),
+            machine_count=len(scheduler.machines),
+            samples_per_second=self._compute_step_rate() * job.global_batch_size,
+        )
+
+    def _compute_step_rate(self) -> float:
+        if len(self._step_counts) < 2:
+            return 0.0
+        (first_s, first_count), (last_s, last_count) = self._step_counts[0], self._step_counts[-1]
+        return (last_count - first_count) / (last_s - first_s)
+
+    async def _read_status(self) -> Status:
+        async with self._lock:
+            self._check_store()
+            return self._build_status()
+
+    def _check_store(self) -> None:
+        if self._store_error is not None:
+            raise web.HTTPServiceUnavailable(text=f"cannot store the progress: {self._store_error}")
+
+    async def _post_report(self, request: web.Request) -> web.Response:
+        report = await _decode_body(request, messages.MachineReport)
+        async with self._lock:
+            now_s = time.monotonic()
+            reply = self._scheduler.handle_report(report, now_s)
+            if any(item.snapshot or item.mismatch for item in report.tasks):
+                try:
+                    await asyncio.to_thread(self._store.store_progress, self._scheduler.progress)
+                except OSError as error:
+                    self._store_error = error
+            self._check_store()
+            self._step_counts.append((now_s, self._scheduler.computed_step_count))
+            while self._step_counts[0][0] < now_s - SPEED_WINDOW_S:
+                self._step_counts.popleft()
+        return web.Response(body=msgspec.msgpack.encode(reply))
+
+    async def _post_input(self, request: web.Request) -> web.Response:
+        task, run = await _decode_body(request, messages.Task), self._run
+        if task.replay_hash != self._scheduler.progress.replay_hash:
+            raise web.HTTPServiceUnavailable(text="the task belongs to another replay")
+        is_initial = task.start_step == 0 and run.job.model.warm_start_hash is None
+        manifest = None
+        if not is_initial:
+            manifest = await asyncio.to_thread(self._read_manifest, task.start_step)
+        ends_at_checkpoint = any(
+            item.step == task.stop_step for item in self._intervals.checkpoints
+        )
+        task_input = messages.TaskInput(
+            job=run.job,
+            dataset_path=str(run.paths.dataset) if run.paths.dataset else None,
+            entries=list(run.expected_ledger[task.start_step : task.stop_step + 1]),
+            origin_manifest=manifest,
+            checkpoint_path=str(self._intervals.checkpoint_directory),
+            stores_last_step=self._intervals.is_one_host or not ends_at_checkpoint,
+            save_interval_s=run.options.save_interval_s,
+        )
+        return web.Response(body=msgspec.msgpack.encode(task_input))
+
+    async def _get_chunks(self, request: web.Request) -> web.Response:
+        step, first_index = (parse_step(request, name) or 0 for name in ("step", "first_index"))
+        return web.Response(body=await asyncio.to_thread(self._read_chunks, step, first_index))
+
+    def _read_manifest(self, step: int) -> bytes:
+        for item in self._intervals.checkpoints:
+            if item.step == step and (
+                manifest := self._bundle_store.read_manifest(step, item.manifest_hash)
+            ):
+                return manifest
+        raise web.HTTPNotFound(text=f"the bundle has no intact checkpoint manifest of step {step}")
+
+    def _read_chunks(self, step: int, first_index: int) -> bytes:
+        keys = list(enumerate(split_hashes(self._read_manifest(step))))
+        keys = keys[first_index : first_index + messages.CHUNKS_PER_REQUEST]
+        return msgspec.msgpack.encode(list(self._bundle_store.read_chunks(step, keys)))
+
+    async def _get_status(self, _: web.Request) -> web.Response:
+        body = msgspec.json.encode(await self._read_status())
+        return web.Response(body=body, content_type="application/json")
+
+    async def _get_metrics(self, _: web.Request) -> web.Response:
+        body = metrics.format_metrics(await self._read_status(), self._event_log.event_counts)
+        return web.Response(body=body, headers={hdrs.CONTENT_TYPE: metrics.CONTENT_TYPE})
+
+    async def _get_ledger(self, request: web.Request) -> web.Response:
+        from_step, saved_step = parse_step(request, "from_step"), await self._read_saved_step()
+        entries = self._run.expected_ledger[from_step : saved_step + 1]
+        body = await asyncio.to_thread(encode_entries, entries)
+        return web.Response(body=body, content_type=JSON_LINES_TYPE)
+
+    async def _get_history(self, _: web.Request) -> web.Response:
+        await self._read_saved_step()
+        store = HistoryStore(self._settings.run_directory)
+        history = await asyncio.to_thread(store.read_history, is_published=True)
+        return web.Response(body=msgspec.msgpack.encode(history))
+
+    async def _read_saved_step(self) -> int:
+        if (saved_step := (await self._read_status()).saved_step) is None:
+            raise web.HTTPServiceUnavailable(text="the first interval has no saved step yet")
+        return saved_step
+
+    async def _get_events(self, _: web.Request) -> web.Response:
+        return web.Response(body=await self._event_log.read_lines(), content_type=JSON_LINES_TYPE)
+
+    async def _post_stop(self, request: web.Request) -> web.Response:
+        self._scheduler.is_stopping, deadline_s = True, time.monotonic() + STOP_WAIT_S
+        while not self._scheduler.is_done and time.monotonic() < deadline_s:
+            await asyncio.sleep(TICK_INTERVAL_S)
+        return await self._get_status(request)
+
+
+async def _decode_body(request: web.Request, body_type: type[Body]) -> Body:
+    try:
+        return msgspec.msgpack.decode(await request.read(), type=body_type)
+    except DECODE_ERRORS as error:
+        raise web.HTTPBadRequest(text=f"expected a {body_type.__name__}: {error}") from error
+
+
+async def _get_health(_: web.Request) -> web.Response:
+    return web.Response(text="ok\n")
+
+
+async def _refuse_ring_worker(_: web.Request) -> web.Response:
+    """The status 409 makes the worker's supervisor start an Agent."""
+    raise web.HTTPConflict(text="this coordinator assigns intervals")

@@ -1,0 +1,60 @@
+"""How many intervals fit on a machine, and when they are faster than one ring.
+
+journal/parallel-audit.md has the measurements behind the constants.
+"""
+
+from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
+from exactring.job.spec import Job
+
+_USABLE_MEMORY_SHARE = 0.85
+_PROCESS_BYTES = 200 << 20
+_BYTES_PER_DENSE_VALUE = 24  # its spare state, two packed copies and an int64 sum
+_BYTES_PER_ACTIVATION = 4
+_MAX_BATCH_BYTES = 1 << 30
+_MAX_EFFICIENT_THREAD_COUNT = 8
+_NOMINAL_MACHINE_COUNT, _NOMINAL_CORE_COUNT = 16, 8
+_RING_STEP_FLOOR_S, _RING_EFFICIENCY = 0.1, 0.6
+# A step's processor time: per multiplication, per dense weight, and per input of a sample.
+_PRODUCT_NS, _UPDATE_NS, _INPUT_NS = 0.004, 3, 3
+_MIN_THREAD_STEP_NS = 1_000_000  # with less work, waking a thread costs more than it saves
+
+
+def estimate_step_ns(job: Job) -> float:
+    """Return the processor time of one step."""
+    layout = Layout(job)
+    sample_ns = 2 * _PRODUCT_NS * layout.dense_parameter_count + _INPUT_NS * layout.input_size
+    return job.global_batch_size * sample_ns + _UPDATE_NS * layout.dense_parameter_count
+
+
+def count_useful_threads(job: Job) -> int:
+    """Return the count of threads beyond which a step of job gets no faster."""
+    return max(1, int(estimate_step_ns(job) / _MIN_THREAD_STEP_NS))
+
+
+def count_efficient_threads(job: Job) -> int:
+    """Return the count of threads beyond which a second interval uses them better."""
+    return min(count_useful_threads(job), _MAX_EFFICIENT_THREAD_COUNT)
+
+
+def estimate_interval_bytes(job: Job) -> int:
+    """Return the memory that one interval needs, with a snapshot and a reserve for the system."""
+    layout = Layout(job)
+    activation_count = job.global_batch_size * (layout.input_size + sum(job.model.hidden_sizes))
+    byte_count = (
+        _PROCESS_BYTES
+        + (2 * STATE_BYTES_PER_VALUE + 2) * layout.parameter_count
+        + _BYTES_PER_DENSE_VALUE * layout.dense_parameter_count
+        + min(_BYTES_PER_ACTIVATION * activation_count, _MAX_BATCH_BYTES)
+    )
+    return int(byte_count / _USABLE_MEMORY_SHARE)
+
+
+def is_faster_than_ring(job: Job, interval_count: int, min_workers: int) -> bool:
+    """Compare one machine for each interval with one ring over all machines.
+
+    A coordinator chooses before any machine has joined, so it assumes 16, or min_workers.
+    """
+    machine_count = max(min_workers, _NOMINAL_MACHINE_COUNT)
+    machine_step_s = estimate_step_ns(job) / 1e9 / _NOMINAL_CORE_COUNT
+    ring_step_s = _RING_STEP_FLOOR_S + machine_step_s / (_RING_EFFICIENCY * machine_count)
+    return machine_step_s / min(interval_count, machine_count) < ring_step_s
