@@ -62,11 +62,13 @@ def test_an_impossible_interval_is_refused(bundle, tmp_path, options, cause):
     assert not (tmp_path / "replay").exists()
 
 
-def test_the_first_differing_step_and_tensor_are_named(bundle, tmp_path):
+@pytest.mark.parametrize("interval_count", [1, 3])
+def test_the_first_differing_step_and_tensor_are_named(bundle, tmp_path, interval_count):
     hashes = list(list(Bundle(bundle).read_entries())[6].tensor_hashes)
     hashes[2] = "0" * 8
     forge_ledger(bundle, 6, tensor_hashes=tuple(hashes))
-    result = run_json_command("replay", bundle, "--run-dir", tmp_path / "replay", exit_code=4)
+    options = "--run-dir", tmp_path / "replay", "--parallel-intervals", interval_count
+    result = run_json_command("replay", bundle, *options, exit_code=4)
     assert (result["verdict"], result["first_differing_step"]) == ("mismatch", 6)
     assert "hidden.1.weight" in result["message"]
 

@@ -28,6 +28,7 @@ class Machine:
     reported_at_s: float
     slot_count: int  # the most tasks that it may run at once
     steps: dict[Task, int] = field(default_factory=dict)  # its tasks, and their last matched steps
+    knows_stop: bool = False
     knows_end: bool = False
 
     @property
@@ -72,6 +73,8 @@ class Scheduler:
             return "finished" if self._until_step == self._run.job.steps else "stopped", None, 0
         if self.is_done:
             return "stopped", None, 0
+        if self.is_stopping and all(item.knows_stop for item in self.machines.values()):
+            return "running", "writing the last snapshots", 0
         if not self.machines:
             return "starting", "waiting for workers", 0
         if problem := self._find_problem():
@@ -94,7 +97,7 @@ class Scheduler:
         }
         if not (self.is_stopping or self.is_done or self._find_problem()):
             self._assign_tasks(machine)
-        machine.knows_end = self.is_done
+        machine.knows_stop, machine.knows_end = self.is_stopping, self.is_done
         return Reply(
             assignments=[] if machine.knows_end else self._list_assignments(machine),
             retained_steps=self._list_retained_steps(machine),

@@ -1,0 +1,209 @@
+"""Intervals side by side, with real processes on one host and under a coordinator."""
+
+import json
+import os
+import shutil
+import signal
+from contextlib import ExitStack
+
+import psutil
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+from exactring import api
+from exactring.audit import parallel_intervals
+from exactring.audit.replay import replay_bundle
+from exactring.audit.report.page import write_report
+from exactring.cluster.disk.run_directory import read_event_log
+from exactring.cluster.network.certificates import create_credentials
+from exactring.errors import InputError
+from exactring.saved_state.bundle import Bundle
+from tests.support.bundles import forge_checkpoint, forge_ledger, train_and_export
+from tests.support.commands import (
+    list_pids,
+    run_command,
+    run_json_command,
+    start_command,
+    start_coordinator,
+    start_machine,
+    wait_for_status,
+    write_job_file,
+)
+from tests.support.waiting import wait_until
+
+STEP_COUNT, INTERVAL_STEP_COUNT = 120, 40
+
+
+@pytest.fixture(scope="module")
+def long_bundle(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("intervals")
+    job_path = write_job_file(directory / "job.toml", steps=STEP_COUNT)
+    return train_and_export(job_path, directory, archive_interval=INTERVAL_STEP_COUNT).bundle
+
+
+@pytest.fixture
+def failpoint_directory(tmp_path, monkeypatch):
+    (directory := tmp_path / "failpoints").mkdir()
+    monkeypatch.setenv("EXACTRING_FAILPOINTS", str(directory))
+    return directory
+
+
+def list_events(directory, name):
+    events = map(json.loads, read_event_log(directory).splitlines())
+    return [event for event in events if event["event"] == name]
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+def test_every_count_of_intervals_gives_the_same_result_and_files(bundle, tmp_path, count):
+    replay = tmp_path / "replay"
+    result = api.replay(bundle, replay, parallel_intervals=count, threads=2)
+    summary = Bundle(bundle).summary
+    assert (result.verdict, result.checked_step_count) == ("complete", 12)
+    assert (result.chain_hash, result.state) == (summary.chain_hash, "finished")
+    assert result.matched_checkpoints[-1] == summary.checkpoints[-1]
+    matched = list_events(replay / "coordinator", "interval_matched")
+    assert sorted(event["stop_step"] for event in matched) == ([4, 8, 12] if count > 1 else [])
+    assert run_command("ledger", replay).stdout == (bundle / "ledger.jsonl").read_text()
+    api.export(replay, tmp_path / "again")
+    model_files = (path / "model.safetensors" for path in (bundle, tmp_path / "again"))
+    assert len({path.read_bytes() for path in model_files}) == 1
+
+
+def test_the_lowest_mismatch_and_the_matching_prefix_are_reported(bundle, tmp_path):
+    forge_ledger(bundle, 9, samples_hash="0" * 64)
+    forge_checkpoint(bundle, 8, -1)
+    for _ in range(2):
+        result = replay_bundle(bundle, tmp_path / "replay", parallel_interval_count=3)
+        assert (result.verdict, result.first_differing_step) == ("mismatch", 8)
+        assert "moments" in result.message
+        assert 4 <= result.saved_step < 8
+    failures = list_events(tmp_path / "replay" / "coordinator", "check_failed")
+    assert sum(event["stop_step"] == 8 for event in failures) == 2
+    verdict = write_report(bundle, tmp_path / "page.html", replay_directories=[tmp_path / "replay"])
+    assert "differs" in verdict
+
+
+def test_other_initial_weights_are_a_mismatch_at_step_0(bundle, tmp_path):
+    forge_ledger(bundle, 0, weights_hash="0" * 64)
+    result = replay_bundle(bundle, tmp_path / "replay", parallel_interval_count=2)
+    assert (result.verdict, result.first_differing_step, result.saved_step) == ("mismatch", 0, None)
+
+
+def test_a_replay_continues_in_the_mode_in_which_it_began(bundle, tmp_path):
+    replay_bundle(bundle, tmp_path / "ring", until_step=5, parallel_interval_count=1)
+    with pytest.raises(InputError, match="holds a replay from start to end"):
+        replay_bundle(bundle, tmp_path / "ring", parallel_interval_count=2)
+    assert replay_bundle(bundle, tmp_path / "ring").complete
+
+    replay = tmp_path / "intervals"
+    assert replay_bundle(bundle, replay, until_step=6, parallel_interval_count=2).saved_step == 6
+    assert replay_bundle(bundle, replay, parallel_interval_count=1).complete
+    events = list_events(replay / "coordinator", "interval_assigned")
+    assert [event["from_step"] for event in events] == [0, 4, 6, 8]
+
+
+def test_a_damaged_snapshot_restarts_only_its_interval(bundle, tmp_path):
+    replay = tmp_path / "replay"
+    replay_bundle(bundle, replay, until_step=6, parallel_interval_count=2)
+    [path] = replay.glob("machines/*/checkpoints/step-*6/*.chunks")
+    path.write_bytes(b"\xff" * 8 + path.read_bytes()[8:])
+    assert replay_bundle(bundle, replay).complete
+    assert "is damaged" in (replay / "log.jsonl").read_text()
+
+
+def test_the_count_of_intervals_follows_the_memory(bundle, tmp_path, monkeypatch):
+    interval_bytes = parallel_intervals.estimate_interval_bytes(Bundle(bundle).job)
+    monkeypatch.setattr(parallel_intervals, "count_available_cores", lambda: 8)
+    monkeypatch.setattr(
+        parallel_intervals, "read_available_memory_bytes", lambda: 2 * interval_bytes
+    )
+    with pytest.raises(InputError, match="has room for 2 intervals"):
+        replay_bundle(bundle, tmp_path / "replay", parallel_interval_count=3)
+    with pytest.raises(InputError, match="parallel_intervals = 0"):
+        replay_bundle(bundle, tmp_path / "replay", parallel_interval_count=0)
+    reasons = []
+    api.replay(bundle, tmp_path / "replay", on_status=lambda status: reasons.append(status.reason))
+    assert len(list_events(tmp_path / "replay" / "coordinator", "interval_matched")) == 3
+    assert "3 of 3 open intervals" not in reasons
+
+
+def test_damaged_records_are_bad_input_and_not_a_mismatch(bundle, dataset, tmp_path):
+    copy = shutil.copytree(dataset, tmp_path / "dataset")
+    for path in copy.rglob("records*"):
+        path.write_bytes(bytes(path.stat().st_size))
+    with pytest.raises(InputError, match="records"):
+        replay_bundle(bundle, tmp_path / "replay", dataset=copy, parallel_interval_count=3)
+
+
+@pytest.mark.slow
+def test_one_host_survives_kills_and_resumes_after_a_stop(
+    long_bundle, tmp_path, failpoint_directory
+):
+    replay, failpoint = tmp_path / "replay", failpoint_directory / "step.before_commit"
+    arguments = "replay", long_bundle, "--run-dir", replay, "--parallel-intervals", 3, "--json"
+    failpoint.write_text("block 10")
+    with start_command(*arguments) as process:
+        for role in ("worker", "coordinator"):
+            wait_for_status(replay, lambda status: status.reason == "3 of 3 open intervals")
+            [pid] = list_pids(replay, role)
+            os.kill(pid, signal.SIGKILL)
+            wait_until(lambda role=role, pid=pid: list_pids(replay, role) not in ([], [pid]))
+        wait_for_status(replay, lambda status: status.samples_per_second > 0)
+        process.send_signal(signal.SIGTERM)
+        wait_for_status(replay, lambda status: status.reason == "writing the last snapshots")
+        failpoint.unlink()
+        assert json.loads(process.stdout.read())["verdict"] == "interrupted"
+    assert json.loads(run_command(*arguments).stdout)["verdict"] == "complete"
+    events = list_events(replay / "coordinator", "interval_assigned")
+    assert any(event["from_step"] > event["start_step"] for event in events[-3:])
+    verdict = write_report(long_bundle, tmp_path / "page.html", replay_directories=[replay])
+    assert f"all {STEP_COUNT} steps" in verdict
+
+
+@pytest.mark.slow
+def test_a_cluster_reassigns_intervals_and_signs_its_result(
+    long_bundle, tmp_path, failpoint_directory
+):
+    """One machine's runner is killed, one machine is lost, and the coordinator restarts."""
+    create_credentials(credentials := tmp_path / "credentials")
+    (private_key := tmp_path / "auditor.key").write_bytes(
+        Ed25519PrivateKey.generate().private_bytes(
+            Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()
+        )
+    )
+    replay, shared = tmp_path / "replay", ("--credentials", credentials, "--exit-when-done")
+    options = *shared, "--save-interval", 0, "--min-workers", 3, "--signing-key", private_key
+    (failpoint_directory / "step.before_commit@killed").write_text("pause 30")
+    (failpoint_directory / "step.before_commit@lost").write_text("block")
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, long_bundle, replay, *options)
+        (blocked := failpoint_directory / "step.before_commit@healthy").write_text("block")
+        killed, lost, healthy = (
+            start_machine(stack, url, tmp_path / name, *shared)
+            for name in ("killed", "lost", "healthy")
+        )
+        wait_until((failpoint_directory / "step.before_commit@killed.fired").exists)
+        wait_for_status(url, lambda status: status.samples_per_second > 0, credentials)
+        wait_until(lambda: len(list_events(replay, "interval_assigned")) == 3)
+        [runner] = psutil.Process(killed.pid).children()
+        runner.kill()
+        wait_until(lambda: list_events(replay, "interval_matched"))
+        lost.kill()
+        coordinator.kill()
+        coordinator.wait()
+        blocked.unlink()
+        address = url.removeprefix("https://")
+        arguments = "coordinator", long_bundle, "--run-dir", replay, "--listen", address
+        result = run_json_command(*arguments, *shared, "--signing-key", private_key)
+        assert (result["verdict"], result["checked_step_count"]) == ("complete", STEP_COUNT)
+        assert killed.wait() == healthy.wait() == 0
+    first, second = [
+        e for e in list_events(replay, "interval_assigned") if e["machine"] == "killed"
+    ][:2]
+    assert first["from_step"] == second["start_step"] < second["from_step"]
+    assert not list(tmp_path.glob("healthy/intervals/step-*"))
+    page = tmp_path / "page.html"
+    verdict = write_report(long_bundle, page, replay_directories=[replay])
+    assert f"all {STEP_COUNT} steps" in verdict
+    assert "signed by" in page.read_text()
