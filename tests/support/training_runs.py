@@ -14,8 +14,8 @@ class WeightedSource:
     def __init__(self, job, max_weight=None):
         self._source, self._max_weight = open_source(job, None), max_weight
 
-    def read_batch(self, indices):
-        batch = self._source.read_batch(indices)
+    def read_batch(self, indices, *thread_state_address):
+        batch = self._source.read_batch(indices, *thread_state_address)
         if self._max_weight is None:
             return batch
         weights = (indices * 7919 % 17 * self._max_weight // 16).astype(np.int32)
