@@ -184,7 +184,7 @@ async def get_health(_: web.Request) -> web.Response:
 
 
 async def _get_ledger(request: web.Request, driver: LeaderDriver) -> web.StreamResponse:
-    from_step = parse_step(request, "from_step") or 0
+    from_step = _parse_step(request, "from_step") or 0
     entries = (await _read_history(driver)).entries
     response = web.StreamResponse(headers={hdrs.CONTENT_TYPE: JSON_LINES_TYPE})
     with suppress(ConnectionError):
@@ -201,7 +201,7 @@ async def _get_history(_: web.Request, driver: LeaderDriver) -> web.Response:
 
 
 async def _get_checkpoint(request: web.Request, driver: LeaderDriver) -> web.Response:
-    step = parse_step(request, "step")
+    step = _parse_step(request, "step")
 
     def list_holders(leader: Leader, is_confirmed: bool) -> CheckpointHolders | web.HTTPError:
         if not is_confirmed or leader.published is None:
@@ -259,7 +259,7 @@ def _build_unknown_head_error(leader: Leader) -> web.HTTPError:
     return web.HTTPServiceUnavailable(text=f"the head is unknown: {status.reason or status.state}")
 
 
-def parse_step(request: web.Request, name: str) -> int | None:
+def _parse_step(request: web.Request, name: str) -> int | None:
     text = request.query.get(name)
     if text is None:
         return None
