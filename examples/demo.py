@@ -62,7 +62,9 @@ def run_demo(directory: Path) -> None:
 
     print("3. Exporting the audit bundle and replaying it on 3 workers")
     api.export(directory / "run", directory / "bundle")
-    replayed = api.replay(directory / "bundle", directory / "replay", workers=3)
+    replayed = api.replay(
+        directory / "bundle", directory / "replay", workers=3, parallel_intervals=1
+    )
     print(f"   {replayed.message}\n")
     print(f"weights hash, 4 workers and a kill: {trained.weights_hash}")
     print(f"weights hash, 3 workers:            {replayed.weights_hash}")

@@ -10,14 +10,20 @@ import psutil
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+from msgspec.structs import replace
 
 from exactring import api
 from exactring.audit import parallel_intervals
 from exactring.audit.replay import replay_bundle
 from exactring.audit.report.page import write_report
 from exactring.cluster.disk.run_directory import read_event_log
+from exactring.cluster.intervals.client import IntervalClient
+from exactring.cluster.intervals.loading import TrainerLoader
+from exactring.cluster.intervals.messages import MachineReport
 from exactring.cluster.network.certificates import create_credentials
+from exactring.cluster.record import MachineId
 from exactring.errors import InputError
+from exactring.kernels.threads import ThreadPool
 from exactring.saved_state.bundle import Bundle
 from tests.support.bundles import forge_checkpoint, forge_ledger, train_and_export
 from tests.support.commands import (
@@ -207,3 +213,24 @@ def test_a_cluster_reassigns_intervals_and_signs_its_result(
     verdict = write_report(long_bundle, page, replay_directories=[replay])
     assert f"all {STEP_COUNT} steps" in verdict
     assert "signed by" in page.read_text()
+
+
+def test_a_machine_without_the_bundle_loads_its_checkpoint_from_the_coordinator(bundle, tmp_path):
+    report = MachineReport(
+        machine=MachineId("m", "m"), worker_count=1, thread_count=3, memory_bytes=1 << 40, tasks=[]
+    )
+    with ExitStack() as stack:
+        _, url = start_coordinator(stack, bundle, tmp_path / "replay")
+        wait_for_status(url, lambda status: status.state == "starting")
+        client = IntervalClient(url)
+        task = client.send_report(report).assignments[1].task
+        task_input = replace(client.read_task_input(task), checkpoint_path=str(tmp_path / "absent"))
+        loader = TrainerLoader(task_input, source=None, pool=ThreadPool(1))
+        weights_hash = loader.load_origin(client).compute_weights_digest().weights_hash
+        assert weights_hash == list(Bundle(bundle).read_entries())[4].weights_hash
+        with pytest.raises(InputError, match="non-negative integer"):
+            client.read_chunks(4, -1)
+        [path] = bundle.glob("checkpoints/step-*4/*.chunks")
+        path.write_bytes(b"\xff" * 8 + path.read_bytes()[8:])
+        with pytest.raises(InputError, match="step 4 has no intact chunk 0"):
+            loader.load_origin(client)
