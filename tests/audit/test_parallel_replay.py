@@ -225,7 +225,7 @@ def test_a_machine_without_the_bundle_loads_its_checkpoint_from_the_coordinator(
         client = IntervalClient(url)
         task = client.send_report(report).assignments[1].task
         task_input = replace(client.read_task_input(task), checkpoint_path=str(tmp_path / "absent"))
-        loader = TrainerLoader(task_input, source=None, pool=ThreadPool(1))
+        loader = TrainerLoader(task_input, source=None, bitmaps={}, pool=ThreadPool(1))
         weights_hash = loader.load_origin(client).compute_weights_digest().weights_hash
         assert weights_hash == list(Bundle(bundle).read_entries())[4].weights_hash
         with pytest.raises(InputError, match="non-negative integer"):

@@ -1,7 +1,7 @@
 """The training step in one process, without ring, checkpoints or ledger."""
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
@@ -33,6 +33,7 @@ class LocalTrainer:
         pool: ThreadPool,
         read_initial_master: Callable[[int], Int32Array] | None = None,
         *,
+        bitmaps: Mapping[str, Bytes] | None = None,
         position: tuple[int, int] | None = None,
     ) -> None:
         """Start at step 0. For a warm start, read_initial_master returns a chunk's weights.
@@ -47,7 +48,7 @@ class LocalTrainer:
         self.samples: StepSamples | None = None  # of the last run_step
         self.weights = ComputeWeights(self.layout)
         self.held_state = HeldState(job, self.layout)
-        self._source, self._pool, self._schedule = source, pool, Schedule(job)
+        self._source, self._pool, self._schedule = source, pool, Schedule(job, bitmaps)
         self._trainer = SliceTrainer(job, self.layout, self.weights, pool)
         self._chunk_indices = np.arange(self.layout.chunk_count)
         self._dense_indices = self._chunk_indices[: self.layout.dense_chunk_count]

@@ -75,7 +75,7 @@ class HttpApi:
                 web.get("/v1/checkpoint", route(_get_checkpoint)),
                 web.get("/v1/events", route(self._get_events)),
                 web.get("/v1/preprocessing/{hash:[0-9a-f]{64}}", self._get_preprocessing_file),
-                web.get("/v1/bitmap/{hash:[0-9a-f]{64}}/{part:[0-9]{1,9}}", self._get_bitmap_part),
+                build_bitmap_route(self._settings),
                 web.get("/v1/dataset-path/{hash:[0-9a-f]{64}}", self._get_dataset_path),
                 web.get(_SIDECAR_PATH, self._get_sidecar),
                 web.get("/v1/lineage/{hash:[0-9a-f]{64}}", self._get_lineage),
@@ -142,14 +142,6 @@ class HttpApi:
             raise web.HTTPNotFound(text="the coordinator has no preprocessing file with this hash")
         return web.Response(body=content)
 
-    async def _get_bitmap_part(self, request: web.Request) -> web.Response:
-        path = self._settings.run_directory / PREPROCESSING_DIRECTORY / request.match_info["hash"]
-        try:
-            part = await asyncio.to_thread(read_bitmap_part, path, int(request.match_info["part"]))
-        except InputError as error:
-            raise web.HTTPNotFound(text="the coordinator has no bitmap with this hash") from error
-        return web.Response(body=part)
-
     async def _get_dataset_path(self, request: web.Request) -> web.Response:
         directory, dataset_hash = self._settings.run_directory, request.match_info["hash"]
         return web.Response(
@@ -183,8 +175,20 @@ async def get_health(_: web.Request) -> web.Response:
     return web.Response(text="ok\n")
 
 
+def build_bitmap_route(settings: CoordinatorSettings) -> web.RouteDef:
+    async def get_bitmap_part(request: web.Request) -> web.Response:
+        path = settings.run_directory / PREPROCESSING_DIRECTORY / request.match_info["hash"]
+        try:
+            part = await asyncio.to_thread(read_bitmap_part, path, int(request.match_info["part"]))
+        except InputError as error:
+            raise web.HTTPNotFound(text="the coordinator has no bitmap with this hash") from error
+        return web.Response(body=part)
+
+    return web.get("/v1/bitmap/{hash:[0-9a-f]{64}}/{part:[0-9]{1,9}}", get_bitmap_part)
+
+
 async def _get_ledger(request: web.Request, driver: LeaderDriver) -> web.StreamResponse:
-    from_step = _parse_step(request, "from_step") or 0
+    from_step = parse_step(request, "from_step") or 0
     entries = (await _read_history(driver)).entries
     response = web.StreamResponse(headers={hdrs.CONTENT_TYPE: JSON_LINES_TYPE})
     with suppress(ConnectionError):
@@ -201,7 +205,7 @@ async def _get_history(_: web.Request, driver: LeaderDriver) -> web.Response:
 
 
 async def _get_checkpoint(request: web.Request, driver: LeaderDriver) -> web.Response:
-    step = _parse_step(request, "step")
+    step = parse_step(request, "step")
 
     def list_holders(leader: Leader, is_confirmed: bool) -> CheckpointHolders | web.HTTPError:
         if not is_confirmed or leader.published is None:
@@ -259,7 +263,7 @@ def _build_unknown_head_error(leader: Leader) -> web.HTTPError:
     return web.HTTPServiceUnavailable(text=f"the head is unknown: {status.reason or status.state}")
 
 
-def _parse_step(request: web.Request, name: str) -> int | None:
+def parse_step(request: web.Request, name: str) -> int | None:
     text = request.query.get(name)
     if text is None:
         return None

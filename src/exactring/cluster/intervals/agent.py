@@ -145,7 +145,7 @@ class Agent:
             try:
                 IntervalRunner(
                     assignment, client, self._store, send_message, lambda: thread_count.value
-                ).run_interval(self._settings.dataset)
+                ).run_interval(self._settings)
             except InputError as error:
                 send_message(str(error))
             return 0

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 from exactring.checkpoint.manifest import hash_chunk_state, hash_manifest, split_hashes
@@ -13,6 +14,7 @@ from exactring.cluster.client import UnavailableError
 from exactring.cluster.intervals.client import IntervalClient
 from exactring.cluster.intervals.messages import CHUNKS_PER_REQUEST, TaskInput
 from exactring.cluster.record import CheckpointId
+from exactring.data.bitmaps import Bitmaps
 from exactring.data.source import RecordSource
 from exactring.errors import ExactringError, InputError
 from exactring.kernels.threads import ThreadPool
@@ -38,8 +40,11 @@ def retry_while_unavailable(request: Callable[[], Result]) -> Result:
 
 
 class TrainerLoader:
-    def __init__(self, task_input: TaskInput, source: RecordSource, pool: ThreadPool) -> None:
-        self._input, self._source, self._pool = task_input, source, pool
+    def __init__(
+        self, task_input: TaskInput, source: RecordSource, bitmaps: Bitmaps, pool: ThreadPool
+    ) -> None:
+        self._input = task_input
+        self._create_trainer = partial(LocalTrainer, task_input.job, source, pool, bitmaps=bitmaps)
 
     def load_snapshot(
         self, store: CheckpointStore, checkpoint: CheckpointId
@@ -56,7 +61,7 @@ class TrainerLoader:
         """Return the trainer at the interval's first step, from the bundle or the coordinator."""
         step, manifest = self._input.entries[0].step, self._input.origin_manifest
         if manifest is None:
-            return LocalTrainer(self._input.job, self._source, self._pool)
+            return self._create_trainer()
         with suppress(ExactringError, OSError):  # this machine need not have access to the bundle
             store = CheckpointStore(parse_path(self._input.checkpoint_path), is_read_only=True)
             if store.read_manifest(step, hash_manifest(manifest)):
@@ -72,7 +77,7 @@ class TrainerLoader:
     def _load_state(self, step: int, manifest: bytes, read_chunks: ReadChunks) -> LocalTrainer:
         entries, keys = self._input.entries, list(enumerate(split_hashes(manifest)))
         position = step, entries[step - entries[0].step].data_cursor
-        trainer = LocalTrainer(self._input.job, self._source, self._pool, position=position)
+        trainer = self._create_trainer(position=position)
 
         def load_chunks(first_index: int) -> None:
             part = keys[first_index : first_index + CHUNKS_PER_REQUEST]

@@ -8,7 +8,6 @@ import signal
 import threading
 import time
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -19,6 +18,8 @@ from exactring.cluster.intervals.client import IntervalClient
 from exactring.cluster.intervals.loading import TrainerLoader, retry_while_unavailable
 from exactring.cluster.intervals.messages import Assignment, Mismatch, TaskInput, TaskReport
 from exactring.cluster.intervals.snapshots import SnapshotWriter
+from exactring.cluster.settings import WorkerSettings
+from exactring.data.bitmap_cache import BitmapCache
 from exactring.data.source import open_source
 from exactring.errors import OverflowRefusal
 from exactring.kernels.threads import ThreadPool
@@ -46,12 +47,12 @@ class IntervalRunner:
         self._matched_step = 0
         self._is_stopping = False
 
-    def run_interval(self, dataset: Path | None) -> None:
-        """Report a mismatch or a last snapshot. dataset overrides the coordinator's path."""
+    def run_interval(self, settings: WorkerSettings) -> None:
+        """Report a mismatch or a last snapshot."""
         threading.Thread(target=self._send_heartbeats, name="heartbeat", daemon=True).start()
         task = self._assignment.task
         task_input = retry_while_unavailable(lambda: self._client.read_task_input(task))
-        trainer = self._load_trainer(task_input, dataset)
+        trainer = self._load_trainer(task_input, settings)
         first_step, entries = trainer.step, task_input.entries
         if mismatch := _compare_first_step(trainer, entries[first_step - task.start_step]):
             return self._report(mismatch=mismatch)
@@ -73,14 +74,14 @@ class IntervalRunner:
             self._report(snapshot=writer.finish_snapshots(self._pool, is_stored))
         return None
 
-    def _load_trainer(self, task_input: TaskInput, dataset: Path | None) -> LocalTrainer:
+    def _load_trainer(self, task_input: TaskInput, settings: WorkerSettings) -> LocalTrainer:
+        job, dataset, snapshot_id = task_input.job, settings.dataset, self._assignment.snapshot_id
         if dataset is None and task_input.dataset_path:
             dataset = parse_path(task_input.dataset_path)
-        source = retry_while_unavailable(lambda: open_source(task_input.job, dataset))
-        loader, snapshot_id = (
-            TrainerLoader(task_input, source, self._pool),
-            self._assignment.snapshot_id,
-        )
+        source = retry_while_unavailable(lambda: open_source(job, dataset))
+        cache = BitmapCache(settings.data_directory, self._client.read_bitmap_part)
+        bitmaps = retry_while_unavailable(lambda: cache.load_bitmaps(job, dataset))
+        loader = TrainerLoader(task_input, source, bitmaps, self._pool)
         trainer = loader.load_snapshot(self._store, snapshot_id) if snapshot_id else None
         return trainer or loader.load_origin(self._client)
 

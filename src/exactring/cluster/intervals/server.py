@@ -15,7 +15,12 @@ from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.coordinator import metrics
 from exactring.cluster.coordinator.access import build_access_middleware
-from exactring.cluster.coordinator.http_api import JSON_LINES_TYPE, STOP_WAIT_S
+from exactring.cluster.coordinator.http_api import (
+    JSON_LINES_TYPE,
+    STOP_WAIT_S,
+    build_bitmap_route,
+    parse_step,
+)
 from exactring.cluster.coordinator.server import SHUTDOWN_TIMEOUT_S, open_coordinator
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.disk.history import HistoryStore
@@ -24,7 +29,6 @@ from exactring.cluster.intervals.progress import ProgressStore
 from exactring.cluster.intervals.scheduler import Scheduler
 from exactring.cluster.network.credentials import load_http_server_context
 from exactring.cluster.protocol import MAX_MESSAGE_BYTES, WORKER_PATH
-from exactring.cluster.record import Natural
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
 from exactring.decoding import DECODE_ERRORS
@@ -112,6 +116,7 @@ class _Server:
                 web.get("/v1/history", self._get_history),
                 web.get("/v1/events", self._get_events),
                 web.get("/v1/own-events", self._get_events),
+                build_bitmap_route(self._settings),
                 web.post("/v1/stop", self._post_stop),
                 web.get(WORKER_PATH, _refuse_ring_worker),
                 web.post(messages.REPORT_PATH, self._post_report),
@@ -197,7 +202,7 @@ class _Server:
         return web.Response(body=msgspec.msgpack.encode(task_input))
 
     async def _get_chunks(self, request: web.Request) -> web.Response:
-        step, first_index = (_decode_query(request, name) for name in ("step", "first_index"))
+        step, first_index = (parse_step(request, name) or 0 for name in ("step", "first_index"))
         return web.Response(body=await asyncio.to_thread(self._read_chunks, step, first_index))
 
     def _read_manifest(self, step: int) -> bytes:
@@ -222,7 +227,7 @@ class _Server:
         return web.Response(body=body, headers={hdrs.CONTENT_TYPE: metrics.CONTENT_TYPE})
 
     async def _get_ledger(self, request: web.Request) -> web.Response:
-        from_step, saved_step = _decode_query(request, "from_step"), await self._read_saved_step()
+        from_step, saved_step = parse_step(request, "from_step"), await self._read_saved_step()
         entries = self._run.expected_ledger[from_step : saved_step + 1]
         body = await asyncio.to_thread(encode_entries, entries)
         return web.Response(body=body, content_type=JSON_LINES_TYPE)
@@ -253,14 +258,6 @@ async def _decode_body(request: web.Request, body_type: type[Body]) -> Body:
         return msgspec.msgpack.decode(await request.read(), type=body_type)
     except DECODE_ERRORS as error:
         raise web.HTTPBadRequest(text=f"expected a {body_type.__name__}: {error}") from error
-
-
-def _decode_query(request: web.Request, name: str) -> int:
-    try:
-        number: int = msgspec.convert(request.query.get(name, "0"), Natural, strict=False)
-    except msgspec.ValidationError as error:
-        raise web.HTTPBadRequest(text=f"{name} must be a non-negative integer") from error
-    return number
 
 
 async def _get_health(_: web.Request) -> web.Response:
