@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
-from exactring.cluster.control import acceptance, quorum
+from exactring.cluster.control import acceptance, quorum, voters
 from exactring.cluster.record import History, MachineId, continues_record
 from exactring.job.spec import Exclusion
 from tests.support.jobs import build_job
@@ -33,6 +33,7 @@ class Configuration(NamedTuple):
     is_new_run: bool = False  # nothing is stored or published at first
     has_revisions: bool = False  # a leader's first record may add an exclusion
     max_retired_count: int = 0  # of machines that are destroyed and retired, all at once
+    zones: str = ""  # of each machine; the voters then outlive the loss of any one zone
 
 
 class Record(NamedTuple):
@@ -119,8 +120,9 @@ class Model:
 
     def list_successors(self, state):
         """Check the invariants in state, and yield each (action, successor)."""
-        groups = _group_symmetric_machines(state)
+        groups = _group_symmetric_machines(state, self._configuration.zones)
         self._check_elections(state, groups)
+        self._check_zone_losses(state)
         if state.record_count < self._configuration.record_count:
             if len(state.leaders) <= self._configuration.election_count:
                 yield from self._list_elections(state, groups)
@@ -164,6 +166,29 @@ class Model:
                 confirming = restored.union(m for m in machines if m not in excluded)
                 if self._may_confirm_read(state, leader, confirming):
                     raise InvariantError(f"a read goes back: {indices} do not depose {leader}")
+
+    def _check_zone_losses(self, state):
+        """Without any one zone, a new leader finds the head, and may replace its members."""
+        zones = self._configuration.zones
+        for lost_zone in set(zones):
+            disks = [d for d, zone in zip(state.disks, zones, strict=True) if zone != lost_zone]
+            contents = tuple((disk.machine, disk.record) for disk in disks)
+            head = self._find_head(contents, Knowledge(state.publications[-1], True), frozenset())
+            machines = [disk.machine for disk in disks]
+            if head is None or any(
+                quorum.find_missing_writers(members, machines, ()) for members in head.memberships
+            ):
+                raise InvariantError(f"no quorum outlives zone {lost_zone}")
+
+    def _is_spread_over_zones(self, member_indices):
+        """The product may choose any machines of a zone, but only so many."""
+        zones = self._configuration.zones
+        names = sorted(set(zones))
+        counts = [sum(zones[index] == name for index in member_indices) for name in names]
+        return not zones or any(
+            counts == voters.count_zone_voters(sizes)
+            for sizes in itertools.product(*(range(1, zones.count(name) + 1) for name in names))
+        )
 
     def _may_confirm_read(self, state, leader, machines):
         retired, is_exclusive = state.retired_disk_ids, self._configuration.is_exclusive
@@ -231,6 +256,8 @@ class Model:
             contents += [(step, (*head.revisions, head.step + 1)) for step, _ in contents]
         for member_indices in _list_subsets(groups):
             if len(member_indices) < max(required_count, self._configuration.min_member_count):
+                continue
+            if not self._is_spread_over_zones(member_indices):
                 continue
             members = tuple(state.disks[index].machine for index in member_indices)
             predecessors = quorum.list_predecessors(head.memberships, members)
@@ -339,7 +366,7 @@ def _find_head(heard, knowledge, retired):
     if newest is None:
         return Head(0, (), (), None) if len(heard) >= 2 else None
     memberships = quorum.list_live_memberships(newest, published)
-    if not knowledge.is_stored and quorum.hides_saves(
+    if not knowledge.is_stored and quorum.breaks_read_quorum(
         memberships, newest.retired_disk_ids, retired
     ):
         retired = newest.retired_disk_ids
@@ -384,7 +411,7 @@ def _replace_leader(state, leader):
     return state._replace(leaders=(*state.leaders[:index], leader, *state.leaders[index + 1 :]))
 
 
-def _group_symmetric_machines(state):
+def _group_symmetric_machines(state, zones):
     """Return the groups of machine indices that nothing in state distinguishes."""
     disks = (*state.disks, *(state.backups or ()))
     records = {*state.publications, *(disk.record for disk in disks if disk.record)}
@@ -393,7 +420,7 @@ def _group_symmetric_machines(state):
     groups = defaultdict(list)
     for index, (machine, promise, record) in enumerate(state.disks):
         is_faulty = index == 0 and (state.backups is not None or machine.disk_id == "new")
-        roles = is_faulty, machine.disk_id in state.retired_disk_ids
+        roles = is_faulty, machine.disk_id in state.retired_disk_ids, zones[index : index + 1]
         groups[roles, promise, record, *(machine in m for m in memberships)].append(index)
     return [tuple(group) for group in groups.values()]
 

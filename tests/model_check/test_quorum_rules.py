@@ -1,6 +1,8 @@
+import itertools
+
 import pytest
 
-from exactring.cluster.control import quorum
+from exactring.cluster.control import quorum, voters
 from exactring.cluster.record import MachineId
 from tests.model_check import model
 from tests.model_check.model import Configuration, InvariantError, Record, search_states
@@ -24,6 +26,7 @@ SMALL_CONFIGURATIONS = {
     "retirement_and_lost_store": Configuration(
         3, 3, 0, 2, has_lost_store=True, max_retired_count=2
     ),
+    "zones": Configuration(5, 3, 0, 2, zones="abcab"),
     "retirement_of_5": Configuration(5, 5, 0, 1, has_lost_store=True, max_retired_count=3),
 }
 LARGE_CONFIGURATIONS = {
@@ -39,6 +42,7 @@ LARGE_CONFIGURATIONS = {
     "first_record_and_disk": Configuration(3, 3, 1, 2, disk_faults=ROLLBACK, is_new_run=True),
     "revision_and_disk": Configuration(3, 3, 1, 2, disk_faults=ROLLBACK, has_revisions=True),
     "revision_and_store": Configuration(3, 3, 1, 2, has_faulty_store=True, has_revisions=True),
+    "zones_and_election": Configuration(5, 3, 1, 2, zones="abcab"),
     "retirement_2_records": Configuration(3, 3, 1, 2, max_retired_count=2),
 }
 
@@ -83,13 +87,32 @@ def test_rules_keep_the_invariants_in_a_large_configuration(name):
         ("is_confirmation_quorum", is_majority, "disk", STALE_READ),
         ("is_confirmation_quorum", lambda *_: True, "two_sqlite_stores", STALE_READ),
         ("count_required_readers", count_plain_readers, "lost_store_and_disk", LOST_STEP),
-        ("hides_saves", lambda *_: False, "retirement_and_lost_store", LOST_STEP),
+        ("breaks_read_quorum", lambda *_: False, "retirement_and_lost_store", LOST_STEP),
     ],
 )
 def test_search_catches_a_weakened_rule(monkeypatch, rule, replacement, name, violation):
     monkeypatch.setattr(quorum, rule, replacement)
     with pytest.raises(InvariantError, match=violation):
         search_states(SMALL_CONFIGURATIONS[name])
+
+
+def test_search_catches_a_vote_for_every_machine_of_three_zones(monkeypatch):
+    monkeypatch.setattr(voters, "count_zone_voters", list)
+    with pytest.raises(InvariantError, match="no quorum outlives zone"):
+        search_states(SMALL_CONFIGURATIONS["zones"])
+
+
+@pytest.mark.parametrize("zone_count", [3, 4])
+def test_read_and_write_quorums_outlive_any_zone_of_any_sizes(zone_count):
+    for sizes in itertools.product(range(1, 8), repeat=zone_count):
+        counts = voters.count_zone_voters(sizes)
+        assert all(count <= size for count, size in zip(counts, sizes, strict=True))
+        assert sum(counts) - max(counts) >= quorum.count_read_quorum(sum(counts)), sizes
+
+
+def test_three_equal_zones_have_the_most_voters_that_outlive_one():
+    counts = [sum(voters.count_zone_voters([size] * 3)) for size in range(1, 7)]
+    assert counts == [3, 3, 9, 12, 15, 15]
 
 
 def test_search_catches_a_membership_of_one_machine(monkeypatch):

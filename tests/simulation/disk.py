@@ -20,7 +20,7 @@ def hash_chunk(step, chunk):
 
 class Disk:
     def __init__(self, disk_id):
-        self.disk_id = disk_id
+        self.disk_id, self.free_byte_count = disk_id, None
         self.state = protocol.MachineState()
         self.job, self.entries, self.manifests = None, [], {}
         self.jobs = {}  # by hash: every revision that it has stored
@@ -57,7 +57,14 @@ class Disk:
         checkpoints = self.state.record.checkpoints if self.state.record else []
         hashes = tuple(c.manifest_hash for c in checkpoints if c.manifest_hash in self.manifests)
         listing = self._list_chunks() if isinstance(request, protocol.Probe) else None
-        return [replace(self.state, manifest_hashes=hashes, listing=listing)]
+        return [
+            replace(
+                self.state,
+                manifest_hashes=hashes,
+                listing=listing,
+                free_byte_count=self.free_byte_count,
+            )
+        ]
 
     def copy_history(self, source, leader_id):
         """Return the order of the published record after copying that of source."""

@@ -33,6 +33,8 @@ class Faults:
             self.restart_everything,
             world.add_machine,
         ]
+        if world.scenario.zones:
+            self._faults += [self.restart_zone] * 2
         if world.scenario.has_joint_rollback:
             self._faults += [self.roll_back_store_and_disk] * 4
         elif world.scenario.has_outdated_half:
@@ -72,6 +74,11 @@ class Faults:
             worker.kill()
         self._undo_later(self._world.start_workers, name)
         return name
+
+    def restart_zone(self):
+        world = self._world
+        zone = world.zones[self._draw_machine()]
+        return [self.restart_machine(name) for name in world.workers if world.zones[name] == zone]
 
     def _pause(self, process):
         process.is_paused = True
@@ -220,6 +227,12 @@ def run_history(seed, scenario=None):
     return world
 
 
+def _has_last_checkpoint(world):
+    """A job that has failed recomputes nothing."""
+    copies = (world.list_copies(STEP_COUNT, chunk) for chunk in range(world.chunk_count))
+    return bool(world.scenario.overflow_step) or all(copies)
+
+
 def _run_liveness_phase(world, faults):
     """With every fault undone and destroyed machines retired, the job finishes and is repaired."""
     clock, leaders = world.clock, []
@@ -230,11 +243,12 @@ def _run_liveness_phase(world, faults):
                 coordinator.handle(events.RetireRequested(tuple(faults.destroyed)))
         clock.run_until(clock.now_s + 1)
         is_done = world.final_status and any(c.leader and c.leader.is_done for c in leaders)
-        if is_done and not world.list_unrepaired_chunks():
+        if is_done and not world.list_unrepaired_chunks() and _has_last_checkpoint(world):
             break
     statuses = [c.leader.get_status(True) for c in leaders if c.leader]
     last_step = (world.scenario.overflow_step or STEP_COUNT + 1) - 1
     assert world.final_status and world.final_status.saved_step == last_step, statuses
     assert not world.list_unrepaired_chunks(), world.list_unrepaired_chunks()
+    assert _has_last_checkpoint(world)
     assert clock.now_s < LIVENESS_LIMIT_S, statuses
     assert not world.refusals, world.refusals

@@ -112,5 +112,6 @@ class Ring:
 
     def _save(self, is_last, overflow=None):
         self._is_last = is_last
+        self._world.record_save(self._plan, self._step)
         for worker in self._workers:
             worker.start_save(is_last, overflow)

@@ -13,6 +13,8 @@ SCENARIOS = {
     "min_workers": Scenario(min_workers=4, min_machine_count=4),
     "joint_rollback": Scenario(has_joint_rollback=True, min_machine_count=7),
     "outdated_half": Scenario(has_outdated_half=True, min_machine_count=4),
+    "three_zones": Scenario(zones="abc", min_machine_count=6),
+    "unequal_zones": Scenario(zones="aab-", min_machine_count=4, has_stop=True),
     "non_voters": Scenario(min_machine_count=18),
 }
 

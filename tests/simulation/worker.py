@@ -81,6 +81,7 @@ class Worker(Process):
             self._heard_at_s, self._relayed_start = self.clock.now_s, None
             hello = protocol.Hello(
                 machine=MachineId(self.host, self.disk.disk_id),
+                zone=self._world.zones[self.host],
                 worker_index=self._index,
                 machine_worker_count=self._worker_count,
                 host=self.host,
@@ -210,6 +211,7 @@ class Worker(Process):
         if self.host in self._world.full_disks and not isinstance(request, protocol.Probe):
             connection.send(protocol.DiskFailed("full", is_reply=True))
             return
+        self.disk.free_byte_count = self._world.free_byte_counts.get(self.host)
         for reply in self.disk.answer_request(request, entries):
             connection.send(reply)
 
@@ -301,5 +303,5 @@ class Worker(Process):
             reporter.send(protocol.DiskFailed("full", is_reply=False))
             return
         self.disk.add_chunks(saved.step, chunks)
-        self._world.record_write(self.disk, saved.step, chunks)
+        self._world.record_write(self, saved.step, chunks)
         reporter.send(replace(saved, is_durable=True))

@@ -39,18 +39,23 @@ class Scenario(NamedTuple):
     has_separate_stores: bool = False  # two coordinators, each with an exclusive store
     worker_count: int | None = None  # of each machine; None: drawn at random
     timeout_s: float = 1.0
+    zones: str = ""  # new machines take turns in these, one for each character; "-" is no zone
+    replicas: int | None = None  # None: drawn at random
+    spare_copies: int | None = None
+    step_count: int = STEP_COUNT
+    archive_interval: int = ARCHIVE_INTERVAL
 
 
 @functools.cache
-def build_reference():
-    job = build_job(steps=STEP_COUNT)
+def build_reference(step_count):
+    job = build_job(steps=step_count)
     return job, build_ledger(job)
 
 
 class World:
     def __init__(self, random, scenario):
         self.clock, self.timeout_s, self.trace = Clock(random), scenario.timeout_s, []
-        job, self.ledger = build_reference()
+        job, self.ledger = build_reference(scenario.step_count)
         self.chunk_count = Layout(job).chunk_count
         self.scenario, self._ledgers = scenario, {job.exclusions: self.ledger}
         self.run = self._build_run_settings(job, random.choice([2, 3]))
@@ -70,8 +75,11 @@ class World:
         self.corrupted_steps = []  # each entry fails that step's checksum once, on all workers
         self.disks, self.workers, self.ports, self.coordinators = {}, {}, {}, {}
         self.refusals, self.final_status = {}, None
+        self.zones, self.free_byte_counts = {}, {}  # by machine name
         self._ids, self._rings = itertools.count(), set()
         self._written_disks = defaultdict(set)  # by (step, chunk)
+        self._written_zones = defaultdict(set)  # likewise
+        self._one_zone_steps = set()  # saved by a generation with only one zone
         self._highest_read_step = -1
         for index in range(1 + len(self.separate_stores) if self.is_exclusive else 3):
             self.start_coordinator(f"coordinator-{index}")
@@ -84,9 +92,10 @@ class World:
         options = RunOptions(
             min_workers=scenario.min_workers,
             until_step=scenario.until_step,
-            replicas=replicas,
+            replicas=scenario.replicas or replicas,
+            spare_copies=scenario.spare_copies,
             failure_timeout_s=self.timeout_s,
-            archive_interval=ARCHIVE_INTERVAL,
+            archive_interval=scenario.archive_interval,
         )
         if not scenario.origin_step:
             return RunSettings(job=job, options=options)
@@ -114,13 +123,15 @@ class World:
         if host not in self.coordinators or not self.coordinators[host].is_alive:
             self.coordinators[host] = Coordinator(self, host)
 
-    def add_machine(self):
-        name = self.create_id("machine")
+    def add_machine(self, zone=None):
+        name, zones = self.create_id("machine"), zone or self.scenario.zones or "-"
+        self.zones[name] = zones[len(self.zones) % len(zones)].strip("-") or None
         self.disks[name] = Disk(self.create_id("disk"))
         self.workers[name] = [None] * (
             self.scenario.worker_count or self.clock.random.randint(1, 2)
         )
         self.start_workers(name)
+        return name
 
     def start_workers(self, name):
         workers = self.workers.get(name, [])
@@ -154,9 +165,14 @@ class World:
     def hash_chunks(self, step, chunks):
         return b"".join(hash_chunk(step, chunk) for chunk in chunks)
 
-    def record_write(self, disk, step, chunks):
+    def record_write(self, worker, step, chunks):
         for chunk in chunks:
-            self._written_disks[step, chunk].add(disk.disk_id)
+            self._written_disks[step, chunk].add(worker.disk.disk_id)
+            self._written_zones[step, chunk].add(self.zones[worker.host] or worker.host)
+
+    def record_save(self, plan, step):
+        if self.scenario.zones and len({member.zone for member in plan.members}) == 1:
+            self._one_zone_steps.add(step)
 
     def record_refusal(self, name, reason):
         self.refusals[name] = reason
@@ -165,9 +181,12 @@ class World:
         """Promises 1 and 2."""
         step = history.record.step
         assert history.entries == self.ledger[: step + 1]
-        assert self.scenario.origin_step <= step <= (self.run.options.until_step or STEP_COUNT)
+        assert (
+            self.scenario.origin_step <= step <= (self.run.options.until_step or self.run.job.steps)
+        )
         archive_steps = {item.step for item in history.record.archives}
-        for archive_step in range(ARCHIVE_INTERVAL, step + 1, ARCHIVE_INTERVAL):
+        interval = self.scenario.archive_interval
+        for archive_step in range(interval, step + 1, interval):
             assert archive_step in archive_steps or archive_step < self.scenario.origin_step
         if self.published:
             earlier = self.published.record
@@ -179,6 +198,8 @@ class World:
         self.published = history
         for chunk in range(self.chunk_count):
             assert len(self._written_disks[step, chunk]) >= 2, f"{step=} {chunk=} has one copy"
+            zones = self._written_zones[step, chunk]
+            assert len(zones) >= 2 or step in self._one_zone_steps, f"{step=} {chunk=} has one zone"
 
     def _are_all_lost(self, members, record):
         """Return whether each of members has a new disk, or is retired according to record."""
@@ -189,11 +210,18 @@ class World:
         """Return the retained (step, chunk) pairs that have a copy, but too few."""
         replica_count = min(self.run.options.replicas, len(self.disks))
         steps = [item.step for item in self.published.record.checkpoints]
+        zone_count = min(2, len({self.zones[name] or name for name in self.disks}))
         return [
             (step, chunk)
             for step, chunk in itertools.product(steps, range(self.chunk_count))
-            if 0 < sum(chunk in d.chunks.get(step, ()) for d in self.disks.values()) < replica_count
+            if (names := self.list_copies(step, chunk))
+            and (
+                len(names) < replica_count or len({self.zones[n] or n for n in names}) < zone_count
+            )
         ]
+
+    def list_copies(self, step, chunk):
+        return [name for name, disk in self.disks.items() if chunk in disk.chunks.get(step, ())]
 
     def _read_statuses(self):
         self.clock.call_later(READ_INTERVAL_S, self._read_statuses)

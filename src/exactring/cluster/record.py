@@ -117,9 +117,9 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
 
     @property
     def checkpoints(self) -> list[CheckpointId]:
-        """The retained checkpoints in step order."""
-        items = {*self.archives, *self.spare_saves, *self.recent_saves}
-        return sorted(items, key=lambda item: item.step)
+        """The retained checkpoints up to step, in step order."""
+        spare_saves = (item for item in self.spare_saves if item.step <= self.step)
+        return sorted({*self.archives, *spare_saves, *self.recent_saves}, key=lambda c: c.step)
 
     @property
     def retention(self) -> Retention:

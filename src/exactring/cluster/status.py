@@ -16,6 +16,7 @@ class Status(Struct, frozen=True, kw_only=True):
     job_hash: str | None = None
     numerics_version: int | None = None
     saved_step: int | None = None
+    recomputed_step: int | None = None  # how far the job is, while it recomputes lost chunks
     total_steps: int | None = None
     weights_hash: str | None = None
     chain_hash: str | None = None

@@ -114,11 +114,13 @@ class Discovery:
         if self._recorded_epoch > self._find_highest_promise():
             self._context.epoch = self._recorded_epoch
 
-    def hides_saves(self, retired_disk_ids: Collection[str]) -> bool:
+    def breaks_read_quorum(self, retired_disk_ids: Collection[str]) -> bool:
         """Return whether the last saves may be known only to the machines of retired_disk_ids."""
         if self.head or self._has_stored_record or self.newest is None:
             return False
-        return quorum.hides_saves(self.memberships, self.newest.retired_disk_ids, retired_disk_ids)
+        return quorum.breaks_read_quorum(
+            self.memberships, self.newest.retired_disk_ids, retired_disk_ids
+        )
 
     def advance_discovery(self) -> None:
         context, self.lacks_ledger = self._context, False
@@ -167,7 +169,9 @@ class Discovery:
             return () if self._may_start_new_run(machines) else None
         retired = set(self.newest.retired_disk_ids)
         # A membership that was found after the retirement may have lost its read quorum to it.
-        if self.accepts_unknown_saves or not self.hides_saves(self._context.retired_disk_ids):
+        if self.accepts_unknown_saves or not self.breaks_read_quorum(
+            self._context.retired_disk_ids
+        ):
             retired |= self._context.retired_disk_ids
         heard = [machine.id for machine in machines]
         missing = (

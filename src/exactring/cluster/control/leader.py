@@ -92,7 +92,7 @@ class Leader:
     def find_retirement_problem(self, names: tuple[str, ...]) -> str | None:
         """Return why retiring names needs accepts_unknown_saves, or None if it does not."""
         retired = self._context.retired_disk_ids | self._find_disk_ids(names)
-        if not self._discovery.hides_saves(retired):
+        if not self._discovery.breaks_read_quorum(retired):
             return None
         return (
             "the control store has no published step, and too few voters would remain to know the "
@@ -277,6 +277,7 @@ class Leader:
         latest, stop = publisher.latest, self._state.stop
         if stop:
             recovery.is_stop_requested = True
+            recovery.is_stop_urgent |= self._state.is_handing_over
             if latest and stop.at_unix_s is not None and latest.record.stopped_at_unix_s is None:
                 publisher.amend(stopped_at_unix_s=stop.at_unix_s)
         if self._state.failure:
@@ -296,7 +297,7 @@ class Leader:
             return
         self._history_copies.request_copies(published.record, is_final)
         if publisher.is_idle and (is_quiet or is_final):
-            self._repair.advance_repair(published, None if is_final else generation)
+            self._repair.advance_repair(publisher, None if is_final else generation)
 
     def _announce_state(self) -> None:
         state, reason = reporting.describe_state(self._state)

@@ -3,23 +3,32 @@
 A chunk's machines are consecutive in the order of their names' hashes. M machines then form only M
 groups, so few combinations of failures lose a chunk (journal/sharded-state.md). Machines that fail
 together, such as those of a rack, often have consecutive names, but not consecutive hashes.
+With zones, the groups are those of zones.py instead, and their machines take turns as the owner.
 """
 
 import hashlib
 import heapq
 import itertools
+import zlib
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import numpy as np
 
+from exactring.cluster.control.zones import (
+    Domain,
+    Zones,
+    form_zone_groups,
+    has_shared_domain,
+    map_failure_domains,
+)
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
 from exactring.collective.routes import MACHINE_GROUP_SIZE, NO_PEER
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import CHUNK_VALUE_COUNT, STATE_BYTES_PER_VALUE, Layout
 
-MIN_HOLDER_COUNT = 2  # a save needs every chunk on two machines
+MIN_HOLDER_COUNT = 2  # a save needs every chunk in two failure domains
 
 # For each chunk, how well it suits some bins. Bins that it does not list score 0.
 Scores = dict[int, dict[int, int]]
@@ -31,28 +40,82 @@ def sort_into_holder_order(names: Iterable[str]) -> list[str]:
 
 
 def place_on_machines(
-    layout: Layout, present: Mapping[str, Collection[int]], replica_count: int
+    layout: Layout, present: Mapping[str, Collection[int]], zones: Zones, replica_count: int
 ) -> list[list[int]]:
     """Return each chunk's machines as indices into present, which has each machine's chunks."""
     machine_count, sizes = len(present), layout.chunk_value_counts.tolist()
     names, indices = sort_into_holder_order(present), {name: i for i, name in enumerate(present)}
-    order = [indices[name] for name in names]
-    scores: list[dict[int, int]] = [{} for _ in range(layout.chunk_count)]
-    for machine, chunks in enumerate(present[name] for name in names):
-        for offset in range(replica_count if chunks and replica_count < machine_count else 0):
-            group = (machine - offset) % machine_count
-            for chunk in chunks:
-                scores[chunk][group] = scores[chunk].get(group, 0) + 1
-    first_machines: dict[int, int] = {}
+    domains = list(map(map_failure_domains(zones).__getitem__, names))
+    holders = _list_holders(layout, [present[name] for name in names])
+    if is_zoned := has_shared_domain(domains):
+        groups = form_zone_groups(domains, Counter(map(tuple, holders)), replica_count)
+    else:
+        offsets = np.add.outer(np.arange(machine_count), np.arange(replica_count))
+        groups = (offsets % machine_count).tolist()
+    groups_by_machine: list[list[int]] = [[] for _ in names]
+    for index, group in enumerate(groups if replica_count < machine_count else ()):
+        for machine in group:
+            groups_by_machine[machine].insert(0, index)
     followers = _find_follower_chunks(layout)
+    rows: dict[int, list[int]] = {}
     for chunks in _split_by_kind(layout, [c for c in range(len(sizes)) if c not in followers]):
-        kind_scores = {chunk: scores[chunk] for chunk in chunks}
-        first_machines |= _balance_chunks(sizes, kind_scores, range(machine_count))
-    first_machines |= {chunk: first_machines[leader] for chunk, leader in followers.items()}
-    return [
-        [order[(first_machines[chunk] + offset) % machine_count] for offset in range(replica_count)]
-        for chunk in range(layout.chunk_count)
+        scores: Scores = {chunk: {} for chunk in chunks}
+        for chunk, counts in scores.items():
+            for machine in holders[chunk]:
+                for index in groups_by_machine[machine]:
+                    counts[index] = counts.get(index, 0) + 1
+        placed = _balance_chunks(sizes, scores, range(len(groups)))
+        starts = _choose_owner_offsets(sizes, placed, replica_count) if is_zoned else {}
+        for chunk, index in placed.items():
+            group, start = groups[index], starts.get(chunk, 0)
+            rows[chunk] = group[start:] + group[:start]
+    order = [indices[name] for name in names]
+    return [[order[m] for m in rows[followers.get(chunk, chunk)]] for chunk in range(len(sizes))]
+
+
+def place_copies(
+    layout: Layout,
+    present: Mapping[str, Collection[int]],
+    zones: Zones,
+    replica_count: int,
+    spare_count: int = 0,
+    spare_machines: Collection[str] = (),
+) -> dict[str, list[int]]:
+    """Return the chunks of a checkpoint that each machine must copy; present has those on disks.
+
+    A chunk needs replica_count copies in two failure domains, and spare_count more on
+    spare_machines. Those depend only on its owner, so M machines still form at most M sets.
+    """
+    names, domains = list(present), list(map(map_failure_domains(zones).__getitem__, present))
+    holders = _list_holders(layout, present.values())
+    copy_count, is_zoned = replica_count + spare_count, has_shared_domain(domains)
+    incomplete = [
+        chunk
+        for chunk, machines in enumerate(holders)
+        if 0 < len(machines) < copy_count or (is_zoned and len({domains[m] for m in machines}) == 1)
     ]
+    if not incomplete:
+        return {}
+    groups = place_on_machines(layout, present, zones, replica_count)
+    indices = {name: index for index, name in enumerate(names)}
+    order = [indices[name] for name in sort_into_holder_order(names)]
+    if is_zoned:
+        order = list(dict.fromkeys(itertools.chain(*sorted(map(sorted, groups)), order)))
+    is_spare = [names[machine] in spare_machines for machine in order]
+    spare_order = list(itertools.compress(order, is_spare)) * 2
+    counts = list(itertools.accumulate(is_spare))
+    starts = {m: counts[(i + replica_count - 1) % len(order)] for i, m in enumerate(order)}
+    missing: dict[str, list[int]] = {}
+    for chunk in incomplete:
+        machines, group = holders[chunk], groups[chunk]
+        successors = spare_order[starts[group[0]] : starts[group[0]] + copy_count]
+        candidates = [m for m in dict.fromkeys(group + successors) if m not in machines]
+        added = candidates[: max(0, copy_count - len(machines))]
+        if len({domains[m] for m in machines + added}) == 1:
+            added.append(next(m for m in group if domains[m] != domains[machines[0]]))
+        for machine in added:
+            missing.setdefault(names[machine], []).append(chunk)
+    return missing
 
 
 def place_on_workers(
@@ -77,7 +140,8 @@ def place_on_workers(
         name: set(on_disk.get(name, ())).union(*(in_memory[rank] for rank in ranks))
         for name, ranks in ranks_by_name.items()
     }
-    groups = place_on_machines(layout, present, options.count_replicas(len(machines), len(members)))
+    replica_count = options.count_replicas(len(machines), len(members))
+    groups = place_on_machines(layout, present, {m.machine: m.zone for m in members}, replica_count)
     # An owner that computes saves sending the sums to a holder-only machine and back.
     is_holder_only = [not any(members[rank].computes for rank in ranks) for ranks in machines]
     groups = [sorted(group, key=is_holder_only.__getitem__) for group in groups]
@@ -117,9 +181,10 @@ def defer_moves(
                 )
     if max((sent_byte_counts | received_byte_counts).values(), default=0) <= max_byte_count:
         return target
-    holders = target.copy()
+    holders, domains = target.copy(), map_failure_domains({m.machine: m.zone for m in members})
+    rank_domains = [domains[member.machine] for member in members]
     for chunk in moving_chunks:
-        row = _choose_interim_holders(rows[chunk], sources[chunk], members)
+        row = _choose_interim_holders(rows[chunk], sources[chunk], members, rank_domains)
         holders[chunk] = row + [NO_PEER] * (target.shape[1] - len(row))
     return holders
 
@@ -134,18 +199,45 @@ def list_held_chunks(holders: Int32Array, member_count: int) -> list[list[int]]:
     return held_chunks
 
 
+def _list_holders(layout: Layout, chunk_sets: Iterable[Collection[int]]) -> list[list[int]]:
+    """Return, for each chunk, the indices of the chunk_sets that have it."""
+    holders: list[list[int]] = [[] for _ in range(layout.chunk_count)]
+    for index, chunks in enumerate(chunk_sets):
+        for chunk in chunks:
+            holders[chunk].append(index)
+    return holders
+
+
+def _choose_owner_offsets(
+    sizes: list[int], group_indices: Mapping[int, int], replica_count: int
+) -> dict[int, int]:
+    """Balance the owners within each group. A hash of the chunk keeps most owners in a change."""
+    scores_by_group: dict[int, Scores] = {}
+    for chunk, index in sorted(group_indices.items()):
+        preferred = zlib.crc32(chunk.to_bytes(4)) % replica_count
+        scores_by_group.setdefault(index, {})[chunk] = {preferred: 1}
+    offsets: dict[int, int] = {}
+    for scores in scores_by_group.values():
+        offsets |= _balance_chunks(sizes, scores, range(replica_count))
+    return offsets
+
+
 def _choose_interim_holders(
-    target_ranks: list[int], source_ranks: list[int], members: Sequence[Member]
+    target_ranks: list[int],
+    source_ranks: list[int],
+    members: Sequence[Member],
+    domains: Sequence[Domain],
 ) -> list[int]:
     """Return source_ranks on distinct machines, and as many of target_ranks as a save needs."""
     ranks_by_machine: dict[str, int] = {}
     for rank in (*(rank for rank in target_ranks if rank in source_ranks), *source_ranks):
         if len(ranks_by_machine) < len(target_ranks):
             ranks_by_machine.setdefault(members[rank].machine, rank)
-    for rank in target_ranks:
-        if len(ranks_by_machine) < MIN_HOLDER_COUNT:
-            ranks_by_machine.setdefault(members[rank].machine, rank)
-    return sorted(ranks_by_machine.values(), key=lambda rank: not members[rank].computes)
+    ranks = list(ranks_by_machine.values())
+    if len({domains[rank] for rank in ranks}) < MIN_HOLDER_COUNT:
+        other_rank = next(rank for rank in target_ranks if domains[rank] != domains[ranks[0]])
+        ranks = [*ranks[: len(target_ranks) - 1], other_rank]
+    return sorted(ranks, key=lambda rank: not members[rank].computes)
 
 
 def _rotate_ranks(ranks: list[int], machine_index: int) -> list[int]:

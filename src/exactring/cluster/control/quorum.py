@@ -51,7 +51,7 @@ def find_missing_readers(
     return _list_absent(members, heard)
 
 
-def hides_saves(
+def breaks_read_quorum(
     memberships: Iterable[Membership], recorded: Collection[str], retired: Collection[str]
 ) -> bool:
     """Return whether retiring leaves one of memberships too few members to know the last save.

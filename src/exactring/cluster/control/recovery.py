@@ -46,6 +46,8 @@ class Recovery:
         self.has_started = False
         self.is_complete = False  # the last step, or the step of a requested stop, is published
         self.is_stop_requested = False
+        self.is_stop_urgent = False  # it does not wait for the recomputation of the saved step
+        self._head_checked_at_s = context.now_s
         self.pause_reason: str | None = None
         self.recovery_reason: str | None = None
         self._number = context.epoch << 32
@@ -59,6 +61,14 @@ class Recovery:
     def is_paused_for_long(self) -> bool:
         """Training is paused, and the missing machines are not just restarting one by one."""
         return self.pause_reason is not None and self._timers.have_machines_stopped_returning
+
+    def get_recomputed_step(self) -> int | None:
+        """Return the step that the generation has reached, if that is before the published head."""
+        generation, latest = self.generation, self._publisher.latest
+        if generation is None or generation.plan is None or latest is None:
+            return None
+        step = max(generation.plan.step, generation.saves.submitted_step)
+        return step if step < latest.record.head_step else None
 
     def receive(self, worker: Worker, message: protocol.GenerationMessage) -> None:
         generation = self.generation
@@ -84,6 +94,9 @@ class Recovery:
         workers = [
             machine.workers[index] for machine in usable for index in sorted(machine.workers)
         ]
+        if self.is_complete and self._has_lost_saved_step(usable):
+            self.end_generation("chunks of the saved step were lost")
+            self.is_complete = False
         if self._may_adopt:
             self._adopt_generation(usable, workers)
         if self.generation:
@@ -142,11 +155,29 @@ class Recovery:
         idle_s = min(health.idle_s, context.now_s - self._stop_requested_at_s)
         plan = self.generation.plan if self.generation else None
         if health.wait_reason and plan and plan.last_step > plan.step:
+            self.is_stop_urgent = True
             self.end_generation(health.wait_reason)  # the next one saves, and needs no data
         elif idle_s > STOP_TIMEOUT * context.timeout_s and self._publisher.is_idle:
             self.end_generation("no step could be saved for the stop")
             self.send_surveys()
-            self.is_complete = True
+            self.is_complete = self.is_stop_urgent = True
+
+    def _has_lost_saved_step(self, usable: list[Machine]) -> bool:
+        """Return whether a finished or stopped job should recompute its last checkpoint now."""
+        context, latest = self._context, self._publisher.latest
+        is_due = context.now_s >= self._head_checked_at_s + context.timeout_s
+        if not (latest and is_due and self._timers.have_machines_stopped_returning):
+            return False
+        if not (self._publisher.is_caught_up and all(machine.is_current for machine in usable)):
+            return False
+        self._head_checked_at_s = context.now_s
+        may_train = not (self.is_stop_urgent or find_shortage(context, usable))
+        return may_train and self._choose_point(usable, []).step < latest.record.step
+
+    def _get_stop_step(self) -> int:
+        """Return the first step at which a requested stop may end the training."""
+        latest = self._publisher.latest
+        return latest.record.step if latest and not self.is_stop_urgent else 0
 
     def _adopt_generation(self, usable: list[Machine], workers: list[Worker]) -> None:
         """Let an earlier leader's generation train on, if exactly its workers are here."""
@@ -234,7 +265,9 @@ class Recovery:
                 f"{_describe_worker(lost)} was {'lost' if is_lost else 'quarantined'}"
             )
         elif self.is_stop_requested:
-            generation.halt()
+            recomputed_step = self.get_recomputed_step()
+            if recomputed_step is None or recomputed_step >= self._get_stop_step():
+                generation.halt()
         else:
             self._prepare_successor(generation, workers)
         if self.is_complete or generation.is_halting:
@@ -360,7 +393,7 @@ class Recovery:
         # Publishing deletes old steps, which must not race with the first save of a recomputation.
         if not (self._publisher.is_idle and all(machine.is_current for machine in usable)):
             return False
-        if self.is_stop_requested:
+        if self.is_stop_urgent:
             self.is_complete = True
             return False
         is_overdue = self._timers.poll_missing_chunk_timeout()
@@ -384,7 +417,8 @@ class Recovery:
         if self._survey.is_loading_entries:
             return
         generation = Generation(self._context, self._publisher, self._ledger, self._number, workers)
-        last_step = point.step if self.is_stop_requested else max(point.step, self._get_last_step())
+        last_step = self._get_stop_step() if self.is_stop_requested else self._get_last_step()
+        last_step = max(point.step, last_step)
         self._admitted_workers = set(self._list_admitted_workers(workers))
         prepared_chunks = self._admission.take_prepared_chunks()
         if not point.count_memory_copies(self._context.layout.chunk_count):

@@ -1,11 +1,20 @@
-"""Copying the chunks of retained checkpoints back up to the replica count."""
+"""Copying the chunks of retained checkpoints up to the replica count, and to their spare disks."""
+
+from collections.abc import Collection, Sequence
 
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.generation import Generation
-from exactring.cluster.control.placement import place_on_machines
-from exactring.cluster.control.restore import FetchPlanner, Source, list_disk_chunks
+from exactring.cluster.control.placement import place_copies
+from exactring.cluster.control.publisher import Publisher
+from exactring.cluster.control.restore import (
+    FetchPlanner,
+    Source,
+    count_fewest_copies,
+    list_disk_chunks,
+)
 from exactring.cluster.control.roster import Machine, Roster, Worker
+from exactring.cluster.control.spare_saves import SpareSaves
 from exactring.cluster.record import CheckpointId, CommitRecord, History
 
 PROMPT_ROUND_COUNT = 3  # after a change of machines; later rounds follow at RETRY_INTERVAL
@@ -15,10 +24,12 @@ RETRY_INTERVAL = 12  # failure timeouts
 class Repair:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
+        self._spares = SpareSaves(context)
         self._copying: set[Worker] = set()
         self._has_finished_copies = False
         self._machines: list[Machine] = []
         self._generation: Generation | None = None
+        self._archives: tuple[CheckpointId, ...] = ()
         self._prompt_round_count = PROMPT_ROUND_COUNT
         self._next_round_at_s = context.now_s
 
@@ -30,18 +41,28 @@ class Repair:
         self._copying.discard(worker)
         self._has_finished_copies = True
 
-    def advance_repair(self, published: History, generation: Generation | None) -> None:
+    def advance_repair(self, publisher: Publisher, generation: Generation | None) -> None:
         """generation is the one that still trains, if there is one."""
         context, roster, machines = self._context, self._roster, self._roster.list_usable()
+        published = publisher.published
+        assert published is not None
+        record = published.record
         connected = filter(roster.is_connected, self._copying)
         self._copying = {w for w in connected if roster.is_usable(roster.get_machine(w))}
         if self._has_finished_copies and not self._copying:
             self._has_finished_copies = False
             for machine in machines:
                 machine.is_stale = True  # a source may have found its copy damaged
-        if machines != self._machines or generation is not self._generation:
-            self._machines, self._generation = machines, generation
+        inputs = machines, generation, record.archives
+        if inputs != (self._machines, self._generation, self._archives):
+            self._machines, self._generation, self._archives = inputs
             self._prompt_round_count = PROMPT_ROUND_COUNT
+        step = generation.saves.submitted_step if generation else record.step
+        if publisher.is_caught_up and self._spares.choose_save(
+            publisher, machines, step, is_last=generation is None
+        ):
+            self._prompt_round_count = PROMPT_ROUND_COUNT
+            return
         if self.is_idle and context.now_s >= self._next_round_at_s:
             self._prompt_round_count = 1
             for machine in machines:
@@ -49,11 +70,25 @@ class Repair:
         is_due = self._prompt_round_count > 0
         if not is_due or self._copying or not all(machine.is_current for machine in machines):
             return
+        checkpoints = _list_repaired_checkpoints(record, generation)
+        if generation and any(generation.saves.is_write_awaited(c.step) for c in checkpoints):
+            return
+        self._start_round(published, checkpoints)
+        if publisher.is_caught_up and self._is_older_spare_save_obsolete(published):
+            publisher.amend(spare_saves=record.spare_saves[1:])
+
+    def _start_round(self, published: History, checkpoints: Sequence[CheckpointId]) -> None:
+        context, record, machines = self._context, published.record, self._machines
+        receivers: dict[CheckpointId, Collection[Machine]] = {}
+        for items, is_archive in ((record.archives, True), (record.spare_saves[-1:], False)):
+            if items:  # an archive that is also the spare save needs only the room for that
+                spare_machines = self._spares.list_receivers(machines, record, is_archive)
+                receivers |= dict.fromkeys(items, spare_machines)
         fetches: dict[Machine, list[tuple[int, protocol.Fetch]]] = {}
-        for checkpoint in _list_repaired_checkpoints(published.record, generation):
-            manifest = published.manifests.get(checkpoint.manifest_hash)
-            if manifest and len(machines) >= 2:
-                for machine, fetch in self._plan_copies(checkpoint, manifest):
+        for checkpoint in reversed(checkpoints) if len(machines) >= 2 else ():
+            if manifest := published.manifests.get(checkpoint.manifest_hash):
+                copies = self._plan_copies(checkpoint, manifest, receivers.get(checkpoint, ()))
+                for machine, fetch in copies:
                     fetches.setdefault(machine, []).append((checkpoint.step, fetch))
         for machine, machine_fetches in fetches.items():
             worker = machine.choose_worker()
@@ -65,32 +100,38 @@ class Repair:
         self._next_round_at_s = context.now_s + RETRY_INTERVAL * context.timeout_s
 
     def _plan_copies(
-        self, checkpoint: CheckpointId, manifest: bytes
+        self, checkpoint: CheckpointId, manifest: bytes, spare_machines: Collection[Machine]
     ) -> list[tuple[Machine, protocol.Fetch]]:
-        machines, layout = self._machines, self._context.layout
-        replica_count = self._context.run.options.count_replicas(len(machines), len(machines))
+        machines = self._machines
         on_disk = list_disk_chunks(machines, checkpoint, manifest)
-        present = [{c for c in on_disk[m.id.name] if c < layout.chunk_count} for m in machines]
+        missing = place_copies(
+            self._context.layout,
+            on_disk,
+            {machine.id.name: machine.zone for machine in machines},
+            self._context.run.options.count_replicas(len(machines), len(machines)),
+            self._spares.count_copies(len(machines)) if spare_machines else 0,
+            {machine.id.name for machine in spare_machines},
+        )
         planner = FetchPlanner(manifest)
-        for machine, chunks in zip(machines, present, strict=True):
-            planner.add_source(
-                Source("disk", machine.id.name, machine.choose_worker().address), chunks
-            )
-        counts = (len(planner.list_sources(chunk)) for chunk in range(layout.chunk_count))
-        deficits = {c: replica_count - n for c, n in enumerate(counts) if 0 < n < replica_count}
-        if not deficits:
-            return []
-        groups = place_on_machines(layout, dict(zip(on_disk, present, strict=True)), replica_count)
-        missing: list[list[int]] = [[] for _ in machines]
-        for chunk, deficit in deficits.items():
-            candidates = [index for index in groups[chunk] if chunk not in present[index]]
-            for index in candidates[:deficit]:
-                missing[index].append(chunk)
+        for machine in machines if missing else ():
+            source = Source("disk", machine.id.name, machine.choose_worker().address)
+            planner.add_source(source, on_disk[machine.id.name])
         return [
-            (machine, fetch)
-            for machine, chunks in zip(machines, missing, strict=True)
-            for fetch in planner.plan_fetches(machine.id.name, chunks)
+            (self._roster.machines[name], fetch)
+            for name, chunks in missing.items()
+            for fetch in planner.plan_fetches(name, chunks)
         ]
+
+    def _is_older_spare_save_obsolete(self, published: History) -> bool:
+        """Return whether each chunk of the newer one is on more disks than those of its holders."""
+        if len(published.record.spare_saves) < 2:
+            return False
+        checkpoint, machines = published.record.spare_saves[-1], self._machines
+        manifest = published.manifests.get(checkpoint.manifest_hash, b"")
+        on_disk = list_disk_chunks(machines, checkpoint, manifest)
+        copy_count = count_fewest_copies(on_disk.values(), self._context.layout.chunk_count)
+        replica_count = self._context.run.options.count_replicas(len(machines), len(machines))
+        return copy_count >= replica_count + max(1, self._spares.count_copies(len(machines)))
 
 
 def _list_repaired_checkpoints(
@@ -103,7 +144,6 @@ def _list_repaired_checkpoints(
     """
     if generation is None:
         return record.checkpoints
-    unwritten_steps = generation.saves.list_unwritten_steps()
-    newest = () if generation.has_deferred_moves else record.recent_saves[-1:]
-    checkpoints = sorted({*record.archives, *newest}, key=lambda item: item.step)
-    return [item for item in checkpoints if item.step not in unwritten_steps]
+    is_settled = generation.saves.is_written(record.step) and not generation.has_deferred_moves
+    newest = record.recent_saves[-1:] if is_settled else ()
+    return sorted({*record.archives, *record.spare_saves[-1:], *newest}, key=lambda item: item.step)

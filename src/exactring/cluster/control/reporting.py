@@ -57,6 +57,7 @@ def build_status(term: TermState, is_confirmed: bool, samples_per_second: float)
         job_hash=published.record.job_hashes[-1] if published else None,
         numerics_version=term.context.run.job.numerics_version,
         saved_step=entry.step if entry else None,
+        recomputed_step=recovery.get_recomputed_step() if recovery else None,
         total_steps=term.context.run.job.steps,
         weights_hash=entry.weights_hash if entry else None,
         chain_hash=entry.chain_hash if entry else None,
@@ -105,6 +106,11 @@ def describe_state(term: TermState) -> tuple[State, str | None]:
         return "stopped", "a stop was requested" if term.stop else "until_step was reached"
     if recovery.generation and recovery.health.wait_reason:
         return "paused", recovery.health.wait_reason
+    if (step := recovery.get_recomputed_step()) is not None and publisher.latest:
+        return "recovering", (
+            "every copy of some chunks of the saved step is unavailable; recomputing them, "
+            f"at step {step} of {publisher.latest.record.head_step}"
+        )
     if recovery.generation and recovery.generation.is_training:
         return "running", None
     if recovery.pause_reason:

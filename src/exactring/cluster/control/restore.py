@@ -35,8 +35,7 @@ class RestorePoint:
 
     def count_memory_copies(self, chunk_count: int) -> int:
         """Return the copies in memory of the chunk, among chunk_count, that has the fewest."""
-        counts = Counter(itertools.chain.from_iterable(self.in_memory))
-        return min(counts.values()) if len(counts) == chunk_count else 0
+        return count_fewest_copies(self.in_memory, chunk_count)
 
     def count_chunks(self) -> int:
         return len(frozenset().union(*self.in_memory, *self.on_disk.values()))
@@ -64,6 +63,11 @@ def choose_restore_point(
         if point.fallback or point.count_chunks() == chunk_count:
             return point
     raise AssertionError("the first step is always available")
+
+
+def count_fewest_copies(chunk_sets: Iterable[Iterable[int]], chunk_count: int) -> int:
+    counts = Counter(itertools.chain.from_iterable(chunk_sets))
+    return min(counts.values()) if len(counts) == chunk_count else 0
 
 
 def list_disk_chunks(

@@ -70,6 +70,10 @@ class Machine:
         return max(self.copied_order, published.order if published else (0, 0))
 
     @property
+    def zone(self) -> str | None:
+        return next((worker.hello.zone for worker in self.workers.values()), None)
+
+    @property
     def is_current(self) -> bool:
         return self.state is not None and not self.is_stale and self.pending_request_worker is None
 

@@ -1,7 +1,8 @@
 """Collecting one generation's saves from its workers, and handing them to the publisher.
 
 A worker reports each save twice: when it has hashed its chunks, and when they are durable. A save
-is submitted once all hashes agree and each chunk is durable on two machines.
+is submitted once all hashes agree and each chunk is durable in two failure domains: two zones, or
+two machines if the generation has only one zone.
 """
 
 from collections import defaultdict
@@ -15,13 +16,17 @@ from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import encode_listing
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.known_ledger import KnownLedger
+from exactring.cluster.control.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.publisher import Publisher
 from exactring.cluster.control.roster import Worker
+from exactring.cluster.control.zones import Domain, map_failure_domains
 from exactring.cluster.protocol import Saved
 from exactring.cluster.record import Failure, History
 from exactring.errors import MismatchError, OverflowRefusal
 
-REQUIRED_COPY_COUNT = 2
+# Durations, as multiples of the failure timeout, from when each chunk is in two failure domains.
+SLOW_HOLDER_TIMEOUT = 3  # an archive and the last save wait that long for the other holders
+REPAIR_DELAY = 1  # the copies of a slow holder are not yet replaced
 # A save costs the leader up to three messages, about 1 ms, for each worker: a tenth of its core.
 SAVE_INTERVAL_PER_WORKER_S = 0.01
 
@@ -34,8 +39,9 @@ class StateDivergedError(Exception):
 class _Save:
     reports: dict[int, Saved] = field(default_factory=dict)  # by rank
     durable_ranks: set[int] = field(default_factory=set)
-    machines: defaultdict[int, set[str]] = field(default_factory=lambda: defaultdict(set))
-    durable_chunk_count: int = 0  # of the chunks that are on REQUIRED_COPY_COUNT machines
+    domains: defaultdict[int, set[Domain]] = field(default_factory=lambda: defaultdict(set))
+    durable_chunk_count: int = 0  # of the chunks that are in MIN_HOLDER_COUNT domains
+    durable_at_s: float | None = None  # when that was all of them
     manifest: bytes | None = None  # set when all hashes have arrived and agree
 
 
@@ -54,11 +60,13 @@ class SaveCollector:
         self._context, self._publisher, self._ledger = context, publisher, ledger
         self._number = number
         self._workers, self._held_chunks = workers, held_chunks
+        self._domains = map_failure_domains({w.hello.machine.name: w.hello.zone for w in workers})
         self.checked_step = -1  # the ledger entries up to it need not be requested
         self._save = _Save()
         self._submitted: _Save | None = None  # until it is published
         self._submitted_order = (-1, False)
         self._unwritten_ranks: dict[int, set[int]] = {}  # by step, of the recent saves
+        self._repair_at_s: dict[int, float] = {}  # likewise
         self._retained_steps = self._list_retained_steps()
 
     def adopt(self, published_step: int) -> None:
@@ -70,9 +78,18 @@ class SaveCollector:
         """Some worker has reported a save that is not published yet."""
         return bool(self._save.reports) or self._submitted is not None
 
-    def list_unwritten_steps(self) -> list[int]:
-        """Return the recent saves whose slowest holders are still writing."""
-        return [step for step, ranks in self._unwritten_ranks.items() if ranks]
+    @property
+    def submitted_step(self) -> int:
+        """The step of the newest save that the publisher has; -1 before the first."""
+        return self._submitted_order[0]
+
+    def is_written(self, step: int) -> bool:
+        """Return False while a slow holder has not written the submitted save of step."""
+        return not self._unwritten_ranks.get(step)
+
+    def is_write_awaited(self, step: int) -> bool:
+        """Return whether a repair of step should still wait for a slow holder."""
+        return not self.is_written(step) and self._context.now_s < self._repair_at_s[step]
 
     def receive_save(self, rank: int, saved: Saved) -> None:
         worker, chunks, save = self._workers[rank], self._held_chunks[rank], self._save
@@ -109,6 +126,8 @@ class SaveCollector:
 
     def announce_publication(self) -> Saved | None:
         """Release the workers once the submitted save is published; then return rank 0's report."""
+        if self._save.durable_at_s is not None:
+            self._submit_if_complete()
         save, published = self._submitted, self._publisher.published
         if save is None or published is None or not self._publisher.is_caught_up:
             return None
@@ -128,22 +147,29 @@ class SaveCollector:
         return first
 
     def _count_copies(self, rank: int) -> None:
-        save, name = self._save, self._workers[rank].hello.machine.name
+        save, domain = self._save, self._domains[self._workers[rank].hello.machine.name]
         save.durable_ranks.add(rank)
         for chunk in self._held_chunks[rank]:
-            machines = save.machines[chunk]
-            if name not in machines:
-                machines.add(name)
-                save.durable_chunk_count += len(machines) == REQUIRED_COPY_COUNT
+            domains = save.domains[chunk]
+            if domain not in domains:
+                domains.add(domain)
+                save.durable_chunk_count += len(domains) == MIN_HOLDER_COUNT
+        if (
+            save.durable_at_s is None
+            and save.durable_chunk_count == self._context.layout.chunk_count
+        ):
+            save.durable_at_s = self._context.now_s
 
     def _submit_if_complete(self) -> None:
-        save, publisher = self._save, self._publisher
-        if save.manifest is None or save.durable_chunk_count < self._context.layout.chunk_count:
+        context, save, publisher = self._context, self._save, self._publisher
+        if save.manifest is None or save.durable_at_s is None:
             return
         saved = save.reports[0]
         step, is_archive = saved.step, self._context.archives.includes_step(saved.step)
         is_written = len(save.durable_ranks) == len(self._workers)
-        if step > self.checked_step or ((is_archive or saved.is_last) and not is_written):
+        is_overdue = context.now_s >= save.durable_at_s + SLOW_HOLDER_TIMEOUT * context.timeout_s
+        waits_for_all = (is_archive or saved.is_last) and not is_overdue
+        if step > self.checked_step or (waits_for_all and not is_written):
             return
         if publisher.latest and _contradicts_checkpoint(publisher.latest, step, save.manifest):
             message = f"step {step} does not match its checkpoint: the optimizer state differs"
@@ -155,8 +181,9 @@ class SaveCollector:
         self._save, self._submitted, self._submitted_order = _Save(), save, saved.order
         self._retained_steps = self._list_retained_steps()
         self._unwritten_ranks[step] = save.reports.keys() - save.durable_ranks
+        self._repair_at_s[step] = context.now_s + REPAIR_DELAY * context.timeout_s
         for old_step in self._unwritten_ranks.keys() - self._retained_steps:
-            del self._unwritten_ranks[old_step]
+            del self._unwritten_ranks[old_step], self._repair_at_s[old_step]
 
     def _list_retained_steps(self) -> set[int]:
         histories = filter(None, (self._publisher.published, self._publisher.latest))

@@ -6,6 +6,7 @@ either the old or the new history. Several processes may share a directory.
 
 import itertools
 import secrets
+import shutil
 import zlib
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
@@ -119,7 +120,12 @@ class HistoryStore:
             states = self.checkpoints.list_states()
             listing = {step: encode_listing(keys) for step, keys in states.items() if keys}
         manifest_hashes = tuple(self._read_manifests(state.record)) if state.record else ()
-        return replace(_describe_state(state), manifest_hashes=manifest_hashes, listing=listing)
+        return replace(
+            _describe_state(state),
+            manifest_hashes=manifest_hashes,
+            listing=listing,
+            free_byte_count=shutil.disk_usage(self._directory).free,
+        )
 
     def read_ledger_size(self) -> int:
         ledger = self._read_state().ledger

@@ -1,0 +1,184 @@
+"""The loss of a zone, of all holders of a chunk, and of a tenth of the machines."""
+
+from collections import Counter
+
+import pytest
+
+from exactring.cluster.control import events, saves, spare_saves
+from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
+from tests.simulation.scaling import create_large_world, kill_machines, run_until_event
+from tests.simulation.test_large_clusters import get_leader, list_voters, restart_coordinator
+from tests.simulation.world import run_for
+
+STEPS_PER_S = 12.5
+
+
+def create_world(machine_count, step_count=400, **scenario_fields):
+    fields = {"timeout_s": 1.0, "replicas": 3, "archive_interval": 150} | scenario_fields
+    return create_large_world(machine_count, step_count=step_count, **fields)
+
+
+def run_until_step(world, step):
+    world.clock.run_until(
+        world.clock.now_s + 300, lambda: world.published and world.published.record.step >= step
+    )
+    assert world.published.record.step >= step, world.trace[-10:]
+
+
+def destroy_machines(world, names):
+    kill_machines(world, names)
+    for name in names:
+        del world.workers[name], world.disks[name]
+
+
+def list_holders(world, chunk=0):
+    return [name for name, (w,) in world.workers.items() if chunk in w.list_held_chunks()]
+
+
+def delete_chunk(world, chunk=0):
+    for disk in world.disks.values():
+        disk.chunks = {step: chunks - {chunk} for step, chunks in disk.chunks.items()}
+
+
+def get_start_step(world):
+    return max((w.step_generation, w.plan.step) for (w,) in world.workers.values() if w.plan)[1]
+
+
+def count_fewest_copies(world, step):
+    return min(len(world.list_copies(step, chunk)) for chunk in range(world.chunk_count))
+
+
+@pytest.mark.parametrize("is_leader_lost", [False, True])
+@pytest.mark.parametrize("machine_count", [3, 5, 7, 10, 13, 32])
+def test_loss_of_one_of_three_zones_recomputes_no_saved_step(machine_count, is_leader_lost):
+    world = create_world(machine_count, zones="abc")
+    run_until_step(world, 20)
+    saved_step = world.published.record.step
+    destroy_machines(world, [name for name in world.workers if world.zones[name] == "a"])
+    if is_leader_lost:
+        restart_coordinator(world)
+    run_until_event(world, "generation_started")
+    run_for(world, 2)
+    assert world.published.record.step > get_start_step(world) >= saved_step
+
+
+def test_leader_goes_on_after_the_loss_of_one_of_two_zones():
+    world = create_world(20, zones="ab")
+    run_until_step(world, 20)
+    assert Counter(world.zones[name] for name in list_voters(world)) == {"a": 7, "b": 7}
+    saved_step = world.published.record.step
+    destroy_machines(world, [name for name in world.workers if world.zones[name] == "a"])
+    run_for(world, 4)
+    assert world.published.record.step > get_start_step(world) >= saved_step
+
+
+def run_with_slow_only_holder_of_a_zone():
+    world = create_world(6, zones="ab")
+    run_until_step(world, 5)
+    for chunk in range(world.chunk_count):
+        names = [name for name in list_holders(world, chunk) if world.zones[name] == "b"]
+        world.write_delays_s |= dict.fromkeys(names if len(names) == 1 else (), 0.5)
+    run_until_step(world, 60)
+
+
+def test_simulator_catches_a_save_in_one_zone(monkeypatch):
+    run_with_slow_only_holder_of_a_zone()
+    monkeypatch.setattr(saves, "map_failure_domains", lambda zones: {name: name for name in zones})
+    with pytest.raises(AssertionError, match="has one zone"):
+        run_with_slow_only_holder_of_a_zone()
+
+
+def test_archive_of_one_zone_is_copied_to_a_zone_that_joins():
+    world = create_world(4, zones="a", archive_interval=10)
+    run_until_step(world, 15)
+    name = world.add_machine("b")
+    run_for(world, 3)
+    assert world.disks[name].chunks[10] == set(range(world.chunk_count))
+
+
+@pytest.mark.parametrize("loss_step", [140, 160, 200, 270])
+@pytest.mark.parametrize("machine_count", [7, 30])
+def test_loss_of_all_holders_recomputes_one_interval_and_keeps_archives(machine_count, loss_step):
+    world = create_world(machine_count)
+    run_until_step(world, loss_step)
+    destroy_machines(world, list_holders(world))
+    run_until_event(world, "generation_started")
+    run_for(world, 0.3)
+    interval_s = spare_saves.MAX_INTERVAL_IN_TIMEOUTS * world.timeout_s
+    assert loss_step - get_start_step(world) <= (interval_s + 1) * STEPS_PER_S
+    assert len(world.published.record.spare_saves) <= 2
+    run_until_step(world, 400)
+    run_for(world, 2)
+    for step in (150, 300, 400):
+        assert count_fewest_copies(world, step) >= (6 if machine_count == 30 else 3)
+
+
+def test_status_shows_the_progress_of_a_recomputation():
+    world = create_world(7, spare_copies=0)
+    run_until_step(world, 60)
+    destroy_machines(world, list_holders(world))
+    statuses = []
+    for _ in range(60):
+        run_for(world, 0.2)
+        statuses.append(get_leader(world).get_status(True))
+    recomputing = [status for status in statuses if status.recomputed_step is not None]
+    steps = [status.recomputed_step for status in recomputing]
+    assert steps == sorted(steps)
+    assert len(set(steps)) > 5
+    for status in recomputing:
+        assert status.state == "recovering"
+        assert status.reason.endswith(f"at step {status.recomputed_step} of {status.saved_step}")
+    assert (statuses[-1].state, statuses[-1].recomputed_step) == ("running", None)
+
+
+@pytest.mark.parametrize("delay_s", [0, 3])
+def test_stop_waits_for_the_recomputation_of_the_saved_step(delay_s):
+    world = create_world(7, spare_copies=0)
+    run_until_step(world, 60)
+    destroy_machines(world, list_holders(world))
+    run_for(world, delay_s)
+    world.coordinators["coordinator-0"].handle(events.StopRequested(world.clock.now_s))
+    world.clock.run_until(world.clock.now_s + 30, lambda: world.stopped_status)
+    assert 60 <= world.stopped_status.saved_step < 75
+    assert count_fewest_copies(world, world.stopped_status.saved_step) == 3
+
+
+def test_coordinator_that_is_terminated_does_not_wait_for_a_recomputation():
+    world = create_world(7, spare_copies=0)
+    run_until_step(world, 100)
+    destroy_machines(world, list_holders(world))
+    run_for(world, 3)
+    world.coordinators["coordinator-0"].handle(events.StopRequested(None))
+    run_for(world, 1)
+    assert get_leader(world).is_done
+
+
+@pytest.mark.parametrize("until_step", [None, 40])
+def test_job_that_has_ended_recomputes_its_lost_checkpoint(until_step):
+    world, last_step = create_world(4, 60, until_step=until_step), until_step or 60
+    run_until_step(world, last_step)
+    run_for(world, 2)
+    delete_chunk(world)
+    run_for(world, 25)
+    assert count_fewest_copies(world, last_step) == 3
+    assert get_leader(world).get_status(True).state == ("stopped" if until_step else "finished")
+
+
+@pytest.mark.parametrize(
+    ("free_save_count", "expected_counts"), [(3, (3, None)), (6, (3, 6)), (100, (6, 6))]
+)
+def test_spare_copies_leave_room_for_saves_and_archives(free_save_count, expected_counts):
+    world = create_world(8, archive_interval=25)
+    save_byte_count = 3 * STATE_BYTES_PER_VALUE * Layout(world.run.job).parameter_count // 8
+    world.free_byte_counts = dict.fromkeys(world.workers, free_save_count * save_byte_count)
+    run_until_step(world, 145)
+    spares = [count_fewest_copies(world, item.step) for item in world.published.record.spare_saves]
+    assert (count_fewest_copies(world, 25), max(spares, default=None)) == expected_counts
+
+
+def test_archive_waits_for_a_slow_holder_only_until_a_timeout():
+    world = create_world(5, archive_interval=25)
+    run_until_step(world, 15)
+    world.write_delays_s[list_holders(world)[0]] = 20
+    run_for(world, saves.SLOW_HOLDER_TIMEOUT + 4)
+    assert world.published.record.step > 25
