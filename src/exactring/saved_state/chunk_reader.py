@@ -1,5 +1,7 @@
 """Reading a published checkpoint from a run's local directories or from its workers."""
 
+import logging
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -7,7 +9,7 @@ from contextlib import suppress
 from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.backup.shards import ShardStore
-from exactring.cluster.client import CoordinatorClient
+from exactring.cluster.client import CoordinatorClient, UnavailableError
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.network.chunk_transfer import fetch_disk_chunks
 from exactring.cluster.network.credentials import load_tls_contexts
@@ -19,6 +21,10 @@ from exactring.saved_state.best_checkpoint import BEST_DIRECTORY
 WINDOW_CHUNK_COUNT = 64  # at most 32 MiB of chunk states are in memory
 FETCH_THREAD_COUNT = 8
 FETCH_TIMEOUT_S = 10.0
+RECOVERY_TIMEOUT_S = 90.0  # with spare copies, at most a minute is recomputed
+RECOVERY_POLL_INTERVAL_S = 0.2
+
+_logger = logging.getLogger(__name__)
 
 ChunkKey = tuple[int, bytes]  # chunk index and state hash
 
@@ -46,9 +52,9 @@ class ChunkReader:
         """Yield every chunk's verified state in chunk order."""
         for start in range(0, len(self._keys), WINDOW_CHUNK_COUNT):
             window = self._keys[start : start + WINDOW_CHUNK_COUNT]
-            states = self._read_local(window)
-            if missing := [key for key in window if key not in states]:
-                states |= self._fetch_remote(missing)
+            states = self._read_window(window)
+            if len(states) < len(window) and self._wait_for_recovery():
+                states = self._read_window(window)
             for key in window:
                 if key not in states:
                     raise ChunkUnavailableError(
@@ -56,6 +62,26 @@ class ChunkReader:
                         "the run's coordinator and the workers that hold it must be running"
                     )
                 yield states.pop(key)
+
+    def _read_window(self, keys: list[ChunkKey]) -> dict[ChunkKey, bytes]:
+        states = self._read_local(keys)
+        missing = [key for key in keys if key not in states]
+        return states | self._fetch_remote(missing) if missing else states
+
+    def _wait_for_recovery(self) -> bool:
+        """Wait while the run recovers, since it recomputes lost chunks; return whether it did."""
+        client, deadline_s = find_client(self._reader), time.monotonic() + RECOVERY_TIMEOUT_S
+        has_waited = False
+        while client and (status := client.read_status()).state == "recovering":
+            if time.monotonic() > deadline_s:
+                raise UnavailableError(
+                    f"step {self._step} cannot be read while the run recovers: {status.reason}"
+                )
+            if not has_waited:
+                _logger.warning(f"waiting for the run to recover: {status.reason}")
+            has_waited, self._remote = True, None
+            time.sleep(RECOVERY_POLL_INTERVAL_S)
+        return has_waited
 
     def _read_local(self, keys: list[ChunkKey]) -> dict[ChunkKey, bytes]:
         states: dict[ChunkKey, bytes] = {}
