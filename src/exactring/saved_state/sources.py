@@ -159,7 +159,8 @@ class ClusterSource:
         reader = self._reader
         best = BestCheckpoint(reader.directory) if isinstance(reader, DirectoryReader) else None
         record = best.read_record() if best else None
-        history = reader.read_history()  # after the record, so that it has the record's step
+        # After the record, so that it has the record's step.
+        history = reader.read_history(None if step == "best" else step)
         if best is None or record is None or step not in ("best", record.checkpoint.step):
             if step == "best":
                 raise InputError("--step best needs the run directory of a `train --validate`")

@@ -1,6 +1,7 @@
 """When a running generation is prepared for its successor, and which joiners enter that."""
 
 import itertools
+import math
 from collections.abc import Collection
 
 from exactring.cluster import protocol
@@ -9,11 +10,20 @@ from exactring.cluster.control.findings import Finding
 from exactring.cluster.control.generation import Generation
 from exactring.cluster.control.losses import EARLY_LOSS_WEIGHT
 from exactring.cluster.control.preparation import Preparation
-from exactring.cluster.control.roster import Roster, Worker
+from exactring.cluster.control.roster import Roster, Worker, is_copying_ledger
+
+# A join is postponed if the joiners would need this long to make up for their generation change,
+MIN_PAYBACK_IN_TIMEOUTS = 12
+# and for at most this long after the last failure, since failures tend to follow each other.
+MAX_POSTPONEMENT_IN_TIMEOUTS = 18
 
 
 class Admission:
-    """At most one preparation runs. Workers that connect meanwhile wait for the next one."""
+    """At most one preparation runs. Workers that connect meanwhile wait for the next one.
+
+    A postponed join is only a probation. Its joiners enter with the next change that a failure
+    forces, or are prepared again when the postponement ends (journal/membership-changes.md).
+    """
 
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
@@ -23,27 +33,36 @@ class Admission:
         # A joiner of these machines failed its probation or was lost during it. So that a crash
         # loop delays nobody else, they are prepared only when there is no other work.
         self._unstable_machines: set[str] = set()
+        self._is_change_due = False
+        self._failed_at_s = -math.inf  # the last end of a generation that was not prepared
 
     @property
     def is_preparing(self) -> bool:
-        return self._running is not None or self._passed is not None
+        current = self._running or self._passed
+        return current is not None and not current.is_postponed
 
     def receive_report(self, worker: Worker, report: protocol.Prepared) -> None:
         if self._running:
             self._running.receive_report(worker, report)
 
     def advance_preparation(
-        self, generation: Generation, workers: list[Worker], may_start: bool
+        self, generation: Generation, workers: list[Worker], may_start: bool, is_urgent: bool
     ) -> bool:
         """Return whether the successor of generation is prepared.
 
-        workers are all that are usable now. may_start allows a new preparation to start.
+        workers are all that are usable now. may_start allows a new preparation to start, and
+        is_urgent forbids postponing it.
         """
         joiners = [worker for worker in workers if worker not in generation.ranks]
+        joiners = joiners if is_urgent else list(filter(self._has_ledger, joiners))
         stable = [w for w in joiners if w.hello.machine.name not in self._unstable_machines]
+        may_postpone = not (is_urgent or generation.has_deferred_moves)
+        is_postponed = may_postpone and self._is_join_postponed(generation, joiners)
         if current := self._running or self._passed:
             # A machine that comes back takes its lost replicas, so no other needs to copy them.
-            if may_start and stable and not current.joiners:
+            is_extensible = not current.joiners or (current.is_postponed and not self._running)
+            has_new_joiners = is_extensible and not set(current.joiners).issuperset(stable)
+            if may_start and (has_new_joiners or (current.is_postponed and not is_postponed)):
                 self.cancel_preparation()
             removed = set(current.joiners).difference(joiners)
             self._report_losses(removed)
@@ -52,9 +71,13 @@ class Admission:
                 self._finish_preparation(self._running)
         elif may_start and (joiners or generation.has_deferred_moves):
             joiners = stable if stable or generation.has_deferred_moves else joiners
-            self._running = Preparation(self._context, generation, joiners, next(self._numbers))
-            self._context.log("preparation_started", joiner_count=len(joiners))
-        return self._passed is not None
+            number = next(self._numbers)
+            self._running = Preparation(self._context, generation, joiners, number, is_postponed)
+            self._context.log(
+                "preparation_started", joiner_count=len(joiners), is_postponed=is_postponed
+            )
+        self._is_change_due = self._passed is not None and not self._passed.is_postponed
+        return self._is_change_due
 
     def cancel_preparation(self) -> None:
         if current := self._running or self._passed:
@@ -63,6 +86,9 @@ class Admission:
 
     def end_generation(self) -> None:
         """Drop an unfinished preparation. A finished one serves the next generation."""
+        if not self._is_change_due:
+            self._failed_at_s = self._context.now_s
+        self._is_change_due = False
         if self._running:
             self.cancel_preparation()
 
@@ -72,7 +98,21 @@ class Admission:
     def take_prepared_chunks(self) -> dict[Worker, list[int]]:
         """Return the chunks that each worker has prepared to hold in the next generation."""
         passed, self._passed = self._passed, None
-        return passed.held_chunks if passed else {}
+        return passed.held_chunks if passed and not passed.is_postponed else {}
+
+    def _has_ledger(self, joiner: Worker) -> bool:
+        """Copying a long ledger would slow the joiner's first steps, and so all others'."""
+        current = self._running or self._passed
+        is_prepared = current is not None and joiner in current.held_chunks
+        return is_prepared or not is_copying_ledger(self._context, self._roster.get_machine(joiner))
+
+    def _is_join_postponed(self, generation: Generation, joiners: list[Worker]) -> bool:
+        context = self._context
+        if context.now_s - self._failed_at_s > MAX_POSTPONEMENT_IN_TIMEOUTS * context.timeout_s:
+            return False
+        member_ratio = len(generation.workers) / max(1, len(joiners))
+        payback_s = self._roster.policy.change_duration_s * member_ratio
+        return payback_s >= MIN_PAYBACK_IN_TIMEOUTS * context.timeout_s
 
     def _report_losses(self, joiners: Collection[Worker]) -> None:
         roster, reason = self._roster, "it was lost repeatedly during its probation"

@@ -17,12 +17,14 @@ class Context:
     term: Term
     started_at_s: float
     now_s: float
+    head_step: int = 0  # of the last published record
     epoch: int = 0  # 0 until the leader has chosen one
     retired_disk_ids: set[str] = field(default_factory=set)
     failure: Failure | None = None  # ends this term's work; a restart may try again
     relayed_plan: PlanContent | None = None  # the last one, for workers whose source fails
     failed_check_count: int = 0  # these two go into each plan
     recomputed_steps: set[int] = field(default_factory=set)
+    is_pass_due: bool = False  # training is stopped until the next pass, so no tick is awaited
     actions: list[Action] = field(default_factory=list)
 
     @property

@@ -1,7 +1,8 @@
 """One term of leadership, as a state machine without sockets, clocks or disks.
 
 A message only updates the state that it concerns. Everything that looks at all machines happens
-in a *pass*, which a large cluster runs at most once per tick (journal/voters.md).
+in a *pass*, which a large cluster runs at most once per tick (journal/voters.md), and also
+whenever a generation change is waiting for one.
 """
 
 from weakref import WeakSet
@@ -72,7 +73,11 @@ class Leader:
         if _concerns_reads(event):
             if self._state.publisher:
                 self._reads.answer_reads(self._state.publisher.list_memberships())
-        elif isinstance(event, _PASS_EVENTS) or len(self._roster.workers) <= MAX_EAGER_WORKER_COUNT:
+        elif (
+            context.is_pass_due
+            or isinstance(event, _PASS_EVENTS)
+            or len(self._roster.workers) <= MAX_EAGER_WORKER_COUNT
+        ):
             self._run_pass()
         return context.actions
 
@@ -219,6 +224,7 @@ class Leader:
         self._statuses = {}
         self._discovery.is_run_tentative = False
         step = publisher.published.record.step if publisher.published else 0
+        self._context.head_step = step
         if self._state.recovery and self._state.recovery.has_started:
             self._rate.record_save(self._context.now_s, step)
 
@@ -235,6 +241,7 @@ class Leader:
                 state.publisher.replace_absent_members()
         if state.publisher or context.failure is None:
             self._discovery.request_promises()
+        context.is_pass_due = False
         self._announce_state()
         self._resign_if_isolated()
 
@@ -295,7 +302,8 @@ class Leader:
         is_final = recovery.is_complete or self._state.failure is not None
         if (published := publisher.published) is None:
             return
-        self._history_copies.request_copies(published.record, is_final)
+        if is_final or recovery.pause_reason or (generation and generation.is_training):
+            self._history_copies.request_copies(published.record, is_final)  # not during a change
         if publisher.is_idle and (is_quiet or is_final):
             self._repair.advance_repair(publisher, None if is_final else generation)
 

@@ -33,10 +33,14 @@ class Preparation:
         generation: Generation,
         joiners: list[Worker],
         number: int,
+        is_postponed: bool,
     ) -> None:
-        """Place the chunks on the workers of generation and joiners, and send their requests."""
+        """Place the chunks on the workers of generation and joiners, and send their requests.
+
+        If is_postponed, nothing is prefetched, because the copies would be outdated when needed.
+        """
         self._context, self._generation, self._number = context, generation, number
-        self.joiners = joiners
+        self.joiners, self.is_postponed = joiners, is_postponed
         workers = sorted([*generation.workers, *joiners], key=_get_sort_key)
         current_chunks = dict(zip(generation.workers, generation.held_chunks, strict=True))
         in_memory = [frozenset(current_chunks.get(worker, ())) for worker in workers]
@@ -111,6 +115,7 @@ class Preparation:
         largest_count, first_chunk = 0, context.layout.dense_chunk_count
         for (worker, chunks), present in zip(self.held_chunks.items(), in_memory, strict=True):
             gained = [chunk for chunk in chunks if chunk >= first_chunk and chunk not in present]
+            gained = [] if self.is_postponed else gained
             if not gained and worker not in probed_addresses:
                 continue
             probation = None

@@ -111,6 +111,8 @@ class Recovery:
         generation = self.generation or self._previous
         if generation and worker in generation.ranks and not self.is_complete:
             self._losses.record_loss(worker, generation, silence_s)
+            self._context.is_pass_due |= generation is self.generation
+        self._survey.stop_waiting(worker)
 
     def send_surveys(self) -> None:
         """Take every worker that follows this leader out of whatever generation it is in."""
@@ -139,6 +141,7 @@ class Recovery:
         self._previous, self.generation, self.recovery_reason = generation, None, reason
         self._number = max(self._number + 1, self._context.epoch << 32)
         self._survey.clear_answers()
+        self._context.is_pass_due = True
         self._roster.largest_ring_size = len(generation.workers)
         self._are_listings_outdated = True
 
@@ -277,7 +280,9 @@ class Recovery:
         """Admit in batches, and only between saves, so that a flapping worker is harmless."""
         is_blocked = bool(self._publisher.missing_machines)  # no save can be published
         may_start = (generation.is_training or is_blocked) and self._timers.is_join_due(generation)
-        is_prepared = self._admission.advance_preparation(generation, workers, may_start)
+        is_prepared = self._admission.advance_preparation(
+            generation, workers, may_start, is_blocked
+        )
         has_saved = generation.save_count > 0 or not _saves_at_start(generation)
         if is_prepared and is_blocked:  # the workers may be waiting for a publication
             self._end_prepared_generation()

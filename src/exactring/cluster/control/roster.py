@@ -24,6 +24,8 @@ from exactring.ledger.entry import LedgerEntry
 
 STALL_LIMIT = 3  # failure timeouts
 NAME_CONFLICT_IN_TIMEOUTS = 1  # several times the longest delay between a worker's attempts
+LONG_LEDGER_STEP_COUNT = 4000  # about 0.1 s of a worker's processor time
+LEDGER_COPY_IN_TIMEOUTS = 12
 MAX_KEPT_USAGE_COUNT = 8
 
 
@@ -56,6 +58,7 @@ class Worker:
 @dataclass(eq=False)
 class Machine:
     id: MachineId
+    connected_at_s: float = 0.0
     workers: dict[int, Worker] = field(default_factory=dict)  # by worker index
     state: MachineState | None = None
     is_stale: bool = True  # state may have changed since it was reported
@@ -79,6 +82,14 @@ class Machine:
 
     def choose_worker(self) -> Worker:
         return max(self.workers.values(), key=lambda worker: worker.heard_at_s)
+
+
+def is_copying_ledger(context: Context, machine: Machine) -> bool:
+    """Return whether a new machine should copy a long ledger before a step or a save needs it."""
+    if context.now_s > machine.connected_at_s + LEDGER_COPY_IN_TIMEOUTS * context.timeout_s:
+        return False
+    step = machine.state.record.step if machine.state and machine.state.record else 0
+    return machine.copied_order == (0, 0) and step + LONG_LEDGER_STEP_COUNT < context.head_step
 
 
 def count_computing_workers(machine: Machine) -> int:
@@ -134,7 +145,9 @@ class Roster:
         self._name_conflicts.pop(hello.machine, None)
         if machine and hello.worker_index in machine.workers:
             self.disconnect(machine.workers[hello.worker_index])
-        machine = self.machines.setdefault(hello.machine.name, Machine(hello.machine))
+        machine = self.machines.setdefault(
+            hello.machine.name, Machine(hello.machine, context.now_s)
+        )
         self._machines_by_disk_id[machine.id.disk_id] = machine
         worker = Worker(connection_id, hello, context.now_s, machine.listing)
         self.workers[connection_id] = machine.workers[hello.worker_index] = worker

@@ -19,6 +19,7 @@ class Survey:
         # Weak, because workers may reconnect any number of times during a pause.
         self._surveyed: WeakSet[Worker] = WeakSet()
         self._memories: WeakKeyDictionary[Worker, MemoryState | None] = WeakKeyDictionary()
+        self._pending: set[Worker] = set()  # surveyed, connected, and without an answer
         self._entry_source: Worker | None = None
 
     @property
@@ -27,19 +28,28 @@ class Survey:
 
     def clear_answers(self) -> None:
         self._surveyed, self._memories = WeakSet(), WeakKeyDictionary()
+        self._pending = set()
+
+    def stop_waiting(self, worker: Worker) -> None:
+        """worker has answered, or is lost."""
+        if worker in self._pending:
+            self._pending.remove(worker)
+            self._context.is_pass_due |= not self._pending
 
     def send_requests(self, generation_number: int) -> None:
         for machine in filter(self._roster.has_promised, self._roster.machines.values()):
             for worker in machine.workers.values():
                 if worker not in self._surveyed:
                     self._surveyed.add(worker)
+                    self._pending.add(worker)
                     self._context.send(worker.connection_id, protocol.Survey(generation_number))
 
     def receive_answer(self, worker: Worker, message: protocol.GenerationMessage) -> None:
         if isinstance(message, protocol.MemoryReport):
             self._memories[worker] = message.memory
+            self.stop_waiting(worker)
         elif isinstance(message, protocol.EntriesSent) and worker is self._entry_source:
-            self._entry_source = None
+            self._entry_source, self._context.is_pass_due = None, True
             if not self._ledger.extend(worker.take_pages()):
                 self._memories[worker] = None
 

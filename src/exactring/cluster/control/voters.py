@@ -9,7 +9,7 @@ from exactring.cluster.control.quorum import (
     count_read_quorum,
     count_write_quorum,
 )
-from exactring.cluster.control.roster import Machine
+from exactring.cluster.control.roster import Machine, is_copying_ledger
 from exactring.cluster.control.zones import Domain, has_shared_domain, map_failure_domains
 from exactring.cluster.record import MachineId
 
@@ -57,12 +57,13 @@ class SlowVoters:
         return True
 
     def list_candidates(self, usable: list[Machine]) -> list[Machine]:
-        """Return usable without the excluded machines, if two failure domains remain."""
+        """Return usable without excluded or copying machines, if two failure domains remain."""
         now_s = self._context.now_s
         excluded = {key: s for key, s in self._excluded_until_s.items() if s > now_s}
         self._excluded_until_s = excluded
-        fast = [machine for machine in usable if machine.id not in excluded] if excluded else []
-        return fast if fast and _spans_two_domains(fast, usable) else usable
+        context = self._context
+        fast = [m for m in usable if not (m.id in excluded or is_copying_ledger(context, m))]
+        return fast if 0 < len(fast) < len(usable) and _spans_two_domains(fast, usable) else usable
 
 
 def choose_voters(
