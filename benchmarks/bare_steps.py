@@ -21,7 +21,7 @@ from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.statistics import summarize_statistics
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.slice_trainer import SliceTrainer
-from exactring.step.dense_pipeline import Action, ChunkBatch, process_chunks
+from exactring.step.dense.pipeline import Action, ChunkBatch, process_chunks
 from exactring.step.local_trainer import LocalTrainer
 
 WARMUP_STEP_COUNT = 3

@@ -24,7 +24,7 @@ from exactring.cluster.worker.allocator import configure_allocator
 from exactring.collective import offset_trees
 from exactring.collective.plan import Collective
 from exactring.ingest.job_loading import load_job
-from exactring.step import dense_flow
+from exactring.step.dense import waves
 from tests.support.rings import RingWorker, build_members, build_plan
 
 CLONE_NEWNET = 0x40000000
@@ -130,7 +130,7 @@ def parse_options():
     parser.add_argument("--ring-size", type=int, default=offset_trees.RING_SIZE)
     parser.add_argument("--stripes", type=int, default=offset_trees.STRIPE_COUNT)
     parser.add_argument("--factor-group-size", type=int, help="machines; 0 sends only sums")
-    parser.add_argument("--waves", type=int, default=dense_flow.WAVE_COUNT)
+    parser.add_argument("--waves", type=int, default=waves.BACKWARD_WAVE_COUNT)
     parser.add_argument("--learning-rate", help="a small one keeps all units active: more bytes")
     parser.add_argument("--link-mbit", type=int, help="caps what each worker receives; needs root")
     parser.add_argument("--no-tls", action="store_true")
@@ -141,7 +141,7 @@ def parse_options():
 def main():
     options = parse_options()
     offset_trees.RING_SIZE, offset_trees.STRIPE_COUNT = options.ring_size, options.stripes
-    dense_flow.WAVE_COUNT = options.waves
+    waves.BACKWARD_WAVE_COUNT = options.waves
     if options.link_mbit:
         enter_network_namespace()
     groups = [item.rpartition("x") for item in options.machines]

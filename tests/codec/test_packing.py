@@ -17,7 +17,7 @@ from exactring.codec.packing import (
 )
 from exactring.job.arrays import SparseRows
 from exactring.job.layout import Layout
-from exactring.step.sparse_rows import RowCodec
+from exactring.step.rows.codec import RowCodec
 from tests.support.jobs import build_job
 
 LAYOUT = Layout(build_job(categorical_cardinalities=(5, 9000, 3), embedding_size=16))

@@ -77,7 +77,7 @@ def double_segment():
 
     from exactring.numerics.model.weight_gradients import compute_gradients
     from exactring.numerics.slice_trainer import SliceTrainer
-    from exactring.step.exchange import Ring
+    from exactring.step.executor import StepExecutor
 
     real_forward, real_describe = SliceTrainer.start_slice, SliceTrainer.describe_gradients
 
@@ -93,7 +93,7 @@ def double_segment():
             return gradients._replace(earlier_sums=sums)
         return gradients
 
-    Ring._verify_checksums = lambda *_: None
+    StepExecutor._verify_checksums = lambda *_: None
     SliceTrainer.start_slice = start_slice
     SliceTrainer.describe_gradients = describe_gradients
 

@@ -17,7 +17,7 @@ from exactring.codec.packing import MalformedFrame, add_packed, pack_values, unp
 from exactring.collective import links
 from exactring.job.arrays import SparseRows
 from exactring.job.layout import Layout
-from exactring.step.sparse_rows import RowCodec
+from exactring.step.rows.codec import RowCodec
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import Endpoint, open_request_connection
 from exactring.transport.errors import ChecksumError, LinkError, RingAborted
@@ -102,8 +102,8 @@ def test_sparse_rows_are_refused_or_inside_their_tables(fuzzer):
 
 
 def describe_outcome(outcome):
-    statistics, update_counts, digest, worker_reports, _ = outcome
-    return statistics.tolist(), update_counts.tolist(), digest, worker_reports.tolist()
+    _, statistics, update_counts, digest, flags = outcome
+    return statistics.tolist(), update_counts.tolist(), digest, flags
 
 
 def test_a_damaged_frame_fails_the_step_or_changes_nothing(fuzzer, monkeypatch):

@@ -2,7 +2,7 @@ import ctypes
 
 import pytest
 
-from exactring.step import sparse_routes
+from exactring.step.rows import routes as sparse_routes
 
 M_PERTURB = -6  # from malloc.h
 

@@ -7,8 +7,11 @@ from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.data.source import open_source
 from exactring.kernels.threads import ThreadPool
-from exactring.step import dense_flow
+from exactring.step.dense import flow as dense_flow
+from exactring.step.dense import waves
+from exactring.step.in_flight import InFlightStep
 from exactring.step.local_trainer import LocalTrainer
+from exactring.step.rows import routes as sparse_routes
 from tests.support.jobs import build_job
 from tests.support.rings import start_cluster
 
@@ -16,6 +19,12 @@ STEP_COUNT = 3
 JOBS = {
     "mixed": build_job(hidden_sizes=(300, 530), categorical_cardinalities=(50, 140_000, 7)),
     "sampled": build_job(hidden_sizes=(530, 1, 300), numerics_version=2, global_batch_size=3000),
+    "deep": build_job(
+        hidden_sizes=(300, 800, 530),
+        categorical_cardinalities=(50, 20_000),
+        numerics_version=2,
+        global_batch_size=3000,
+    ),
     "dense": build_job(categorical_cardinalities=(), global_batch_size=3),
 }
 
@@ -38,15 +47,13 @@ def check_training(job_name, machines, **options):
             outcomes = cluster.run_all(lambda worker, step=step: worker.run_step(step))
             for outcome in outcomes:
                 assert outcome.digest == expected_digests[step]
-                assert outcome.worker_reports.tolist() == [
-                    [rank, step] for rank in range(len(outcomes))
-                ]
+                assert outcome.flags == (1 << len(outcomes)) - 1
                 assert np.array_equal(outcome.statistics, outcomes[0].statistics)
         digests = cluster.run_all(lambda worker: worker.ring.synchronize_weights(STEP_COUNT))
         assert set(digests) == {expected_digests[-1]}
         for worker, member in zip(cluster.workers, cluster.plan.members, strict=True):
             assert worker.ring.is_update_complete(STEP_COUNT)
-            weights = worker.weights.get_chunks(np.arange(worker.ring._context.copied_chunk_count))
+            weights = worker.weights.get_chunks(np.arange(worker.ring.context.copied_chunk_count))
             assert np.array_equal(weights, expected_weights[: len(weights)]) == member.computes
 
 
@@ -94,6 +101,33 @@ def test_every_factor_group_equals_one_process(job_name, machines, group_size, o
     check_training(job_name, machines, factor_group_size=group_size, **options)
 
 
+@pytest.mark.parametrize(
+    ("machines", "options"),
+    [
+        (["c"] * 7, {"replica_count": 3, "factor_group_size": 0}),
+        (["cc", "h", "c"], {"thread_count": 3}),
+        (["c"] * 4, {"thread_count": 2, "factor_group_size": 2}),
+        (["c", "c"], {"thread_count": 4, "replica_count": "all"}),
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize("max_fetching_slice_size", [0, 32_768])
+def test_a_forward_pass_beside_the_previous_step_equals_one_process(
+    monkeypatch, machines, options, max_fetching_slice_size
+):
+    stop_units, release_units = set(), InFlightStep.release_units
+
+    def record_release(step, stop_unit):
+        stop_units.add(stop_unit)
+        release_units(step, stop_unit)
+
+    monkeypatch.setattr(InFlightStep, "release_units", record_release)
+    monkeypatch.setattr(waves, "MIN_FORWARD_WAVE_PRODUCT_COUNT", 1)
+    monkeypatch.setattr(sparse_routes, "MAX_FETCHING_SLICE_SIZE", max_fetching_slice_size)
+    check_training("deep", machines, **options)
+    assert len(stop_units) > 3
+
+
 def test_fewer_samples_and_chunks_than_workers():
     check_training("dense", ["cccc", "cccc", "ccc"], replica_count=3)
     check_training("dense", ["cccc", "cccc", "ccc"], replica_count=3, factor_group_size=3)
@@ -107,7 +141,8 @@ def test_training_over_tls(tmp_path, machines, thread_count):
 
 
 def test_many_waves_and_frames(monkeypatch):
-    monkeypatch.setattr(dense_flow, "_MIN_WAVE_VALUE_COUNT", 1)
+    monkeypatch.setattr(waves, "_MIN_WAVE_VALUE_COUNT", 1)
+    monkeypatch.setattr(waves, "_MIN_WAVE_VALUES_PER_THREAD", 1)
     monkeypatch.setattr(dense_flow, "_BATCH_VALUES_PER_THREAD", 10_000)
     monkeypatch.setattr(dense_flow, "_MAX_FRAME_VALUE_COUNT", 20_000)
     check_training("mixed", ["ccc", "c", "cc"], thread_count=2, replica_count=3)

@@ -73,7 +73,7 @@ def test_frames_of_an_aborted_step_do_not_reach_the_next_generation(tls, expecte
             )
             absent.ring.close()
             assert all(isinstance(future.exception(60), RingError) for future in futures)
-            cluster.run_all(lambda worker: (worker.ring.close(), worker.held_state.rollback()))
+            cluster.run_all(lambda worker: (worker.leave(), worker.held_state.rollback()))
             cluster.start_generation(step - 1)
             assert run_step(cluster, step) == expected
 

@@ -8,8 +8,8 @@ import pytest
 from exactring.data.source import open_source
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.slice_trainer import SliceTrainer
-from exactring.step import sparse_routes
 from exactring.step.local_trainer import LocalTrainer
+from exactring.step.rows import routes as sparse_routes
 from tests.support.jobs import build_job
 from tests.support.rings import RingCluster, build_members
 

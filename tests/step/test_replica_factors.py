@@ -4,9 +4,9 @@ import pytest
 
 from exactring.data.source import open_source
 from exactring.kernels.threads import ThreadPool
-from exactring.step import factor_flow
+from exactring.step.factors import flow as factor_flow
+from exactring.step.factors.tiling import choose_factor_replicated_chunks
 from exactring.step.local_trainer import LocalTrainer
-from exactring.step.tiling import choose_factor_replicated_chunks
 from exactring.transport.errors import ChecksumError
 from tests.support.jobs import build_job
 from tests.support.rings import start_cluster

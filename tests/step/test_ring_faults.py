@@ -12,7 +12,7 @@ import pytest
 from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.codec.packing import MalformedFrame, pack_values, unpack_values
-from exactring.step import sparse_routes
+from exactring.step.rows import routes as sparse_routes
 from exactring.transport import link_io
 from exactring.transport.endpoint import make_generation_key
 from exactring.transport.errors import ChecksumError, LinkError, RingAborted, RingError
@@ -40,18 +40,22 @@ def cluster(request, row_delivery):
         yield cluster
 
 
+def train_alone(step_count):
+    with start_cluster(JOB, ["c"], replica_count=1) as cluster:
+        return [cluster.workers[0].run_step(1 + index) for index in range(step_count)][-1].digest
+
+
 @pytest.fixture(scope="module")
 def expected_digest():
-    with start_cluster(JOB, ["c"], replica_count=1) as cluster:
-        return cluster.workers[0].run_step(1).digest
+    return train_alone(step_count=1)
 
 
 def intercept_frames(worker, intercept):
     """Call intercept(send, header, payload) in place of each send of worker."""
     ring_links = worker.ring._links
     send = ring_links.send
-    ring_links.send = lambda header, payload, is_urgent: intercept(
-        lambda header, payload: send(header, payload, is_urgent), header, payload
+    ring_links.send = lambda header, payload, priority: intercept(
+        lambda header, payload: send(header, payload, priority), header, payload
     )
 
 
@@ -66,16 +70,16 @@ def run_failing_step(cluster):
     return errors
 
 
-def restart_step(cluster):
+def restart_step(cluster, step=1):
     for worker in cluster.workers:
-        worker.ring.close()
+        worker.leave()
         worker.held_state.rollback()
-    cluster.start_generation(0)
+    cluster.start_generation(step - 1)
 
 
-def check_recovery(cluster, expected_digest):
-    restart_step(cluster)
-    outcomes = cluster.run_all(lambda worker: worker.run_step(1))
+def check_recovery(cluster, expected_digest, step=1):
+    restart_step(cluster, step)
+    outcomes = cluster.run_all(lambda worker: worker.run_step(step))
     assert {outcome.digest for outcome in outcomes} == {expected_digest}
 
 
@@ -157,10 +161,14 @@ def test_a_doubled_segment_fails_the_checksum_everywhere(
 
     for worker in cluster.workers:
         intercept_frames(worker, send_doubled)
-    for future in cluster.submit_all(lambda worker: worker.run_step(1)):
+    step = 1
+    if kind == Kind.DENSE_DIFFERENCES:  # they change the weights that the next step reads
+        assert set(cluster.run_all(lambda worker: worker.run_step(1).digest)) == {expected_digest}
+        step, expected_digest = 2, train_alone(step_count=2)
+    for future in cluster.submit_all(lambda worker: worker.run_step(step)):
         with pytest.raises(ChecksumError, match=name):
             future.result(timeout=120)
-    check_recovery(cluster, expected_digest)
+    check_recovery(cluster, expected_digest, step)
 
 
 BAD_FRAMES = {
@@ -196,7 +204,7 @@ def test_a_bad_frame_fails_its_link(cluster, expected_digest, fault, kind):
 def test_a_frame_of_another_generation_fails_its_link(cluster):
     old_key = make_generation_key(cluster.plan.run_key, cluster.plan.generation - 1)
     header = encode_header(old_key, Header(0, 0, FrameKey(Kind.PING, 0, 0), 0))
-    cluster.workers[1].ring._links._outgoing[0].send(header, np.empty(0, np.uint8), True)
+    cluster.workers[1].ring._links._outgoing[0].send(header, np.empty(0, np.uint8), link_io.URGENT)
     error = run_failing_step(cluster)[0]
     assert isinstance(error, LinkError) and error.peer_rank == 1
 

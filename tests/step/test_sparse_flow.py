@@ -11,10 +11,10 @@ from exactring.data.source import open_source
 from exactring.job.layout import Layout
 from exactring.job.spec import OptimizerSpec
 from exactring.kernels.threads import ThreadPool
-from exactring.step import sparse_routes
 from exactring.step.local_trainer import LocalTrainer
-from exactring.step.row_requests import renumber_categories
-from exactring.step.sparse_routes import RowDelivery, compute_sparse_routes
+from exactring.step.rows import routes as sparse_routes
+from exactring.step.rows.requests import renumber_categories
+from exactring.step.rows.routes import RowDelivery, compute_sparse_routes
 from exactring.transport.errors import ChecksumError
 from exactring.transport.frames import Kind
 from tests.step.test_ring_faults import intercept_frames
@@ -53,7 +53,7 @@ def test_every_delivery_equals_one_process(monkeypatch, expected_digests, machin
         monkeypatch.setattr(sparse_routes, "MAX_FETCHING_SLICE_SIZE", 0)
     replica_count = "all" if delivery is RowDelivery.TOTALS else 2
     with start_cluster(JOB, machines, replica_count=replica_count) as cluster:
-        assert cluster.workers[0].ring._context.row_delivery is delivery
+        assert cluster.workers[0].ring.context.row_delivery is delivery
         assert [run_step(cluster, step) for step in range(1, 5)] == expected_digests
         cluster.run_all(lambda worker: worker.ring.synchronize_weights(4))
 
@@ -75,7 +75,7 @@ def test_chunks_may_lack_replicas(expected_digests):
         assert [run_step(cluster, step) for step in range(1, 5)] == expected_digests
 
 
-@pytest.mark.parametrize(("worker_count", "failing_step"), [(5, None), (4, 1), (5, 2)])
+@pytest.mark.parametrize(("worker_count", "failing_step"), [(5, None), (4, 2), (5, 2)])
 def test_a_changed_fetched_row_fails_the_checksum_everywhere(
     expected_digests, worker_count, failing_step
 ):
@@ -86,7 +86,6 @@ def test_a_changed_fetched_row_fails_the_checksum_everywhere(
 
     def run_collective(worker):
         if failing_step is None:
-            worker.fetched_step = None
             worker.fetch_rows(1)
         else:
             worker.run_step(failing_step)

@@ -1,7 +1,6 @@
 import threading
 from concurrent.futures import wait
 
-import numpy as np
 import pytest
 
 from exactring.step import summary
@@ -33,13 +32,14 @@ def test_the_subtrees_of_a_rank_are_the_ranks_that_follow_it(member_count):
 def test_each_worker_gets_the_shared_table_and_its_own_row(monkeypatch):
     monkeypatch.setattr(summary, "MAX_GROUP_SIZE", 3)
     with start_cluster(build_job(), ["cccc", "h", "cccc", "cc"]) as cluster:
-        cluster.workers[0].ring.review_reports = lambda reports: (
-            reports.sum(axis=0, keepdims=True),
-            reports * 10,
-        )
-        for rank, outcome in enumerate(cluster.run_all(lambda worker: worker.run_step(1))):
-            assert np.array_equal(outcome.worker_reports, [[55, 11]])
-            assert np.array_equal(outcome.assignment, [10 * rank, 10])
+        executor, outcomes = cluster.workers[0].ring, {}
+        review = executor.review_reports
+        executor.review_reports = lambda reports: (review(reports)[0], reports[:, [3, 3]] * 10)
+        for worker in cluster.workers:
+            outcomes[worker] = cluster.executor.submit(worker.run_step, 1)
+        for worker, outcome in outcomes.items():
+            assert outcome.result(timeout=120).flags == (1 << 11) - 1
+            assert worker.pipeline.positions.start == 10 << worker.rank
 
 
 def test_the_summaries_do_not_wait_for_the_differences_but_leaving_does():
@@ -58,7 +58,8 @@ def test_the_summaries_do_not_wait_for_the_differences_but_leaving_does():
 
     with start_cluster(build_job(), ["c"] * 5) as cluster:
         reviewed = threading.Event()
-        cluster.workers[0].ring.review_reports = lambda reports: reviewed.set() or (reports,) * 2
+        review = cluster.workers[0].ring.review_reports
+        cluster.workers[0].ring.review_reports = lambda reports: reviewed.set() or review(reports)
         for worker in cluster.workers:
             intercept_frames(worker, hold_differences)
         futures = cluster.submit_all(run_last_step)
@@ -79,7 +80,7 @@ def test_wrong_differences_fail_the_next_step_everywhere():
     with start_cluster(build_job(), ["c"] * 5) as cluster:
         worker = cluster.workers[3]
         worker.ring._tree.take_result = lambda take=worker.ring._tree.take_result: (
-            worker.ring._context.records.applied_difference_checksums.append(1) or take()
+            worker.ring.context.records.applied_difference_checksums.append(1) or take()
         )
         cluster.run_all(lambda worker: worker.run_step(1))
         for future in cluster.submit_all(lambda worker: worker.run_step(2)):

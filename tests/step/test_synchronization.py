@@ -2,7 +2,7 @@
 
 import pytest
 
-from exactring.step import sparse_routes
+from exactring.step.rows import routes as sparse_routes
 from exactring.transport.errors import ChecksumError
 from tests.support.jobs import build_job
 from tests.support.rings import start_cluster

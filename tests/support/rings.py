@@ -1,21 +1,21 @@
 """Ring workers without a coordinator, over real loopback sockets."""
 
 import contextlib
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 from exactring.collective.plan import RingMember, RingPlan
 from exactring.data.source import open_source
-from exactring.job.arrays import Batch
 from exactring.job.layout import Layout
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.slice_trainer import SliceTrainer
-from exactring.step.exchange import Ring
-from exactring.step.row_requests import renumber_categories
+from exactring.step.executor import StepExecutor
+from exactring.step.pipeline import StepPipeline
 from exactring.transport.endpoint import Endpoint
 
 
@@ -60,7 +60,7 @@ class RingWorker:
         self.held_state = HeldState(job, self.layout)
         self.trainer = SliceTrainer(job, self.layout, self.weights, self.pool)
         self.source, self.schedule = open_source(job, dataset_path), Schedule(job)
-        self.plan = self.ring = self.fetched_step = None
+        self.plan = self.ring = self.pipeline = None
         self.slice_edges = {}  # by step; the other steps are cut evenly
 
     def initialize_state(self, plan):
@@ -70,57 +70,43 @@ class RingWorker:
 
     def build_ring(self, plan, rank):
         parts = self.layout, self.weights, self.trainer, self.held_state, self.pool
-        return Ring(self.endpoint, plan, rank, *parts)
+        return StepExecutor(self.endpoint, plan, rank, *parts)
 
     def join(self, plan):
-        if self.ring is not None:
-            self.ring.close()
+        self.leave()
         self.plan, self.ring = plan, self.build_ring(plan, self.rank)
         self.computing_ranks = [rank for rank, member in enumerate(plan.members) if member.computes]
-        self.fetched_step = None
+        slice_sizes = [0] * len(plan.members)
+        self.pipeline = StepPipeline(self.ring, self, sys.maxsize, slice_sizes, lambda _: False)
+        self.pipeline.get_positions = self.get_positions
         self.ring.connect()
 
-    def read_slice(self, step):
-        """Return the first position, the records and the row request of this worker's slice."""
-        if self.rank not in self.computing_ranks:
-            return 0, None, None
-        samples = self.schedule.select_samples(step, self.schedule.find_cursor(step - 1))
-        index, count = self.computing_ranks.index(self.rank), len(self.computing_ranks)
-        start, stop = (samples.sample_count * i // count for i in (index, index + 1))
-        if step in self.slice_edges:
-            start, stop = self.slice_edges[step][index : index + 2]
-        batch = self.source.read_batch(
-            samples.get_indices(start, stop), self.pool.get_thread_state_address()
-        )
-        if self.ring.fetches_rows:
-            return start, *renumber_categories(self.layout, batch)
-        return start, batch, None
-
-    def fetch_rows(self, step):
-        if self.fetched_step != step:
-            self.fetched_step, self.slice = step, self.read_slice(step)
-            if self.ring.fetches_rows:
-                self.ring.fetch_rows(step, self.slice[2])
-
-    def run_step(self, step, start_next=None):
-        self.fetch_rows(step)
-        first, batch, _ = self.slice
-        if batch is not None:
-
-            def read_batch(start, stop):
-                return Batch._make(array[start - first : stop - first] for array in batch)
-
-            self.trainer.start_slice(step, first, first + len(batch.labels), read_batch)
-        self.fetched_step, self.slice = step + 1, self.read_slice(step + 1)
-        outcome = self.ring.run_step(
-            step, lambda: np.array([self.rank, step]), start_next, self.slice[2]
-        )
-        self.held_state.commit()
-        return outcome
-
-    def close(self):
+    def leave(self):
         if self.ring is not None:
             self.ring.close()
+            self.pipeline.close()
+
+    def get_positions(self, step):
+        if self.rank not in self.computing_ranks:
+            return range(0)
+        index, count = self.computing_ranks.index(self.rank), len(self.computing_ranks)
+        even_edges = [self.layout.global_batch_size * i // count for i in range(count + 1)]
+        return range(*self.slice_edges.get(step, even_edges)[index : index + 2])
+
+    def open_slice(self, step, cursor, positions, is_own):
+        return lambda indices: self.source.read_batch(indices, self.pool.get_thread_state_address())
+
+    def fetch_rows(self, step):
+        self.pipeline.prepare_first_step(step, self.schedule.find_cursor(step - 1))
+
+    def run_step(self, step):
+        cursor = self.schedule.find_cursor(step - 1)
+        result = self.pipeline.run_step(step, cursor, lambda: 1 << self.rank % 60)
+        self.held_state.commit()
+        return result
+
+    def close(self):
+        self.leave()
         self.endpoint.close()
         self.pool.close()
 

@@ -14,8 +14,8 @@ from exactring.errors import InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
 from exactring.numerics.model.keep_probability import estimate_backward_share
-from exactring.step.sparse_routes import MAX_FETCHING_SLICE_SIZE
-from exactring.step.tiling import PACKED_SUM_BYTES, ClusterShape, TilingCost, choose_tiling
+from exactring.step.factors.tiling import PACKED_SUM_BYTES, ClusterShape, TilingCost, choose_tiling
+from exactring.step.rows.routes import MAX_FETCHING_SLICE_SIZE
 
 DEFAULT_GIGAOPS_PER_CORE = 560.0  # the AVX-512 VNNI kernel with all cores busy
 

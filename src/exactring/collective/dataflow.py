@@ -2,9 +2,11 @@
 
 import heapq
 import threading
+import time
 from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
 from typing import Any, NamedTuple
 
+from exactring import tracing
 from exactring.codec.packing import MalformedFrame
 from exactring.kernels.threads import ThreadPool
 from exactring.transport.errors import LinkError
@@ -34,18 +36,22 @@ def _list_frames(inputs: tuple[Hashable, ...]) -> list[FrameKey]:
     return [key for key in origins if isinstance(key, FrameKey)]
 
 
+def _describe_task(task: Task) -> str:
+    function = getattr(task.run, "func", task.run)
+    return f"{function.__name__.lstrip('_')} {' '.join(str(int(p)) for p in task.priority)}"
+
+
 class Graph:
     """Tasks, some of which may be barriers: a barrier runs after all those added before it."""
 
     def __init__(self, late_kinds: Collection[int] = ()) -> None:
         """A task is late if it reads a frame of late_kinds. A barrier may leave those out."""
         self._late_kinds = late_kinds
-        self._unawaited: dict[int, bool] = {}  # the tasks without a next barrier; true if late
+        self._late_indices: set[int] = set()
         self.tasks: list[Task] = []
         self.consumers: dict[Hashable, list[int]] = {}
         self.input_counts: list[int] = []
-        self.next_barriers: dict[int, int] = {}  # by task
-        self.barrier_index: int | None = None  # of the last
+        self.successors: list[list[int]] = []  # by task
         self.payload_limits: dict[tuple[int, int], int] = {}
 
     def add_task(
@@ -54,28 +60,28 @@ class Graph:
         inputs: Iterable[Hashable],
         priority: tuple[int, ...] = (),
         payload_limit: int = 0,
-    ) -> None:
-        task = Task(run, tuple(inputs), priority)
+        predecessors: Collection[int] = (),
+    ) -> int:
+        """Return the task's index. It also waits for the tasks whose indices are predecessors."""
+        task, index = Task(run, tuple(inputs), priority), len(self.tasks)
         for key in task.inputs:
-            self.consumers.setdefault(key, []).append(len(self.tasks))
+            self.consumers.setdefault(key, []).append(index)
             if isinstance(key, FrameKey):
                 self.payload_limits[key.kind, key.item] = max(
                     payload_limit, self.payload_limits.get(key[:2], 0)
                 )
-        self._unawaited[len(self.tasks)] = any(
-            key.kind in self._late_kinds for key in _list_frames(task.inputs)
-        )
+        for predecessor in predecessors:
+            self.successors[predecessor].append(index)
+        if any(key.kind in self._late_kinds for key in _list_frames(task.inputs)):
+            self._late_indices.add(index)
         self.tasks.append(task)
-        self.input_counts.append(len(task.inputs))
+        self.successors.append([])
+        self.input_counts.append(len(task.inputs) + len(predecessors))
+        return index
 
     def add_barrier(self, run: Callable[[list[Any]], None], awaits_late: bool = True) -> None:
-        awaited = [i for i, is_late in self._unawaited.items() if awaits_late or not is_late]
-        self.barrier_index = len(self.tasks)
-        for index in awaited:
-            self.next_barriers[index] = self.barrier_index
-            del self._unawaited[index]
-        self.add_task(run, ())
-        self.input_counts[-1] = len(awaited)
+        skipped = set() if awaits_late else self._late_indices
+        self.add_task(run, (), predecessors=set(range(len(self.tasks))) - skipped)
 
 
 class Dataflow:
@@ -102,23 +108,15 @@ class Dataflow:
         self._missing_counts: list[int] = []
         self._ready: list[tuple[tuple[int, ...], int]] = []
         self._unfinished_count = self._helper_count = 0
-        self._is_caller_waiting = self._has_passed_barrier = False
+        self._is_caller_waiting = False
 
     def share_sockets(self, io_thread: IoThread | None) -> None:
         """Serve the sockets of io_thread between tasks, if the caller is the only task thread."""
         self._io_thread = io_thread if self._thread_count == 1 else None
 
-    def run(
-        self,
-        step: int,
-        graph: Graph,
-        caller_tasks: Sequence[Callable[[], None]] = (),
-        after_barrier: Callable[[], None] | None = None,
-    ) -> None:
-        """Run graph. caller_tasks run in order on this thread, whenever few tasks are ready.
-
-        after_barrier runs on this thread too, once the graph's last barrier has run.
-        """
+    def run(self, step: int, graph: Graph, caller_tasks: Sequence[Callable[[], None]] = ()) -> None:
+        """Run graph. caller_tasks run in order on this thread, whenever few tasks are ready."""
+        start_s = time.monotonic()
         try:
             self._start_graph(step, graph)
             for caller_task in caller_tasks:
@@ -126,15 +124,13 @@ class Dataflow:
                     self._run_task(*task)
                 self.raise_error()
                 caller_task()
-            if after_barrier is not None:
-                self._run_tasks(until_barrier=True)
-                self._run_beside_helper(after_barrier)
-            self._run_tasks(until_barrier=False)
+            self._run_tasks()
         except BaseException as error:
             self.fail(error)
             self._wait_for_helpers()
             raise
         self.finished_collective = self.collective
+        tracing.record_span("collective", start_s, step=step)
 
     def signal(self, event: Hashable, value: Any = None) -> None:
         with self._changed:
@@ -147,6 +143,8 @@ class Dataflow:
 
     def deliver(self, frame: Frame) -> None:
         header = frame.header
+        if tracing.IS_ENABLED:
+            tracing.record_span("frame", time.monotonic(), key=header.key, size=len(frame.payload))
         with self._changed:
             # Every collective ends with a round trip to rank 0, so a peer is at most one ahead.
             if header.collective == self.collective + 1 and header.key not in self._early_frames:
@@ -198,7 +196,7 @@ class Dataflow:
             self.collective, self.step, self._graph = self.collective + 1, step, graph
             if self._deferred_error is not None and self.collective > self._deferred_error[0]:
                 raise self._deferred_error[1]
-            self._received, self._values, self._has_passed_barrier = set(), {}, False
+            self._received, self._values = set(), {}
             self._unfinished_count, self.idle_seconds = len(graph.tasks), 0.0
             self._missing_counts = graph.input_counts.copy()
             for index, count in enumerate(self._missing_counts):
@@ -251,9 +249,9 @@ class Dataflow:
             self.raise_error()
             return self._pop_task() if len(self._ready) >= minimum_ready_count else None
 
-    def _run_tasks(self, until_barrier: bool) -> None:
+    def _run_tasks(self) -> None:
         if self._io_thread is None:
-            while task := self._wait_for_task(until_barrier):
+            while task := self._wait_for_task():
                 self._run_task(*task)
             return
         try:
@@ -263,36 +261,16 @@ class Dataflow:
                 task = self._take_task(minimum_ready_count=1)
                 if task:
                     self._run_task(*task)
-                elif until_barrier and self._has_passed_barrier:
-                    return
                 should_wait = not task
         finally:
             self._io_thread.resume_serving()
 
-    def _run_beside_helper(self, run: Callable[[], None]) -> None:
-        """Other workers wait for this one's tasks, so even a single task thread gets a helper."""
-        if self._thread_count > 1:
-            run()
-            return
-        with self._changed:
-            self._max_helper_count = 1
-            if self._ready:
-                self._start_helper()
-        try:
-            run()
-        finally:
-            with self._changed:
-                self._max_helper_count = 0
-        self._wait_for_helpers()
-
-    def _wait_for_task(self, until_barrier: bool) -> tuple[int, dict[Hashable, Any]] | None:
+    def _wait_for_task(self) -> tuple[int, dict[Hashable, Any]] | None:
         with self._changed:
             while self._unfinished_count:
                 self.raise_error()
                 if self._ready:
                     return self._pop_task()
-                if until_barrier and self._has_passed_barrier:
-                    break
                 self._is_caller_waiting = True
                 self.waits.start_wait()
                 self._changed.wait()
@@ -301,19 +279,20 @@ class Dataflow:
             return None
 
     def _run_task(self, index: int, values: dict[Hashable, Any]) -> None:
-        task, barrier_index = self._graph.tasks[index], self._graph.barrier_index
+        task, start_s = self._graph.tasks[index], time.monotonic()
         try:
             task.run([values.get(key) for key in task.inputs])
         except MalformedFrame as error:
             peers = [key.peer for key in _list_frames(task.inputs)]
             raise LinkError(peers[0], f"{error} (from one of ranks {peers})") from error
+        if tracing.IS_ENABLED:
+            tracing.record_span(_describe_task(task), start_s)
         with self._changed:
             self._unfinished_count -= 1
             self.finished_task_count += 1
-            if index in self._graph.next_barriers:
-                self._count_input(self._graph.next_barriers[index])
-            self._has_passed_barrier |= index == barrier_index
-            if not self._unfinished_count or index == barrier_index:
+            for successor in self._graph.successors[index]:
+                self._count_input(successor)
+            if not self._unfinished_count:
                 self._changed.notify_all()
 
     def _run_helper(self) -> None:
@@ -322,7 +301,7 @@ class Dataflow:
             with self._changed:
                 if not self._ready or self._error is not None:
                     self._helper_count -= 1
-                    if self._error is not None or not self._max_helper_count:
+                    if self._error is not None:
                         self._changed.notify_all()
                     return
                 task = self._pop_task()

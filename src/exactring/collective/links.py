@@ -3,12 +3,11 @@
 Their connections go back to the endpoint, so that the next generation dials only new peers.
 """
 
-import itertools
 import math
 import socket
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 
 from exactring.collective.plan import RingMember, RingPlan
@@ -23,11 +22,16 @@ from exactring.transport.frames import (
     decode_header,
     encode_header,
 )
-from exactring.transport.link_io import NO_PAYLOAD, FrameSink, IncomingLink, IoThread, OutgoingLink
+from exactring.transport.link_io import (
+    NO_PAYLOAD,
+    URGENT,
+    FrameSink,
+    IncomingLink,
+    IoThread,
+    OutgoingLink,
+)
 
 _COMPUTE_THREADS_PER_IO_THREAD = 2
-_COMPUTE_THREADS_PER_LINK = 4
-_MAX_LINKS_PER_PEER = 2  # more readers only contend for the GIL (journal/ring-step.md)
 # A first packet to another host can take seconds in a large network, so those dials overlap.
 _MIN_DIAL_THREAD_COUNT, _MAX_DIAL_THREAD_COUNT = 3, 128
 _MIN_GOODBYE_WAIT_S = 0.05  # for the rest of a frame; a link that needs longer is not kept
@@ -39,8 +43,6 @@ _TCP_NOTSENT_LOWAT = 25  # from linux/tcp.h; some builds of Python lack the cons
 
 
 class Links:
-    """A link id is the rank at the other end, plus the member count for each parallel link."""
-
     def __init__(self, endpoint: Endpoint, plan: RingPlan, rank: int, sink: FrameSink) -> None:
         self._endpoint, self._plan, self._rank, self._sink = endpoint, plan, rank, sink
         self._key = make_generation_key(plan.run_key, plan.generation)
@@ -49,54 +51,48 @@ class Links:
         self._incoming: list[IncomingLink] = []
         self._dialing: set[Connection] = set()
         self._missing_sources: set[int] = set()
-        self._target_ids: dict[int, range] = {}
         self._outgoing: dict[int, OutgoingLink] = {}
-        self._released_ids: set[int] = set()  # of outgoing links, since close may be repeated
-        self._turns = itertools.count()
+        self._released_peers: set[int] = set()  # of outgoing links, since close may be repeated
         self._io_threads: list[IoThread] = []
-        self._dial_starts_s: dict[
-            int, float
-        ] = {}  # by link id, until it is open; -inf if it failed
+        self._dial_starts_s: dict[int, float] = {}  # by rank, until it is open; -inf if it failed
         self.silent_peers: set[int] = set()  # as of the first interrupt
 
     def count_sent_bytes(self, is_remote_only: bool) -> int:
         links = list(self._outgoing.items())
         return sum(
             link.sent_byte_count
-            for link_id, link in links
-            if not (is_remote_only and self._is_local(self._get_peer(link_id)))
+            for peer, link in links
+            if not (is_remote_only and self._is_local(peer))
         )
 
     def find_only_io_thread(self) -> IoThread | None:
         return self._io_threads[0] if len(self._io_threads) == 1 else None
 
-    def connect(self, sources: Iterable[int], targets: Iterable[int]) -> None:
+    def connect(self, sources: Collection[int], targets: Collection[int]) -> None:
         """Open the links to targets. Links from sources are adopted whenever they arrive.
 
         A source has no deadline, since it may be loading state. It reports its own failed dial.
         """
+        members = self._plan.members
         with self._lock:
             if self._is_interrupted:
                 return
-            self._missing_sources = {i for peer in sources for i in self._list_link_ids(peer)}
-            self._target_ids = {peer: self._list_link_ids(peer) for peer in targets}
-            thread_count = self._count_threads(self._rank) // _COMPUTE_THREADS_PER_IO_THREAD
+            self._missing_sources = set(sources)
+            thread_count = 1 if self._plan.has_many_links else members[self._rank].thread_count
+            thread_count //= _COMPUTE_THREADS_PER_IO_THREAD
             ping = self._encode_signal(Kind.PING, 0)
             for _ in range(max(1, min(thread_count, len(self._missing_sources)))):
                 self._io_threads.append(IoThread(self._plan.link_timeout_s, ping, self._sink))
         self._endpoint.claim_links(self._key, self._adopt_link)
-        members, link_ids = self._plan.members, list(itertools.chain(*self._target_ids.values()))
-        other_hosts = {members[peer].host for peer in self._target_ids} - {members[self._rank].host}
+        other_hosts = {members[peer].host for peer in targets} - {members[self._rank].host}
         thread_count = min(_MIN_DIAL_THREAD_COUNT + len(other_hosts), _MAX_DIAL_THREAD_COUNT)
         with ThreadPoolExecutor(thread_count, "ring-dial") as executor:
-            list(executor.map(self._dial_link, link_ids))
+            list(executor.map(self._dial_link, targets))
         self._endpoint.close_outgoing_links()
 
-    def send(self, header: Header, payload: Bytes, is_urgent: bool) -> None:
-        """Queue a frame; payload must not change afterwards. Urgent frames pass queued ones."""
-        link_ids = self._target_ids[header.key.peer]
-        link = self._outgoing[link_ids[next(self._turns) % len(link_ids)]]
-        link.send(encode_header(self._key, header), payload, is_urgent)
+    def send(self, header: Header, payload: Bytes, priority: int) -> None:
+        """Queue a frame as OutgoingLink.send does; payload must not change afterwards."""
+        self._outgoing[header.key.peer].send(encode_header(self._key, header), payload, priority)
 
     def interrupt(self) -> None:
         """Unblock connect, send and IoThread.serve_sockets, from any thread."""
@@ -119,7 +115,7 @@ class Links:
         goodbye = self._encode_signal(Kind.GOODBYE, finished_collective)
         deadline_s = time.monotonic() + max(wait_s, _MIN_GOODBYE_WAIT_S)
         for link in list(self._outgoing.values()):
-            link.send(goodbye, NO_PAYLOAD, is_urgent=True, is_last=True)
+            link.send(goodbye, NO_PAYLOAD, URGENT, is_last=True)
         for link in list(self._outgoing.values()):
             link.wait_until_sent(deadline_s)
         with self._lock:  # interrupt must not write to a descriptor that stop has closed
@@ -134,7 +130,7 @@ class Links:
         oldest_s = time.monotonic() - _SILENCE_THRESHOLD * self._plan.link_timeout_s
         dials = self._dial_starts_s.copy().items()
         return {link.peer for link in self._incoming if link.last_activity_s < oldest_s} | {
-            self._get_peer(link_id) for link_id, start_s in dials if start_s < oldest_s
+            peer for peer, start_s in dials if start_s < oldest_s
         }
 
     def _release_connections(self, may_keep: bool) -> None:
@@ -144,26 +140,13 @@ class Links:
                 self._endpoint.idle_incoming.add_link(incoming.connection, incoming.discard_frames)
             else:
                 incoming.connection.close()
-        for link_id in self._outgoing.keys() - self._released_ids:
-            outgoing, member = self._outgoing[link_id], self._plan.members[self._get_peer(link_id)]
+        for peer in self._outgoing.keys() - self._released_peers:
+            outgoing, member = self._outgoing[peer], self._plan.members[peer]
             if may_keep and outgoing.is_flushed:
                 self._endpoint.keep_outgoing_link((member.host, member.port), outgoing.connection)
             else:
                 outgoing.connection.close()
-        self._released_ids = set(self._outgoing)
-
-    def _list_link_ids(self, peer: int) -> range:
-        """One connection encrypts on one thread at a time, so many threads need several."""
-        members = self._plan.members
-        thread_count = min(self._count_threads(peer), self._count_threads(self._rank))
-        count = min(max(1, thread_count // _COMPUTE_THREADS_PER_LINK), _MAX_LINKS_PER_PEER)
-        return range(peer, count * len(members), len(members))
-
-    def _count_threads(self, rank: int) -> int:
-        return 1 if self._plan.has_many_links else self._plan.members[rank].thread_count
-
-    def _get_peer(self, link_id: int) -> int:
-        return link_id % len(self._plan.members)
+        self._released_peers = set(self._outgoing)
 
     def _is_local(self, peer: int) -> bool:
         return self._plan.members[peer].machine == self._plan.members[self._rank].machine
@@ -171,13 +154,12 @@ class Links:
     def _encode_signal(self, kind: Kind, collective: int) -> bytes:
         return encode_header(self._key, Header(0, collective, FrameKey(kind, 0, 0), 0))
 
-    def _adopt_link(self, link_id: int, connection: Connection) -> None:
-        source = self._get_peer(link_id)
+    def _adopt_link(self, source: int, connection: Connection) -> None:
         with self._lock:
-            if self._is_interrupted or link_id not in self._missing_sources:
+            if self._is_interrupted or source not in self._missing_sources:
                 connection.close()
                 return
-            self._missing_sources.remove(link_id)
+            self._missing_sources.remove(source)
             link = IncomingLink(
                 source,
                 connection,
@@ -193,30 +175,29 @@ class Links:
                 raise ConnectionAbortedError("the generation has ended")
             self._dialing.add(connection)
 
-    def _reopen_link(self, member: RingMember, own_link_id: int) -> Connection | None:
+    def _reopen_link(self, member: RingMember) -> Connection | None:
         """Return the kept connection to member, if there is one and member still answers on it."""
         if connection := self._endpoint.take_outgoing_link((member.host, member.port)):
             try:
                 self._register_dial(connection)
                 timeout_s = _REOPEN_TIMEOUT * self._plan.link_timeout_s
-                reopen_link(connection, timeout_s, self._key, own_link_id)
+                reopen_link(connection, timeout_s, self._key, self._rank)
             except OSError:
                 connection.close()
                 return None
         return connection
 
-    def _dial_link(self, link_id: int) -> None:
-        target = self._get_peer(link_id)
-        member, own_link_id = self._plan.members[target], link_id - target + self._rank
-        self._dial_starts_s[link_id] = time.monotonic()
+    def _dial_link(self, target: int) -> None:
+        member = self._plan.members[target]
+        self._dial_starts_s[target] = time.monotonic()
         try:
-            connection = self._reopen_link(member, own_link_id) or open_link(
+            connection = self._reopen_link(member) or open_link(
                 member.host,
                 member.port,
                 self._endpoint.tls,
                 self._plan.link_timeout_s,
                 key=self._key,
-                link_id=own_link_id,
+                link_id=self._rank,
                 is_local=self._is_local(target),
                 register=self._register_dial,
             )
@@ -224,10 +205,10 @@ class Links:
             if is_resource_error(error):
                 self._sink.fail(error)
             else:
-                self._dial_starts_s[link_id] = -math.inf
+                self._dial_starts_s[target] = -math.inf
                 self._sink.fail(LinkError(target, f"cannot connect: {error}", is_silent=True))
             return
-        del self._dial_starts_s[link_id]
+        del self._dial_starts_s[target]
         with self._lock:
             if self._is_interrupted:
                 connection.close()
@@ -239,4 +220,4 @@ class Links:
                     socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _MAX_UNSENT_SOCKET_BYTES
                 )
             thread = self._io_threads[len(self._outgoing) % len(self._io_threads)]
-            self._outgoing[link_id] = thread.add_outgoing(connection)
+            self._outgoing[target] = thread.add_outgoing(connection)

@@ -25,7 +25,7 @@ class RingPlan(NamedTuple):
     collective: Collective
     link_timeout_s: float
     # Machines per group for all hidden layers, or 0 for no factor exchange; for tests and
-    # benchmarks. None chooses by cost (step/tiling.py).
+    # benchmarks. None chooses by cost (step/factors/tiling.py).
     factor_group_size: int | None = None
 
     @property

@@ -1,12 +1,13 @@
 """What the parts of one worker's ring share."""
 
-from collections.abc import Callable, Hashable
+from collections.abc import Hashable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 
 from exactring.collective.dataflow import Dataflow
+from exactring.collective.links import Links
 from exactring.collective.plan import RingPlan
 from exactring.collective.routes import Routes
 from exactring.job.arrays import Bytes, Int64Array
@@ -16,8 +17,9 @@ from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.slice_trainer import SliceTrainer
-from exactring.step.sparse_routes import RowDelivery, choose_row_delivery
-from exactring.transport.frames import FrameKey
+from exactring.step.rows.routes import RowDelivery, choose_row_delivery
+from exactring.transport.frames import FrameKey, Header
+from exactring.transport.link_io import URGENT
 
 PEERS_READY = "peers ready"  # the event that permits this worker's first partial sum
 
@@ -38,6 +40,8 @@ class StepRecords:
     applied_difference_checksums: list[int] = field(default_factory=list)
     dense_totals: list[int] = field(default_factory=list)  # plain sums of computed gradients
     factor_checksums: list[int] = field(default_factory=list)  # packed, minus unpacked
+    # Those of the embedding rows served, and minus those received. All workers' add up to zero.
+    delivered_row_checksums: list[int] = field(default_factory=list)
     busy_seconds: list[float] = field(default_factory=list)
 
     def list_checksums(self) -> tuple[list[int], ...]:
@@ -62,7 +66,7 @@ class RingContext:
     held_state: HeldState
     pool: ThreadPool
     dataflow: Dataflow
-    send: Callable[[FrameKey, Bytes], None]
+    links: Links
     records: StepRecords = field(default_factory=StepRecords)
 
     def __post_init__(self) -> None:
@@ -77,6 +81,10 @@ class RingContext:
             layout.dense_chunk_count if self.fetches_rows else layout.chunk_count
         )
         self._digests: list[tuple[Int64Array, Bytes]] = []
+
+    def send(self, key: FrameKey, payload: Bytes, priority: int = URGENT) -> None:
+        header = Header(self.dataflow.step, self.dataflow.collective, key, len(payload))
+        self.links.send(header, payload, priority)
 
     def hash_chunks(self, chunk_indices: Int64Array) -> None:
         digests = self.held_state.hash_chunks(chunk_indices, self.pool.get_thread_state_address())

@@ -17,6 +17,7 @@ from exactring.step.context import RingContext, cut_segments
 from exactring.step.summary import Result, Summary, SummaryTree
 from exactring.transport.errors import ChecksumError
 from exactring.transport.frames import FrameKey, Kind
+from exactring.transport.link_io import URGENT
 
 _SEGMENT_BYTES = 1 << 20
 _CHUNKS_PER_TASK = 8
@@ -177,7 +178,7 @@ class Synchronizer:
             if not np.array_equal(self._compute_checksums(chunk_indices, compute_bytes), checksums):
                 raise ChecksumError(f"chunks {chunk_indices} differ from their owners' state")
             for peer in targets:
-                context.send(FrameKey(Kind.REPAIR, item, peer), compute_bytes)
+                context.send(FrameKey(Kind.REPAIR, item, peer), compute_bytes, URGENT + 1)
             if is_own_stale:
                 context.weights.set_chunks(chunk_indices, compute_bytes)
 

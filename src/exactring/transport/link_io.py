@@ -7,13 +7,14 @@ other the GIL at every TLS record (journal/link-io.md).
 """
 
 import contextlib
+import heapq
+import itertools
 import os
 import select
 import socket
 import ssl
 import threading
 import time
-from collections import deque
 from collections.abc import Callable
 from typing import Protocol
 
@@ -37,6 +38,7 @@ _MAX_JOINED_BYTES = 32 << 10
 _TLS_RECORD_BYTES = 16 << 10
 _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 NO_PAYLOAD = np.empty(0, np.uint8)
+URGENT = 0  # the priority of a frame that never waits for a backlog; *bulk* frames have higher ones
 
 
 class FrameSink(Protocol):
@@ -136,16 +138,20 @@ class OutgoingLink:
         self.sent_at_s = 0.0  # of the last frame that was queued
         self._io_thread = io_thread
         self._changed = threading.Condition(threading.Lock())
-        self._urgent: deque[list[memoryview]] = deque()
-        self._bulk: deque[list[memoryview]] = deque()
+        self._queue: list[tuple[int, int, list[memoryview]]] = []  # a heap, by priority and age
+        self._frame_numbers = itertools.count()
         self._current: list[memoryview] = []
         self._backlog_bytes = 0
         self._is_broken = self._is_discarding = self._is_corked = self._has_last_frame = False
         # The one thread that sets this writes until the queues are empty or the socket is full.
         self._has_writer = False
 
-    def send(self, header: bytes, payload: Bytes, is_urgent: bool, is_last: bool = False) -> None:
-        """Queue a frame. After one that is_last, all others are dropped, pings included."""
+    def send(self, header: bytes, payload: Bytes, priority: int, is_last: bool = False) -> None:
+        """Queue a frame; the lowest priority leaves first.
+
+        After a frame that is_last, all others are dropped, pings included.
+        """
+        is_urgent = priority == URGENT
         if len(payload) <= _MAX_JOINED_BYTES:
             buffers = [memoryview(header + payload.data)]
         else:
@@ -157,7 +163,7 @@ class OutgoingLink:
             if self._is_broken or self._has_last_frame or (self._is_discarding and not is_urgent):
                 return
             self._has_last_frame, self.sent_at_s = is_last, time.monotonic()
-            (self._urgent if is_urgent else self._bulk).append(buffers)
+            heapq.heappush(self._queue, (priority, next(self._frame_numbers), buffers))
             self._backlog_bytes += len(header) + len(payload)
             self.sent_byte_count += len(header) + len(payload)
             if self._has_writer:
@@ -191,13 +197,12 @@ class OutgoingLink:
         with self._changed:
             self._is_discarding = True
             self._backlog_bytes = 0
-            self._bulk.clear()
+            self._queue = sorted(entry for entry in self._queue if entry[0] == URGENT)
             self._changed.notify_all()
 
     def _take_next_frame(self) -> bool:
         with self._changed:
-            queue = self._urgent or self._bulk
-            self._current = queue.popleft() if queue else []
+            self._current = heapq.heappop(self._queue)[2] if self._queue else []
             self._backlog_bytes -= sum(map(len, self._current))
             self._has_writer = bool(self._current)
             self._changed.notify_all()
@@ -337,7 +342,7 @@ class IoThread:
     def _check_links(self, now_s: float) -> None:
         recent_s = now_s - self._timeout_s / _PINGS_PER_TIMEOUT / 2
         for outgoing in [link for link in self._outgoing if link.sent_at_s < recent_s]:
-            outgoing.send(self._ping, NO_PAYLOAD, is_urgent=True)
+            outgoing.send(self._ping, NO_PAYLOAD, URGENT)
         for link in list(self._incoming.values()):
             if now_s - link.last_activity_s > self._timeout_s:
                 reason = f"silent for link_timeout_s={self._timeout_s}"

@@ -1,7 +1,10 @@
 """The parts of a worker that compute its slice of a step. They last as long as the job."""
 
+import functools
 from pathlib import Path
 from typing import NamedTuple
+
+import numpy as np
 
 from exactring import failpoints
 from exactring.cluster.client import CoordinatorClient, UnavailableError
@@ -13,14 +16,18 @@ from exactring.cluster.worker.resources import Resources
 from exactring.data.bitmap_cache import BitmapCache
 from exactring.data.bitmaps import Bitmaps
 from exactring.data.source import RecordSource, open_source
+from exactring.job.arrays import Batch, Int64Array
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.object_store import S3Path, parse_path
+from exactring.step.slice_pass import ReadRecords
 
 SHARD_DIRECTORY = "shards"
+# A slow disk is not a stuck one, so the watchdog sees progress at least this often.
+_RECORDS_PER_READ_AND_THREAD = 256
 
 
 class Engine(NamedTuple):
@@ -29,18 +36,34 @@ class Engine(NamedTuple):
     source: RecordSource | PagePrefetcher | None  # None for a holder-only worker
     weights: ComputeWeights
     trainer: SliceTrainer
+    resources: Resources
 
-    def open_slice(
-        self, step: int, cursor: int, positions: range, is_own: bool = True
-    ) -> RecordSource | None:
-        """Return the source of the records at positions of step, once they are on this machine.
+    def open_slice(self, step: int, cursor: int, positions: range, is_own: bool) -> ReadRecords:
+        """Return a reader of the records at positions of step, once they are on this machine.
 
         cursor is the data cursor after the step before. Only an own slice starts prefetching.
         """
-        if isinstance(self.source, PagePrefetcher):
-            read = self.source.wait_for_slice if is_own else self.source.fetch_slice
-            return read(step, cursor, positions) if positions else None
-        return self.source
+        source = self.source
+        if isinstance(source, PagePrefetcher):
+            read = source.wait_for_slice if is_own else source.fetch_slice
+            with self.resources.watchdog.declare_wait("pages"):
+                source = read(step, cursor, positions) if positions else None
+        return functools.partial(_read_records, self.resources, source)
+
+
+def _read_records(resources: Resources, source: RecordSource | None, indices: Int64Array) -> Batch:
+    assert source is not None
+    pool, parts = resources.pool, []
+    size = _RECORDS_PER_READ_AND_THREAD * pool.thread_count
+    for start in range(0, len(indices), size):
+        with resources.watchdog.watch_operation():
+            failpoints.hit("data.read")
+            address = pool.get_thread_state_address()
+            parts.append(source.read_batch(indices[start : start + size], address))
+        resources.watchdog.count_progress()
+    if len(parts) == 1:
+        return parts[0]
+    return Batch._make(map(np.concatenate, zip(*parts, strict=True)))
 
 
 def _get_dataset(settings: WorkerSettings, plan: Plan) -> Path | None:
@@ -82,6 +105,5 @@ def create_engine(
     job, schedule = plan.job, Schedule(plan.job, _load_bitmaps(resources, plan))
     source = prefetcher or _open_records(resources.settings, plan, schedule)
     weights = ComputeWeights(layout)
-    return Engine(
-        job, schedule, source, weights, SliceTrainer(job, layout, weights, resources.pool)
-    )
+    trainer = SliceTrainer(job, layout, weights, resources.pool)
+    return Engine(job, schedule, source, weights, trainer, resources)

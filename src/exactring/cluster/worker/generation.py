@@ -30,7 +30,7 @@ from exactring.collective.plan import RingMember, RingPlan
 from exactring.errors import CorruptionError, ExactringError, MismatchError
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_job
-from exactring.step.exchange import Ring
+from exactring.step.executor import StepExecutor
 from exactring.transport.endpoint import Endpoint
 from exactring.transport.errors import ChecksumError, LinkError, RingAborted, RingError
 from exactring.transport.relays import RELAY_TABLE
@@ -56,7 +56,7 @@ class WorkerGeneration:
         )
         self.extra_vote = Vote(0)
         self.has_ended = False
-        self.ring: Ring | None = None  # while it exists
+        self.ring: StepExecutor | None = None  # while it exists
         self.step_loop: StepLoop | None = None
 
     def describe(self) -> RunningGeneration | None:
@@ -109,7 +109,7 @@ class WorkerGeneration:
         if isinstance(engine.source, PagePrefetcher):
             peers = Peers(plan.members, start.rank, resources.tls, self.cancellation)
             engine.source.begin_generation(peers)
-        self.ring = ring = Ring(
+        self.ring = ring = StepExecutor(
             endpoint,
             ring_plan,
             start.rank,
@@ -145,6 +145,7 @@ class WorkerGeneration:
             loop.run_steps()
         finally:
             ring.close()
+            loop.close()
             entries = retained_state.entries
             if entries and ring.is_update_complete(entries[-1].step + 1):
                 retained_state.pending_generation = self.number

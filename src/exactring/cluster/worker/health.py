@@ -15,7 +15,7 @@ from typing import NoReturn
 from exactring.cluster.protocol import Activity, Heartbeat, TimeUsage
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.training_thread import TrainingThread
-from exactring.step.exchange import Ring
+from exactring.step.executor import StepExecutor
 from exactring.transport.wait_timer import WaitTimer
 
 # A thread that polls a lock or a file uses less; one of 1,000 workers on 32 cores gets more.
@@ -83,7 +83,7 @@ class HealthMeter:
             usage=self._measure_usage(ring, duration_s),
         )
 
-    def _get_activity(self, ring: Ring | None) -> Activity:
+    def _get_activity(self, ring: StepExecutor | None) -> Activity:
         if not self._training.is_busy:
             return "idle"
         if (generation := self._training.generation) and generation.cancellation.is_cancelled:
@@ -103,7 +103,7 @@ class HealthMeter:
                     self._thread_times_s[thread.native_id] = time.clock_gettime(clock_id)
         return sum(time_s - previous.get(key, 0.0) for key, time_s in self._thread_times_s.items())
 
-    def _measure_usage(self, ring: Ring | None, duration_s: float) -> TimeUsage:
+    def _measure_usage(self, ring: StepExecutor | None, duration_s: float) -> TimeUsage:
         watchdog = self._resources.watchdog
         if ring and ring.waits is not self._waits:
             self._waits, self._wait_totals = ring.waits, (0.0, 0, {})

@@ -11,7 +11,6 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-import numpy as np
 from msgspec.structs import replace
 
 from exactring import failpoints
@@ -20,7 +19,6 @@ from exactring.checkpoint.manifest import hash_chunk_state
 from exactring.cluster.protocol import DiskFailed, Published, Saved
 from exactring.cluster.worker.cancellation import Cancellation, CancelledError
 from exactring.cluster.worker.resources import Resources, Send
-from exactring.job.arrays import Int64Array
 from exactring.numerics.held_state import HeldState
 
 MIN_INTERVAL_S = 0.25
@@ -37,10 +35,6 @@ class Vote(enum.IntFlag):
     OVERDUE = enum.auto()
     HALT = enum.auto()
     END = enum.auto()  # end the generation without a save
-
-
-def combine_votes(votes: Int64Array) -> Vote:
-    return Vote(int(np.bitwise_or.reduce(votes)))
 
 
 def is_save_due(votes: Vote) -> bool:

@@ -1,6 +1,6 @@
 """The tasks that reduce and apply a step's embedding gradients, and deliver the next step's rows.
 
-Sums travel up the levels of sparse_routes.py to their owners, and the new rows travel back down.
+Sums travel up the levels of routes.py to their owners, and the new rows travel back down.
 A link carries one frame in each direction, whatever the number of rows.
 """
 
@@ -18,11 +18,11 @@ from exactring.errors import CorruptionError
 from exactring.job.arrays import Bytes, SparseRows
 from exactring.kernels.random import MASK_64
 from exactring.numerics.model.embedding_gradients import NO_ROWS
-from exactring.step import row_requests
-from exactring.step.context import PEERS_READY, RingContext, get_layer_event
-from exactring.step.row_requests import RowRequest
-from exactring.step.sparse_routes import Mask, RowDelivery, compute_sparse_routes
-from exactring.step.sparse_rows import RowCodec
+from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
+from exactring.step.rows import requests as row_requests
+from exactring.step.rows.codec import RowCodec
+from exactring.step.rows.requests import RowRequest
+from exactring.step.rows.routes import Mask, RowDelivery, compute_sparse_routes
 from exactring.step.summary import Summary, SummaryTree
 from exactring.transport.errors import ChecksumError, LinkError
 from exactring.transport.frames import FrameKey, Kind
@@ -65,23 +65,22 @@ class SparseFlow:
         self._requests_up: list[dict[int, SparseRows]] = [{} for _ in self._levels]
         self._requests_down: list[dict[int, SparseRows]] = [{} for _ in self._levels]
         self._copy_count = sum(member.computes for member in context.plan.members)
-        # Those of the rows served, and minus those received. All workers' add up to zero.
-        self.delivery_checksums: list[int] = []
 
     def start_collective(self, request: RowRequest | None) -> None:
         """Set the rows to fetch in the next collective, which replace those in the weights."""
         assert request is None or self._fetches, f"a request with delivery = {self._delivery}"
         self._request = request or row_requests.create_empty_request(self._context.layout)
-        self.delivery_checksums = []
 
     def fetch_rows(self, step: int, request: RowRequest | None, tree: SummaryTree) -> None:
         """Run a collective that only fetches request, from the committed state."""
 
         def summarize() -> Summary:
-            checksums = np.array([sum(self.delivery_checksums) & MASK_64], np.uint64)
+            checksums = np.array(
+                [sum(self._context.records.delivered_row_checksums) & MASK_64], np.uint64
+            )
             return Summary(checksums.view(np.int64), NO_ROWS.values, None)
 
-        graph = Graph()
+        graph, self._context.records = Graph(), StepRecords()
         self.start_collective(request)
         self.add_tasks(graph, updates=False)
         tree.add_tasks(graph, summarize, shares_chunk_values=False)
@@ -89,9 +88,12 @@ class SparseFlow:
         if tree.take_result().sums[0]:
             raise ChecksumError(f"the embedding rows fetched for step {step} are not those served")
 
-    def add_tasks(self, graph: Graph, updates: bool) -> None:
-        """Add a step's tasks or, without updates, only those that fetch rows."""
-        context, routes = self._context, self._routes
+    def add_tasks(self, graph: Graph, updates: bool) -> list[int]:
+        """Add a step's tasks or, without updates, only those that fetch rows.
+
+        Return the indices of the tasks after which this worker's tables are current.
+        """
+        context, routes, storing_tasks = self._context, self._routes, []
         if self._levels or routes.owned_chunks.any():
             has_gradients = updates and context.computes
             inputs = [get_layer_event(0), PEERS_READY] if has_gradients else []
@@ -99,14 +101,14 @@ class SparseFlow:
                 functools.partial(self._start_sums, has_gradients), inputs, _FORWARD_PRIORITY
             )
             for index in range(len(self._levels)):
-                self._add_level_tasks(graph, index)
+                storing_tasks.append(self._add_level_tasks(graph, index))
             summed = _Event("summed", len(self._levels))
             if updates and routes.replica_targets:
                 targets = _group_by_mask(routes.replica_targets)
                 run = functools.partial(self._send_totals, targets)
                 graph.add_task(run, [summed], _FORWARD_PRIORITY)
             run = functools.partial(self._finish_owned_rows, updates)
-            graph.add_task(run, [summed], _UPDATE_PRIORITY)
+            storing_tasks.append(graph.add_task(run, [summed], _UPDATE_PRIORITY))
             if updates and routes.owned_chunks.any():
                 graph.add_task(self._hash_owned_chunks, [_Event("updated", 0)], _LAST_PRIORITY)
         for peer, mask in routes.replica_sources.items() if updates else ():
@@ -116,8 +118,10 @@ class SparseFlow:
                 _UPDATE_PRIORITY,
                 self._codec.compute_payload_limit(mask),
             )
+        return storing_tasks
 
-    def _add_level_tasks(self, graph: Graph, index: int) -> None:
+    def _add_level_tasks(self, graph: Graph, index: int) -> int:
+        """Return the index of the level's last task."""
         level, codecs = self._levels[index], (self._codec, self._request_codec)
         inputs: list[Hashable] = [_Event("kept", index)]
         inputs += [FrameKey(Kind.SPARSE_PARTIAL, 0, peer) for peer in level.sources]
@@ -128,9 +132,11 @@ class SparseFlow:
         inputs += [FrameKey(Kind.SPARSE_RETURN, 0, peer) for peer in level.targets]
         limit = max(map(self._codec.compute_payload_limit, level.targets.values()), default=0)
         run = self._merge_fetched_rows if self._fetches else self._merge_broadcast_rows
-        graph.add_task(functools.partial(run, index), inputs, _FORWARD_PRIORITY, limit)
-        if not self._fetches and level.targets:
-            graph.add_task(self._apply_broadcast_rows, [_Event("received", index)], _LAST_PRIORITY)
+        task = graph.add_task(functools.partial(run, index), inputs, _FORWARD_PRIORITY, limit)
+        if self._fetches or not level.targets:
+            return task
+        inputs = [_Event("received", index)]
+        return graph.add_task(self._apply_broadcast_rows, inputs, _UPDATE_PRIORITY, 0, [task])
 
     def _send(self, kind: Kind, peers: Iterable[int], payload: Bytes) -> None:
         for peer in peers:
@@ -225,7 +231,9 @@ class SparseFlow:
             state = context.held_state.describe_arrays(context.dataflow.step)
             values = row_requests.read_compute_rows(context.layout, state, requests.rows)
             rows = SparseRows(requests.rows, values)
-            self.delivery_checksums.append(self._codec.compute_checksum(rows, requests.values))
+            context.records.delivered_row_checksums.append(
+                self._codec.compute_checksum(rows, requests.values)
+            )
             self._answer_requests(level_count, rows)
         context.dataflow.signal(_Event("updated", 0))
 
@@ -250,14 +258,14 @@ class SparseFlow:
         differences = self._codec.drop_zero_rows(differences)
         checksum = self._add_differences(differences)
         if is_owner:
-            self.delivery_checksums.append(checksum * self._copy_count)
+            context.records.delivered_row_checksums.append(checksum * self._copy_count)
         return differences
 
     def _add_differences(self, differences: SparseRows) -> int:
         context, checksum = self._context, self._codec.compute_checksum(differences)
         if context.computes:
             context.weights.add_embedding_differences(differences)
-            self.delivery_checksums.append(-checksum)
+            context.records.delivered_row_checksums.append(-checksum)
         return checksum
 
     def _hash_owned_chunks(self, _: list[Any]) -> None:
@@ -274,7 +282,7 @@ class SparseFlow:
             )
             self._stored_request = self._request
             self._stored_checksum = self._checksum_stored_rows()
-            self.delivery_checksums.append(-self._codec.compute_checksum(rows))
+            context.records.delivered_row_checksums.append(-self._codec.compute_checksum(rows))
             return
         requests = self._requests_down[index - 1]
         for peer in self._levels[index - 1].sources:

@@ -10,8 +10,8 @@ import numpy as np
 from exactring.collective.factor_routes import FactorFrame
 from exactring.collective.routes import Mask
 from exactring.step.context import RingContext
-from exactring.step.factor_flow import FactorFlow
-from exactring.step.frame_coalescer import FrameCoalescer
+from exactring.step.dense.frame_coalescer import FrameCoalescer
+from exactring.step.factors.flow import FactorFlow
 
 
 def create_replica_flow(

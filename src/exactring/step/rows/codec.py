@@ -12,7 +12,7 @@ from exactring.job.arrays import Bytes, Int64Array, SparseRows
 from exactring.job.layout import Layout
 from exactring.kernels.jit import compile_kernel, inline_kernel
 from exactring.kernels.random import draw_bits
-from exactring.step.sparse_routes import Mask
+from exactring.step.rows.routes import Mask
 
 _PREFIX = struct.Struct("<QQ")  # row count, bytes of the packed row gaps
 _VALUE_TYPES = ("int64", "uint8")

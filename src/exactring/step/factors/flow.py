@@ -20,8 +20,8 @@ from exactring.numerics.model.tile_operands import (
 )
 from exactring.numerics.model.weight_gradients import GradientInputs
 from exactring.step.context import PEERS_READY, RingContext, get_layer_event
-from exactring.step.factor_strips import PANELS_PER_STRIP, Side, pack_strips, unpack_strips
-from exactring.step.frame_coalescer import FrameCoalescer
+from exactring.step.dense.frame_coalescer import FrameCoalescer
+from exactring.step.factors.strips import PANELS_PER_STRIP, Side, pack_strips, unpack_strips
 from exactring.transport.frames import FrameKey, Kind
 
 FACTORS_READY = "factors ready"  # the event after which FactorFlow.gradients is valid

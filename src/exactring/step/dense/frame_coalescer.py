@@ -16,6 +16,7 @@ from exactring.collective.dataflow import Decoded, Graph
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.step.context import RingContext
 from exactring.transport.frames import FrameKey
+from exactring.transport.link_io import URGENT
 
 
 class FrameCoalescer:
@@ -57,18 +58,26 @@ class FrameCoalescer:
         run = functools.partial(self._split_frame, Decoded(key), slots)
         self.graph.add_task(run, [key], (), byte_limit + SIZE_BYTES * len(names))
 
-    def add_sender(self, keys: Sequence[FrameKey], names: Sequence[Hashable]) -> None:
-        """Send those parts as each frame of keys, as soon as all of them exist."""
+    def add_sender(
+        self,
+        keys: Sequence[FrameKey],
+        names: Sequence[Hashable],
+        priority: int = URGENT,
+        events: Iterable[Hashable] = (),
+    ) -> None:
+        """Send those parts as each frame of keys, as soon as all of them and events exist."""
         self.targets.update(key.peer for key in keys)
-        run = functools.partial(self._send_frames, keys, self.find_slots(names))
-        self.graph.add_task(run, self.list_events(names))
+        run = functools.partial(self._send_frames, keys, self.find_slots(names), priority)
+        self.graph.add_task(run, dict.fromkeys([*self.list_events(names), *events]))
 
     def _split_frame(self, event: Decoded, slots: Int64Array, inputs: list[Bytes]) -> None:
         if not split_frame(self.table, slots, inputs[0]):
             raise MalformedFrame(f"{len(inputs[0])} bytes are not {len(slots)} parts")
         self._context.dataflow.signal(event, inputs[0])
 
-    def _send_frames(self, keys: Sequence[FrameKey], slots: Int64Array, _: list[Any]) -> None:
+    def _send_frames(
+        self, keys: Sequence[FrameKey], slots: Int64Array, priority: int, _: list[Any]
+    ) -> None:
         payload = join_frame(self.table, slots)
         for key in keys:
-            self._context.send(key, payload)
+            self._context.send(key, payload, priority)

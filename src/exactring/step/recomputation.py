@@ -5,25 +5,18 @@ Whole slices in a share of the steps cost just that share; a few rows in every s
 need a pass over all weights (journal/integrity-checks.md).
 """
 
-import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from exactring.cluster.protocol import Member, Plan
-from exactring.cluster.worker.slice_pass import SlicePass
-from exactring.step.exchange import Ring
+from exactring.collective.plan import RingMember
+from exactring.step.executor import StepExecutor
+from exactring.step.slice_pass import SlicePass
 from exactring.transport.errors import ChecksumError
 
 
-def is_recomputed_step(plan: Plan, step: int) -> bool:
-    fraction = plan.recompute_fraction
-    is_due = math.floor(step * fraction) > math.floor((step - 1) * fraction)
-    return is_due or step in plan.recomputed_steps
-
-
-def assign_checkers(members: Sequence[Member]) -> dict[int, int]:
+def assign_checkers(members: Sequence[RingMember]) -> dict[int, int]:
     """Return, by computing rank, the rank that recomputes its slice. Each rank gets one slice.
 
     A checker is on another machine, unless one machine has most of the computing workers.
@@ -39,10 +32,11 @@ class Recomputation:
     """One worker's part in one step. All workers of the generation must take part."""
 
     def __init__(
-        self, plan: Plan, rank: int, ring: Ring, step: int, read_slice: Callable[[range], SlicePass]
+        self, executor: StepExecutor, step: int, read_slice: Callable[[range], SlicePass]
     ) -> None:
         """read_slice returns the step's slice with the given batch positions."""
-        self._members, self._rank, self._ring = plan.members, rank, ring
+        self._executor = executor
+        self._members, self._rank = executor.context.plan.members, executor.context.rank
         self._step, self._read_slice = step, read_slice
 
     def run_checked_slice(self, own_slice: SlicePass) -> None:
@@ -75,11 +69,11 @@ class Recomputation:
         return [rank for rank, rank_digest in results if rank_digest != digest]
 
     def _compute_digest(self, slice_pass: SlicePass) -> int:
-        if self._ring.fetches_rows:
-            self._ring.fetch_rows(self._step, slice_pass.row_request)
+        if self._executor.context.fetches_rows:
+            self._executor.fetch_rows(self._step, slice_pass.row_request)
         return slice_pass.compute_digest()
 
     def _gather_values(self, *values: int) -> list[list[int]]:
-        table = self._ring.gather_values(self._step, np.array(values, np.int64))
+        table = self._executor.gather_values(self._step, np.array(values, np.int64))
         rows: list[list[int]] = table.tolist()
         return rows

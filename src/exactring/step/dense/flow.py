@@ -1,6 +1,7 @@
 """The tasks that reduce, apply and gather the dense chunks in a step."""
 
 import functools
+import os
 from collections import defaultdict
 from collections.abc import Hashable
 from typing import Any, NamedTuple
@@ -11,21 +12,19 @@ from exactring import failpoints
 from exactring.codec.packing import MalformedFrame, compute_packed_limit
 from exactring.collective.dataflow import Graph
 from exactring.collective.routes import NO_PEER, Hops, Mask, Phase
-from exactring.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling
+from exactring.collective.topology import NO_TILE, Tiling
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
 from exactring.step.context import PEERS_READY, RingContext, get_layer_event
-from exactring.step.dense_pipeline import Action, ChunkBatch, Total, process_chunks
-from exactring.step.factor_flow import FACTORS_READY, FactorFlow, create_group_flow
-from exactring.step.frame_coalescer import FrameCoalescer
-from exactring.step.replica_factors import create_replica_flow
-from exactring.step.tiling import choose_factor_replicated_chunks, describe_cluster
+from exactring.step.dense.frame_coalescer import FrameCoalescer
+from exactring.step.dense.pipeline import Action, ChunkBatch, Total, process_chunks
+from exactring.step.dense.waves import assign_waves
+from exactring.step.factors.flow import FACTORS_READY, FactorFlow, create_group_flow
+from exactring.step.factors.replicas import create_replica_flow
+from exactring.step.factors.tiling import choose_factor_replicated_chunks, describe_cluster
 from exactring.transport.frames import FrameKey, Kind
+from exactring.transport.link_io import URGENT
 
-# More waves overlap the wire with more computation, and fewer need fewer frames
-# (journal/ring-step.md).
-WAVE_COUNT = 4
-_MIN_WAVE_VALUE_COUNT = 16 * CHUNK_VALUE_COUNT
 _MAX_FRAME_VALUE_COUNT = 16 * CHUNK_VALUE_COUNT
 _DIFFERENCES_PER_SUM = 8  # in packed bytes, at least
 # A batch sends nothing until all its chunks are done, but each costs a kernel call. The same holds
@@ -89,9 +88,9 @@ class DenseFlow:
         cluster = describe_cluster(context.plan)
         batch_size = cluster.thread_count * _BATCH_VALUES_PER_THREAD
         self._max_frame_size = max(_MAX_FRAME_VALUE_COUNT, batch_size)
-        self._waves = self._assign_waves(
-            max(_MIN_WAVE_VALUE_COUNT, batch_size // 2), cluster.worker_count // tiling.group_count
-        )
+        self._waves, self.stop_units = assign_waves(context.trainer.job, layout, cluster, tiling)
+        # By wave, the indices of the tasks that change this worker's compute weights.
+        self.applying_tasks: dict[int, list[int]] = defaultdict(list)
         self._factors: FactorFlow | None = None
         # By kind and chunk: the parts that arrive, and the stages in which this worker sends.
         self._incoming: dict[tuple[Kind, int], list[_Part]] = defaultdict(list)
@@ -126,18 +125,6 @@ class DenseFlow:
         for kind, frames in outgoing.items():
             self._add_senders(kind, frames)
         return coalescer.sources, coalescer.targets
-
-    def _assign_waves(self, min_wave_size: int, group_worker_count: int) -> list[int]:
-        """Cut the chunks that one worker computes into waves. Wave 0 has the last layers."""
-        sizes = np.array(self._value_counts)
-        positions = self._tiling.positions[: len(sizes)]
-        total = int(sizes.sum())
-        if not any(self._is_tile):
-            wave_count = min(WAVE_COUNT, -(-total // min_wave_size))
-            return ((total - sizes.cumsum()) * wave_count // total).tolist()  # type: ignore[no-any-return]
-        wave_count = min(WAVE_COUNT, -(-total // (group_worker_count * min_wave_size)))
-        waves = positions.clip(0) * group_worker_count * wave_count // TILE_POSITION_COUNT
-        return (waves % wave_count).tolist()  # type: ignore[no-any-return]
 
     def _list_frames(self, kind: Kind, hops_list: list[Hops]) -> list[_Frame]:
         """Both ends of a link derive the same frames: one per stage and wave, up to a size."""
@@ -183,7 +170,23 @@ class DenseFlow:
             for chunk in group_chunks:
                 received = kind != Kind.DENSE_PARTIAL and self._incoming.get((kind, chunk))
                 parts.append(received[0] if received else _Part(kind, chunk, NO_PEER))
-            self._coalescer.add_sender(keys, parts)
+            wave = self._waves[group_chunks[0]]
+            events = self._list_window_events(wave) if kind == Kind.DENSE_PARTIAL else ()
+            priority = URGENT + 1 + wave * bool(self.stop_units)
+            if kind == Kind.DENSE_TOTAL and self.stop_units and os.environ.get("EXR_LATE_TOTALS"):
+                priority += 100
+            self._coalescer.add_sender(keys, parts, priority, events)
+
+    def _list_window_events(self, wave: int) -> tuple[Hashable, ...]:
+        window = int(os.environ.get("EXR_WINDOW", 100))
+        if not self.stop_units or wave < window:
+            return ()
+        return self._coalescer.list_events(
+            part
+            for chunk, chunk_wave in enumerate(self._waves)
+            if chunk_wave == wave - window
+            for part in self._incoming.get((Kind.DENSE_PARTIAL, chunk), ())
+        )
 
     def _list_tasks(self, chunk: int) -> list[tuple[_TaskKey, int]]:
         """Order the work by how much of a chunk's path is still ahead, within a wave."""
@@ -207,7 +210,8 @@ class DenseFlow:
             tasks.append((key, self._choose_update_actions(chunk)))
         inputs = self._list_events(Kind.DENSE_DIFFERENCES, chunk)
         if inputs and self._context.computes:
-            key = _TaskKey(Kind.DENSE_DIFFERENCES, False, inputs, (_PRIORITY + 1,))
+            priority = (_PRIORITY, wave) if self.stop_units else (_PRIORITY + 1,)
+            key = _TaskKey(Kind.DENSE_DIFFERENCES, False, inputs, priority)
             tasks.append((key, Action.GATHER | Action.ADD_DIFFERENCES))
         return tasks
 
@@ -265,7 +269,10 @@ class DenseFlow:
         reported = np.flatnonzero(actions & Action.REPORT)
         update_count = np.count_nonzero(actions & Action.UPDATE)
         task = _Task(key, batch, layer_index, event, reported, int(update_count))
-        coalescer.graph.add_task(functools.partial(self._run_batch, task), inputs, key.priority)
+        run = functools.partial(self._run_batch, task)
+        task_index = coalescer.graph.add_task(run, inputs, key.priority)
+        if (actions & Action.ADD_DIFFERENCES).any():
+            self.applying_tasks[self._waves[members[0][0]]].append(task_index)
 
     def _run_batch(self, task: _Task, _: list[Any]) -> None:
         context, batch = self._context, task.batch

@@ -23,28 +23,30 @@ from exactring.collective.links import Links
 from exactring.collective.plan import RingPlan
 from exactring.collective.routes import compute_routes, list_all_peers
 from exactring.collective.topology import NO_TILE
-from exactring.job.arrays import Bytes, Int64Array
+from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout
 from exactring.kernels.random import MASK_64
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.model.forward import ALL_UNITS
 from exactring.numerics.model.keep_probability import estimate_backward_share
 from exactring.numerics.model.statistics import DENSE_TOTAL_INDEX, get_statistic_count
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.numerics.weights_hash import WeightsDigest
 from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
-from exactring.step.dense_flow import DenseFlow
-from exactring.step.row_requests import RowRequest
-from exactring.step.sparse_flow import SparseFlow
+from exactring.step.dense.flow import DenseFlow
+from exactring.step.factors.tiling import choose_plan_tiling
+from exactring.step.in_flight import InFlightStep
+from exactring.step.reports import SliceReport
+from exactring.step.rows.flow import SparseFlow
+from exactring.step.rows.requests import RowRequest
 from exactring.step.summary import Review, Summary, SummaryTree, share_member_values
 from exactring.step.synchronization import Synchronizer
-from exactring.step.tiling import choose_plan_tiling
 from exactring.transport.endpoint import Endpoint
 from exactring.transport.errors import ChecksumError, RingAborted
-from exactring.transport.frames import FrameKey, Header, Kind
+from exactring.transport.frames import FrameKey, Kind
 
-_BULK_KINDS = {Kind.DENSE_PARTIAL, Kind.DENSE_TOTAL, Kind.DENSE_DIFFERENCES, Kind.REPAIR}
 # A frame depends only on frames of its own phase or of an earlier one. Other kinds have phase 0.
 _PHASES: dict[int, int] = {
     **dict.fromkeys([Kind.DENSE_PARTIAL, Kind.SPARSE_PARTIAL], 1),
@@ -54,12 +56,12 @@ _PHASES: dict[int, int] = {
     Kind.RESULT: 6,
 }
 _CHECKSUM_COUNT = 8
-# With more computing workers than this, a step's summary travels beside the frames that deliver the
-# new weights. Their checksums then go into the next step's summary: wrong weights can harm only
-# that step, which is discarded (journal/summary-tree.md).
-_MAX_SERIAL_SUMMARY_WORKER_COUNT = 4
+# A step's summary travels beside the frames that deliver the new weights. Their checksums go into
+# the next step's summary: wrong weights can harm only that step, which is then discarded
+# (journal/summary-tree.md).
 _DELIVERY_KINDS = (Kind.DENSE_DIFFERENCES, Kind.SPARSE_RETURN)
 _GOODBYE_TIMEOUT_S = 1.0
+_FINISH_PRIORITY = (2, 1)  # after the sums of the first wave
 
 
 class StepOutcome(NamedTuple):
@@ -68,11 +70,11 @@ class StepOutcome(NamedTuple):
     statistics: Int64Array
     update_counts: Int64Array
     digest: WeightsDigest
-    worker_reports: Int64Array  # what Ring.review_reports shares; by default one row per rank
+    worker_reports: Int64Array  # the table that review_reports gives to all workers
     assignment: Int64Array  # what it gives to this worker alone
 
 
-class Ring:
+class StepExecutor:
     """One thread calls the collectives. abort() may come from any thread."""
 
     def __init__(
@@ -95,24 +97,26 @@ class Ring:
         self._tiling = tiling = choose_plan_tiling(plan, layout, row_count)
         trainer.keeps_factors = bool((tiling.positions != NO_TILE).any())
         routes = compute_routes(plan, rank, tiling, layout.dense_chunk_count)
-        self._context = context = RingContext(
-            plan, rank, layout, routes, weights, trainer, held_state, pool, dataflow, self._send
+        self.context = context = RingContext(
+            plan, rank, layout, routes, weights, trainer, held_state, pool, dataflow, self._links
         )
         self._tree = SummaryTree(context)
         self._synchronizer = Synchronizer(context, self._tree)
         self._sparse = SparseFlow(context)
         self._ready_sources, self._ready_targets = _pair_holder_only_workers(plan, rank)
         self.review_reports: Review = share_member_values  # runs on rank 0, on all workers' reports
-        computing_count = sum(member.computes for member in plan.members)
-        self._overlaps_summary = computing_count > _MAX_SERIAL_SUMMARY_WORKER_COUNT
-        self._previous_deliveries: tuple[list[int], ...] = ([], [], [])
+        self._previous_records = StepRecords()
         self._step_graph = self._build_step_graph()
         dataflow.payload_limits = {
             **self._step_graph.payload_limits,
             **self._synchronizer.payload_limits,
         }
         self._call_lock = threading.Lock()
-        self._create_report: Callable[[], Int64Array] = lambda: np.empty(0, np.int64)
+        self._step: InFlightStep | None = None  # these five are those of exchange_step
+        self._next_step: InFlightStep | None = None
+        self._get_flags: Callable[[], int] = int
+        self._statistics = np.zeros(get_statistic_count(layout), np.int64)
+        self._started_at_s = 0.0
         self._updated_step: int | None = None
 
     @property
@@ -124,21 +128,6 @@ class Ring:
     def remote_sent_byte_count(self) -> int:
         """The part of sent_byte_count that went to other machines."""
         return self._links.count_sent_bytes(is_remote_only=True)
-
-    @property
-    def fetches_rows(self) -> bool:
-        """Then each slice's embedding rows must be requested first (step/row_requests.py)."""
-        return self._context.fetches_rows
-
-    @property
-    def busy_seconds(self) -> float:
-        """The time in the backward and gradient kernels in the current or last step."""
-        return sum(self._context.records.busy_seconds)
-
-    @property
-    def idle_seconds(self) -> float:
-        """The time that the current or last collective has waited for other workers."""
-        return self._dataflow.idle_seconds
 
     @property
     def finished_task_count(self) -> int:
@@ -161,7 +150,7 @@ class Ring:
 
     def list_peers(self) -> tuple[set[int], set[int]]:
         """Return the ranks that send to this worker, and those to which it sends."""
-        repair, chunk_count = self._context.routes.gather, self._context.copied_chunk_count
+        repair, chunk_count = self.context.routes.gather, self.context.copied_chunk_count
         sources = list_all_peers(repair.incoming, chunk_count) | self._dense_sources
         targets = list_all_peers(repair.outgoing, chunk_count) | self._dense_targets
         partners = self._tree.peers
@@ -189,29 +178,26 @@ class Ring:
         with self._call_lock:
             self._sparse.fetch_rows(step, request, self._tree)
 
-    def run_step(
-        self,
-        step: int,
-        create_report: Callable[[], Int64Array],
-        start_next: Callable[[], None] | None = None,
-        next_request: RowRequest | None = None,
+    def exchange_step(
+        self, step: InFlightStep, next_step: InFlightStep | None, get_flags: Callable[[], int]
     ) -> StepOutcome:
-        """Finish the step after trainer.start_slice. The update stays pending in held_state.
+        """Finish step after its forward pass. The update stays pending in held_state.
 
-        create_report is called once, on any thread, when this worker has updated. After that, and
-        while the other workers finish, this thread calls start_next, which may use the trainer.
-        next_request has the embedding rows of this worker's next slice, if fetches_rows.
+        next_step gets its embedding rows, and its units are released as their weights arrive.
         """
-        context = self._context
+        context, next_request = self.context, None
+        if context.fetches_rows and next_step and next_step.has_records:
+            next_request = next_step.slice_pass.row_request
         backward_pass = self._list_backward_tasks() if context.computes else []
         with self._call_lock:
-            context.records, self._create_report = StepRecords(), create_report
+            self._step, self._next_step, self._get_flags = step, next_step, get_flags
+            context.records, self._started_at_s = step.records, time.monotonic()
             self._sparse.start_collective(next_request)
-            self._dataflow.run(step, self._step_graph, backward_pass, start_next)
-        self._previous_deliveries = self._list_delivery_checksums()
+            self._dataflow.run(step.number, self._step_graph, backward_pass)
+        self._previous_records = step.records
         result = self._tree.take_result()
         statistics_stop = _CHECKSUM_COUNT + get_statistic_count(context.layout)
-        self._verify_checksums(step, result.sums[:_CHECKSUM_COUNT].tolist())
+        self._verify_checksums(step.number, result.sums[:_CHECKSUM_COUNT].tolist())
         update_counts = result.sums[statistics_stop:].reshape(-1, 2)
         statistics = result.sums[_CHECKSUM_COUNT:statistics_stop]
         return StepOutcome(
@@ -220,8 +206,7 @@ class Ring:
 
     def wait_for_peers(self, step: int) -> None:
         """Call it between a last step and close, which drops the frames that are still queued."""
-        if self._overlaps_summary:  # otherwise the step's result says that all have arrived
-            self.gather_values(step, np.empty(0, np.int64))
+        self.gather_values(step, np.empty(0, np.int64))
 
     def gather_values(self, step: int, values: Int64Array) -> Int64Array:
         """Return the values of all workers, one row per rank. It is a barrier."""
@@ -235,7 +220,7 @@ class Ring:
         return self._updated_step == step
 
     def abort(self) -> None:
-        self._dataflow.fail(RingAborted(f"generation {self._context.plan.generation} was aborted"))
+        self._dataflow.fail(RingAborted(f"generation {self.context.plan.generation} was aborted"))
 
     def close(self) -> None:
         """Wait for a running call to end, and release sockets and threads."""
@@ -246,30 +231,43 @@ class Ring:
             self._links.close(self._dataflow.finished_collective, wait_s)
 
     def _build_step_graph(self) -> Graph:
-        context, graph = self._context, Graph(_DELIVERY_KINDS if self._overlaps_summary else ())
+        context, graph = self.context, Graph(_DELIVERY_KINDS)
         keys = [FrameKey(Kind.READY, 0, peer) for peer in self._ready_sources]
         graph.add_task(self._announce_readiness, keys)
-        self._dense_sources, self._dense_targets = DenseFlow(context, self._tiling).add_tasks(graph)
-        self._sparse.add_tasks(graph, updates=True)
+        dense = DenseFlow(context, self._tiling)
+        self._dense_sources, self._dense_targets = dense.add_tasks(graph)
+        self._hides_collective = bool(dense.stop_units)
+        predecessors = self._sparse.add_tasks(graph, updates=True)
+        if context.computes:
+            inputs = [get_layer_event(0)]
+            predecessors.append(graph.add_task(self._finish_slice, inputs, _FINISH_PRIORITY))
         self._tree.add_summary_barrier(graph, self._summarize_step)
-        if self._overlaps_summary:
-            graph.add_barrier(lambda _: None)  # the next forward pass waits for it
+        for wave, stop_unit in enumerate(dense.stop_units if context.computes else ()):
+            run = functools.partial(self._release_units, stop_unit)
+            predecessors += dense.applying_tasks[wave]
+            predecessors = [graph.add_task(run, (), predecessors=predecessors)]
+        # The next backward pass overwrites what any of this step's tasks may read.
+        graph.add_barrier(functools.partial(self._release_units, ALL_UNITS))
         self._tree.add_round_trip(graph, False, lambda reports: self.review_reports(reports))
         return graph
 
-    def _send(self, key: FrameKey, payload: Bytes) -> None:
-        header = Header(self._dataflow.step, self._dataflow.collective, key, len(payload))
-        self._links.send(header, payload, is_urgent=key.kind not in _BULK_KINDS)
+    def _release_units(self, stop_unit: int, _: list[Any]) -> None:
+        if self._next_step:
+            self._next_step.release_units(stop_unit)
+
+    def _finish_slice(self, _: list[Any]) -> None:
+        """Take what the next forward pass overwrites."""
+        self._statistics = self.context.trainer.get_statistics()
 
     def _announce_readiness(self, _: list[Any]) -> None:
         for peer in self._ready_targets:
-            self._send(FrameKey(Kind.READY, 0, peer), np.empty(0, np.uint8))
+            self.context.send(FrameKey(Kind.READY, 0, peer), np.empty(0, np.uint8))
         self._dataflow.signal(PEERS_READY)
 
     def _list_backward_tasks(self) -> list[Callable[[], None]]:
         """Finished layers are announced together, so that priorities alone order their tasks."""
-        layer_count = self._context.layout.layer_count
-        lowest_layer = self._context.trainer.lowest_finished_layer
+        layer_count = self.context.layout.layer_count
+        lowest_layer = self.context.trainer.lowest_finished_layer
         edges = [layer_count, *range(lowest_layer, -1, -1)]
         return [
             functools.partial(self._run_backward, range(start, stop))
@@ -278,35 +276,32 @@ class Ring:
 
     def _run_backward(self, layer_indices: range) -> None:
         start_s = time.perf_counter()
-        self._context.trainer.run_layers(layer_indices.start)
-        self._context.records.busy_seconds.append(time.perf_counter() - start_s)
+        self.context.trainer.run_layers(layer_indices.start)
+        self.context.records.busy_seconds.append(time.perf_counter() - start_s)
         for index in layer_indices:
             self._dataflow.signal(get_layer_event(index))
 
-    def _list_delivery_checksums(self) -> tuple[list[int], ...]:
-        records = self._context.records
-        return (
-            records.reported_difference_checksums,
-            records.applied_difference_checksums,
-            self._sparse.delivery_checksums,
-        )
+    def _create_report(self) -> SliceReport:
+        step = self._step
+        assert step is not None
+        step.slice_pass.verify_checksums()
+        if self._hides_collective:  # its tasks then delay the slice only by slowing it down
+            busy_time_s = sum(step.records.busy_seconds)
+        else:
+            busy_time_s = time.monotonic() - self._started_at_s - self._dataflow.idle_seconds
+        busy_time_us = max(0, int((step.forward_time_s + busy_time_s) * 1e6))
+        return SliceReport(*step.slice_pass.summarize_reads(), busy_time_us, self._get_flags())
 
     def _summarize_step(self) -> Summary:
-        context, records = self._context, self._context.records
-        self._updated_step = self._dataflow.step
-        if context.computes:
-            statistics = context.trainer.get_statistics()
-        else:
-            statistics = np.zeros(get_statistic_count(context.layout), np.int64)
+        context, records, previous = self.context, self.context.records, self._previous_records
+        self._updated_step, statistics = self._dataflow.step, self._statistics
         checksums = (
             records.gradient_checksums,
             records.reported_total_checksums,
             records.replica_total_checksums,
-            *(
-                self._previous_deliveries
-                if self._overlaps_summary
-                else self._list_delivery_checksums()
-            ),
+            previous.reported_difference_checksums,
+            previous.applied_difference_checksums,
+            previous.delivered_row_checksums,
             records.factor_checksums,
             [*records.dense_totals, -int(statistics[DENSE_TOTAL_INDEX])],
         )
@@ -317,13 +312,13 @@ class Ring:
         ]
         return Summary(
             np.concatenate(sums),
-            self._create_report(),
+            self._create_report().encode(),
             np.zeros(context.layout.chunk_count, np.int64),
         )
 
     def _verify_checksums(self, step: int, checksums: list[int]) -> None:
         gradients, totals, replica_totals, differences, applied, rows, factors, tiles = checksums
-        plan = self._context.plan
+        plan = self.context.plan
         applier_count = sum(member.computes for member in plan.members)
         for name, actual, expected in (
             ("exchanged factors", factors, 0),

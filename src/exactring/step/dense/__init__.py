@@ -1,0 +1,1 @@
+"""Dense chunks in a step: their sums, updates and differences."""

@@ -1,0 +1,1 @@
+"""Embedding rows in a step: their sums, updates and delivery."""

@@ -1,0 +1,98 @@
+"""A worker's slice of one step: reading its records, running it, and accounting for them."""
+
+import hashlib
+from collections.abc import Callable
+
+import numpy as np
+
+from exactring.job.arrays import Batch, Int64Array
+from exactring.job.layout import Layout
+from exactring.numerics.checksummed_arrays import ChecksummedArrays
+from exactring.numerics.model.early_blocks import WaitForUnits
+from exactring.numerics.model.forward import ALL_UNITS
+from exactring.numerics.sampling.step_samples import StepSamples, compute_index_digest
+from exactring.numerics.slice_trainer import SliceTrainer
+from exactring.step.rows.requests import RowRequest, renumber_categories
+
+ReadRecords = Callable[[Int64Array], Batch]  # by their global indices
+
+_MAX_PREFETCHED_COUNT = 65_536
+
+
+class SlicePass:
+    def __init__(
+        self,
+        trainer: SliceTrainer,
+        step: int,
+        samples: StepSamples,
+        positions: range,
+        read_records: ReadRecords,
+    ) -> None:
+        self._trainer, self._step, self._read_indexed_records = trainer, step, read_records
+        self.samples, self.positions = samples, positions
+        self._indices = samples.get_indices(positions.start, positions.stop)
+        self._prefetched: Batch | None = None
+        self._checksummed_prefetch = self._checksummed_batch = ChecksummedArrays("records")
+        self._checksummed_sums = ChecksummedArrays("embedding gradients")
+        self._read_indices = [self._indices[:0]]
+        self.row_request: RowRequest | None = None
+
+    def prefetch_records(self) -> None:
+        """Read the first records, on any thread. It does not use the trainer."""
+        if self.positions:
+            self._prefetched = self._read_records(self.positions[:_MAX_PREFETCHED_COUNT])
+            self._checksummed_prefetch = ChecksummedArrays("records", *self._prefetched)
+
+    def build_row_request(self, layout: Layout) -> None:
+        """Like prefetch_records, but read all, and set row_request to their embedding rows."""
+        if self.positions:
+            batch = self._read_records(self.positions)
+            self._prefetched, self.row_request = renumber_categories(layout, batch)
+            self._checksummed_prefetch = ChecksummedArrays(
+                "records", *self._prefetched, *self.row_request
+            )
+
+    def start_slice(self, wait_for_units: WaitForUnits) -> None:
+        start, stop = self.positions.start, self.positions.stop
+        self._trainer.start_slice(self._step, start, stop, self._read_batch, wait_for_units)
+
+    def compute_digest(self) -> int:
+        """Run the slice through all layers, and return 64 bits that depend on all its results."""
+        trainer = self._trainer
+        self.start_slice(lambda _: ALL_UNITS)
+        trainer.run_layers(0)
+        # Until the exchange takes their checksum, which it otherwise does at once.
+        self._checksummed_sums = ChecksummedArrays(
+            "embedding gradients", *trainer.get_embedding_gradients()
+        )
+        self.verify_checksums()
+        digest = hashlib.sha256(trainer.get_statistics().tobytes()).digest()
+        return int.from_bytes(digest[:8], "little", signed=True)
+
+    def verify_checksums(self) -> None:
+        """After the backward pass, raise CorruptionError if a checksummed array has changed."""
+        self._checksummed_prefetch.verify_checksums()
+        self._checksummed_batch.verify_checksums()
+        self._checksummed_sums.verify_checksums()
+
+    def summarize_reads(self) -> tuple[int, int]:
+        """Return the count and the digest of the indices that the trainer really asked for."""
+        indices = np.concatenate(self._read_indices)
+        return len(indices), compute_index_digest(indices)
+
+    def _read_batch(self, start: int, stop: int) -> Batch:
+        self._read_indices.append(self._get_indices(range(start, stop)))
+        rows = slice(start - self.positions.start, stop - self.positions.start)
+        if self._prefetched is not None and rows.stop <= len(self._prefetched.labels):
+            return Batch._make(array[rows] for array in self._prefetched)
+        self._checksummed_batch.verify_checksums()  # the trainer has finished with the previous one
+        batch = self._read_records(range(start, stop))
+        self._checksummed_batch = ChecksummedArrays("records", *batch)
+        return batch
+
+    def _read_records(self, positions: range) -> Batch:
+        return self._read_indexed_records(self._get_indices(positions))
+
+    def _get_indices(self, positions: range) -> Int64Array:
+        start = positions.start - self.positions.start
+        return self._indices[start : start + len(positions)]
