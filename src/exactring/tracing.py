@@ -10,7 +10,7 @@ import os
 import threading
 import time
 from pathlib import Path
-from typing import TextIO
+from typing import BinaryIO
 
 _DIRECTORY = os.environ.get("EXACTRING_TRACE_DIR")
 IS_ENABLED = _DIRECTORY is not None
@@ -22,13 +22,13 @@ def record_span(name: str, start_s: float, **arguments: object) -> None:
         start_us, stop_us = round(start_s * 1e6), round(time.monotonic() * 1e6)
         event = {"name": name, "ph": "X", "ts": start_us, "dur": stop_us - start_us}
         event |= {"pid": os.getpid(), "tid": threading.get_native_id(), "args": arguments}
-        _open_trace(os.getpid()).write(json.dumps(event) + ",\n")
+        _open_trace(os.getpid()).write(f"{json.dumps(event)},\n".encode())
 
 
 @functools.cache
-def _open_trace(pid: int) -> TextIO:
+def _open_trace(pid: int) -> BinaryIO:
     """The format allows the array to stay open, so a killed process leaves a usable file."""
     assert _DIRECTORY is not None
-    file = Path(_DIRECTORY, f"trace-{pid}.json").open("w")  # noqa: SIM115
-    file.write("[\n")
+    file = Path(_DIRECTORY, f"trace-{pid}.json").open("wb")  # noqa: SIM115
+    file.write(b"[\n")
     return file
