@@ -13,7 +13,7 @@ from exactring.kernels.random import Stream, derive_key
 from exactring.numerics.sampling.excluded_records import ExcludedRecords, collect_excluded_records
 from exactring.numerics.sampling.ranges import complement_ranges, count_indices, merge_ranges
 from exactring.numerics.sampling.step_samples import StepSamples, compute_index_digest
-from exactring.numerics.sampling.stream import locate_record, scan_stream
+from exactring.numerics.sampling.stream import index_ranges, locate_record, scan_stream
 
 __all__ = ["Schedule", "StepSamples", "compute_index_digest"]
 
@@ -29,6 +29,7 @@ class _Phase(NamedTuple):
     stop_step: int
     excluded: ExcludedRecords
     included: Int64Array  # the complement of excluded.ranges
+    range_index: tuple[int, Int64Array]  # index_ranges of included
     bitmap_addresses: Int64Array  # of excluded.bitmaps
     sparse_blocks: Int64Array
 
@@ -122,8 +123,9 @@ class Schedule:
             )
         included = complement_ranges(excluded.ranges, self._record_count)
         addresses = np.array([bitmap.ctypes.data for bitmap in excluded.bitmaps], np.int64)
+        index = index_ranges(included, self._record_count)
         sparse_blocks = self._list_sparse_blocks(included)
-        return _Phase(first_step, stop_step, excluded, included, addresses, sparse_blocks)
+        return _Phase(first_step, stop_step, excluded, included, index, addresses, sparse_blocks)
 
     def _list_sparse_blocks(self, included: Int64Array) -> Int64Array:
         """List the included blocks if that is cheaper than scanning for a batch among all."""
@@ -153,6 +155,13 @@ class Schedule:
     def _scan(
         self, phase: _Phase, start: int, stop: int, sample_limit: int, runs: Int64Array = _NO_RUNS
     ) -> tuple[int, int, int]:
-        stream = (self._key, self._record_count, self._block_size)
-        selection = phase.included, phase.bitmap_addresses, phase.sparse_blocks
-        return scan_stream(*stream, *selection, start, stop, sample_limit, runs)
+        stream = (
+            self._key,
+            self._record_count,
+            self._block_size,
+            phase.included,
+            phase.range_index,
+        )
+        return scan_stream(
+            *stream, phase.bitmap_addresses, phase.sparse_blocks, start, stop, sample_limit, runs
+        )

@@ -8,11 +8,12 @@ import numpy as np
 
 from exactring.job.arrays import Int64Array
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
-from exactring.kernels.memory import prefetch, to_byte_pointer
+from exactring.kernels.memory import get_address, prefetch, to_byte_pointer
 from exactring.kernels.random import draw_bits
 from exactring.numerics.sampling.permutation import invert_value, permute_values
 
 _SLOTS_PER_PASS = 512
+_RANGES_PER_ENTRY = 2
 _PREFETCHED_BLOCK_COUNT = 16
 _LOWEST_BITS = np.array([(byte & -byte).bit_length() - 1 for byte in range(256)], np.int8)
 
@@ -22,17 +23,29 @@ def _locate_slot(slot: int, short_slot: int, block_size: int, shortfall: int) ->
     return slot * block_size - (shortfall if slot > short_slot else 0)
 
 
+def index_ranges(included: Int64Array, record_count: int) -> tuple[int, Int64Array]:
+    """Return a shift, and _find_range_after for each multiple of 2**shift up to one past the end.
+
+    A search among a million ranges then has one cache miss instead of about ten.
+    """
+    shift = min(62, (record_count * _RANGES_PER_ENTRY // len(included)).bit_length())
+    starts = np.arange(((record_count - 1) >> shift) + 1) << shift
+    return shift, np.append(np.searchsorted(included[:, 1], starts, side="right"), len(included))
+
+
 @inline_kernel
-def _find_range_after(included: Int64Array, index: int) -> int:
+def _find_range_after(included: Int64Array, range_index: tuple[int, Int64Array], index: int) -> int:
     """Return the first row of included whose stop is above index."""
-    low, high = 0, len(included)
+    shift, rows = range_index
+    entry = min(index >> shift, len(rows) - 2)
+    low, high = rows[entry], rows[entry + 1]
     while low < high:
         middle = (low + high) >> 1
         if included[middle, 1] <= index:
             low = middle + 1
         else:
             high = middle
-    return low
+    return int(low)
 
 
 @inline_kernel
@@ -76,14 +89,15 @@ def locate_record(
 
 
 @compile_kernel(
-    "UniTuple(int64, 3)(uint64, int64, int64, int64[:, ::1], int64[::1], int64[::1], int64, int64,"
-    " int64, int64[:, ::1])"
+    "UniTuple(int64, 3)(uint64, int64, int64, int64[:, ::1], Tuple((int64, int64[::1])),"
+    " int64[::1], int64[::1], int64, int64, int64, int64[:, ::1])"
 )
 def scan_stream(
     key: np.uint64,
     record_count: int,
     block_size: int,
     included: Int64Array,
+    range_index: tuple[int, Int64Array],
     bitmap_addresses: Int64Array,
     sparse_blocks: Int64Array,
     cursor: int,
@@ -126,11 +140,12 @@ def scan_stream(
             position = epoch_start + _locate_slot(slots[item], short_slot, block_size, shortfall)
             block_start = blocks[item] * block_size
             later_start = blocks[min(item + _PREFETCHED_BLOCK_COUNT, slot_count - 1)] * block_size
+            prefetch(get_address(included, (range_index[1][later_start >> range_index[0]], 0)))
             for bitmap in range(len(bitmap_addresses)):
                 prefetch(bitmap_addresses[bitmap] + (later_start >> 3))
             first = block_start + min(block_size, max(0, cursor - position))
             last = block_start + min(block_size, max(0, stop_position - position))
-            row = _find_range_after(included, first)
+            row = _find_range_after(included, range_index, first)
             while first < last and row < len(included) and included[row, 0] < last:
                 start, stop = max(first, included[row, 0]), min(last, included[row, 1])
                 if len(bitmap_addresses) > 0:
