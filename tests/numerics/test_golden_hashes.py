@@ -53,7 +53,12 @@ RUNS |= {
     "unsampled_2": ({"steps": 3000, **VERSION_2, **UNSAMPLED}, None),
     "full_length_2": ({"steps": 40_000, "record_count": 500_009, **ALL_VERSION_2_OPTIONS}, None),
 }
-QUICK_RUNS = ("plain", "all_options", "plain_2", "all_options_2")
+MONOTONIC = {"monotonic": {"numeric_1": "increasing", "numeric_6": "decreasing"}}
+RUNS |= {
+    "monotonic": ({"steps": 300, **ALL_VERSION_2_OPTIONS, **MONOTONIC}, 1000),
+    "wide_monotonic": ({"steps": 200, **VERSION_2, **WIDE, **MONOTONIC}, None),
+}
+QUICK_RUNS = ("plain", "all_options", "plain_2", "all_options_2", "monotonic")
 
 # name: (SHA-256 over every step's weights hash, loss and counters; the last weights hash)
 GOLDEN_HASHES = {
@@ -104,6 +109,14 @@ GOLDEN_HASHES = {
     "full_length_2": (
         "4ba39016508d8b899e65c8ecea75e3af70de5e3d1b90166ab1b353d64d112625",
         "86c2cf2d067d6ef47a5b261a3c2a2535869a1f0d8ed90b0c84eb390100035c1a",
+    ),
+    "monotonic": (
+        "aaa4a5a429844a7a6058efea9389d0e3c6702b0edc8d2530c0513630dd167412",
+        "a69030127424c296d5460f86b3f875b6ab7ec4e10900e8dee87a3c8c6664666f",
+    ),
+    "wide_monotonic": (
+        "ffda9080bbdf0f41431df96af72e7f856b43a5026548f42ef65736de0dedb40d",
+        "5483422e29a210c000fa0ccd3feb85e2b122aa8fcc0e36ed461e69fa58898b26",
     ),
 }
 

@@ -17,6 +17,10 @@ from tests.support.training_runs import build_trainer
 
 HIGH_RATE = OptimizerSpec(learning_rate=Decimal("0.3"), decay="constant", warmup_steps=0)
 WARM_UP = OptimizerSpec(learning_rate=Decimal("0.02"), warmup_steps=3, weight_decay=Decimal(1))
+MONOTONIC = {
+    "numerics_version": 2,
+    "monotonic": {"numeric_2": "increasing", "numeric_0": "decreasing"},
+}
 
 # name: (job options, largest sample weight)
 CASES = {
@@ -50,6 +54,26 @@ CASES |= {
     ),
     "input_epsilon": (
         {"numerics_version": 2, "optimizer": OptimizerSpec(input_epsilon=Decimal("0.3"))},
+        None,
+    ),
+    "monotonic": (MONOTONIC | {"optimizer": WARM_UP, "level_table_width": 3}, 999),
+    "monotonic_residual": (
+        MONOTONIC | {"hidden_sizes": (9, 9, 1), "residual": True, "optimizer": HIGH_RATE},
+        None,
+    ),
+    "monotonic_several_tiles": (
+        MONOTONIC | {"hidden_sizes": (345, 3), "global_batch_size": 9, "steps": 3},
+        None,
+    ),
+    "monotonic_many_columns": (
+        {
+            "numerics_version": 2,
+            "numeric_column_count": 259,
+            "monotonic": {"numeric_127": "increasing", "numeric_258": "decreasing"},
+            "hidden_sizes": (5,),
+            "steps": 2,
+            "optimizer": HIGH_RATE,
+        },
         None,
     ),
     "many_columns_unsampled": (

@@ -54,7 +54,64 @@ def build_initial_masters(job, tensor_index, tensor):
     if tensor.kind == "embedding":
         bound = 1 << 24 if job.numerics_version == 1 else 1 << 25
     key = derive_key(job.seed, 1, tensor_index)
-    return [((draw_bits(key, i) >> 32) * 2 * bound >> 32) - bound for i in range(value_count)]
+    draws = [((draw_bits(key, i) >> 32) * 2 * bound >> 32) - bound for i in range(value_count)]
+    if tensor.kind == "embedding" or not job.model.monotonic:
+        return draws
+    return [constrain_draw(job, tensor, i, draw, bound) for i, draw in enumerate(draws)]
+
+
+def count_signed_units(width):
+    return min(width - width // 4, 256)
+
+
+def get_unit_sign(unit, width):
+    return (-1) ** unit if unit < count_signed_units(width) else 0
+
+
+def get_column_sign(job, column):
+    directions = {item.index: item.direction for item in job.model.monotonic or ()}
+    return {"increasing": 1, "decreasing": -1, None: 0}[directions.get(column)]
+
+
+def get_weight_signs(job, tensor, index):
+    """Return the signs of the unit and of the input of the weight at a row-major index."""
+    unit, position = divmod(index, tensor.column_count)
+    if tensor.name == "hidden.0.weight":
+        input_sign = get_column_sign(job, position // job.model.level_table_width)
+    else:
+        input_sign = get_unit_sign(position, tensor.column_count)
+    return get_unit_sign(unit, tensor.row_count), input_sign
+
+
+def constrain_draw(job, tensor, index, draw, bound):
+    unit_sign, input_sign = get_weight_signs(job, tensor, index)
+    if input_sign == 0:
+        return draw
+    if tensor.name == "hidden.0.weight":
+        unit, position = divmod(index, tensor.column_count)
+        own = job.model.monotonic[unit // 2 % len(job.model.monotonic)]
+        magnitude = 4 * abs(draw) if position // job.model.level_table_width == own.index else 0
+    else:
+        total = 2**28 if job.model.residual else 2**30
+        signed_bound = min(bound, total // count_signed_units(tensor.column_count))
+        magnitude = abs(draw) * signed_bound // bound
+    return unit_sign * input_sign * magnitude
+
+
+def get_monotonic_bounds(job, tensor, index):
+    """Return the minimum and maximum of the master at a row-major index."""
+    limit, (row, position) = get_master_limit(tensor), divmod(index, tensor.column_count)
+    if tensor.kind == "weight" and job.model.monotonic:
+        unit_sign, input_sign = get_weight_signs(job, tensor, index)
+        if input_sign:
+            return sorted([0, unit_sign * input_sign * limit])
+    elif tensor.kind == "offsets" and get_column_sign(job, row):
+        return 0, 0
+    elif tensor.kind == "increments" and get_column_sign(job, row):
+        segment, channel = divmod(position, job.model.level_table_width)
+        if segment < 32:
+            return -(2**25) if channel == 0 else 0, limit
+    return -limit, limit
 
 
 def split_rate(rate, fraction):
@@ -173,7 +230,10 @@ class ReferenceState:
                 stop = start + tensor.column_count
                 if tensor.kind != "embedding" or any(tensor_totals[start:stop]):
                     for index in range(start, stop):
-                        values[index] = update.update_value(*values[index], tensor_totals[index])
+                        master, *moments = update.update_value(*values[index], tensor_totals[index])
+                        if self.job.model.monotonic:
+                            master = clamp(master, *get_monotonic_bounds(self.job, tensor, index))
+                        values[index] = master, *moments
                         constrained_count += abs(values[index][0]) == update.master_limit
         return constrained_count
 

@@ -13,9 +13,10 @@ from exactring.checkpoint.model_file import MODEL_FILE_NAME
 from exactring.data.bitmaps import get_bitmap_name
 from exactring.data.manifest import list_preprocessing_files, read_data_summary, read_manifest
 from exactring.errors import InputError, MismatchError
+from exactring.job.constraints import describe_constraints
 from exactring.job.job_file import summarize_synthetic
 from exactring.job.layout import Layout
-from exactring.job.spec import hash_job_settings
+from exactring.job.spec import Direction, hash_job_settings
 from exactring.ledger.entry import LedgerEntry
 from exactring.saved_state.bundle import EVENTS_NAME, PREPROCESSING_NAME, SUMMARY_NAME, Bundle
 from exactring.saved_state.checksums import (
@@ -50,6 +51,7 @@ class Verification(msgspec.Struct, frozen=True, kw_only=True):
     checkpoint_steps: list[int]
     file_count: int
     signer: str | None = None  # the fingerprint of the key that signed SHA256SUMS
+    monotonic: dict[str, Direction] = {}
 
 
 def verify_bundle(
@@ -80,6 +82,8 @@ def check_contents(bundle: Bundle) -> Verification:
     entries = {item.step: item for item in bundle.read_entries() if item.step in retained_steps}
     _check_job(bundle, entries[0])
     _check_weights(bundle, entries, steps)
+    if bundle.job.model.monotonic:
+        _prove_constraints(bundle, steps)
     require_file(directory / EVENTS_NAME)
     decode_lineage(bundle.read_lineage(), bundle.job)
     checksums_content, signer = encode_checksums(bundle.checksums), None
@@ -98,6 +102,7 @@ def check_contents(bundle: Bundle) -> Verification:
         checkpoint_steps=steps,
         file_count=len(bundle.checksums) + (2 if signer else 1),
         signer=signer,
+        monotonic=describe_constraints(bundle.job.model.monotonic or ()),
     )
 
 
@@ -136,6 +141,19 @@ def _check_preprocessing(bundle: Bundle) -> None:
     for name, expected_hash in (list_preprocessing_files(manifest) | bitmap_files).items():
         if bundle.checksums.get(f"{PREPROCESSING_NAME}/{name}") != expected_hash:
             raise InputError(f"{directory / name} is not the file that the dataset hash covers")
+
+
+def _prove_constraints(bundle: Bundle, steps: list[int]) -> None:
+    """The model file has the weights hash of the last checkpoint, so that proof covers it."""
+    from exactring.audit import monotonic_proof  # loads the kernels of the level tables
+
+    job, layout = bundle.job, Layout(bundle.job)
+    if job.synthetic is None:
+        manifest = read_manifest(bundle.directory / PREPROCESSING_NAME, job.data.dataset_hash)
+        monotonic_proof.check_constrained_columns(job, manifest.preprocessing)
+    for step in steps:
+        masters = read_checkpoint_masters(bundle, layout, step)
+        monotonic_proof.prove_constraints(job, layout, masters, f"step {step}")
 
 
 def _check_weights(bundle: Bundle, entries: dict[int, LedgerEntry], steps: list[int]) -> None:

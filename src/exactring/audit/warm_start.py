@@ -21,6 +21,7 @@ from exactring.data.stored_exclusions import (
 )
 from exactring.errors import InputError
 from exactring.job.arrays import Int64Array
+from exactring.job.constraints import describe_constraints
 from exactring.job.layout import Layout
 from exactring.job.spec import Job, JobPaths, RowMap, WarmStart
 from exactring.numerics.weights_hash import combine_digests, hash_master_chunk
@@ -108,6 +109,12 @@ def _check_model(bundle: Bundle, job: Job) -> None:
             raise InputError(
                 f"model.warm_start: model.{name} is {actual}, but {bundle.directory} has {expected}"
             )
+    directions = [describe_constraints(item.model.monotonic or ()) for item in (job, bundle.job)]
+    if directions[0] != directions[1]:
+        raise InputError(
+            f"model.warm_start: model.monotonic is {directions[0]}, but {bundle.directory} has "
+            f"{directions[1]}; other constraints need a cold start"
+        )
 
 
 def _check_exclusions(bundle: Bundle, exclusions: StoredExclusions) -> None:

@@ -74,6 +74,8 @@ def run_verify(
     print_result(verification, as_json)
     if not as_json:
         print("verified: every file is intact and matches the ledger; no step was recomputed")
+        if verification.monotonic:
+            print("proved from the weights: each monotonic constraint holds for every input")
         print(f"The bundle is {describe_signer(verification.signer, signers)}.")
         if not signers and (expected_hash or "").strip().lower() != verification.bundle_hash:
             print(UNCOVERED_CONTENT_NOTE)

@@ -84,6 +84,9 @@ class Preprocessing(Spec, frozen=True, kw_only=True):
     categorical_columns: tuple[CategoricalColumn, ...]
     negative_labels: tuple[str, ...] | UnsetType = UNSET  # all others, if positive_labels has any
 
+    def index_numeric_columns(self) -> dict[str, int]:
+        return {column.name: index for index, column in enumerate(self.numeric_columns)}
+
     def list_feature_names(self) -> list[str]:
         numeric_names = [column.name for column in self.numeric_columns]
         return numeric_names + [column.name for column in self.categorical_columns]

@@ -33,10 +33,12 @@ def load_job(
     job_path: Path, read_warm_start: Callable[[Path], WarmStart] | None = None
 ) -> tuple[Job, JobPaths]:
     """Read the job file. read_warm_start describes the bundle in a directory."""
-    job_file, paths = parse_job_file(job_path)
+    (job_file, paths), numeric_indices = parse_job_file(job_path), None
     if paths.dataset is not None:
         data = read_data_summary(paths.dataset)
-        default_version = read_manifest(paths.dataset).format_version
+        manifest = read_manifest(paths.dataset)
+        default_version = manifest.format_version
+        numeric_indices = manifest.preprocessing.index_numeric_columns()
     else:
         assert job_file.data.synthetic is not None
         data, default_version = summarize_synthetic(job_file.data.synthetic), 1
@@ -55,7 +57,8 @@ def load_job(
         for exclusion in _resolve_section(section, paths.dataset, bitmaps)
     ]
     paths = replace(paths, bitmaps=bitmaps)
-    job = resolve_job(_normalize_column_names(job_file), data, exclusions, warm_start_hash)
+    job_file = _normalize_column_names(job_file)
+    job = resolve_job(job_file, data, exclusions, warm_start_hash, numeric_indices)
     _check_records_remain(job, paths)
     return job, paths
 
@@ -137,10 +140,13 @@ def _format_value(value: object) -> str:
 
 
 def _normalize_column_names(job_file: JobFile) -> JobFile:
-    sizes = {normalize_name(name): size for name, size in job_file.model.embedding_sizes.items()}
-    if len(sizes) < len(job_file.model.embedding_sizes):
-        raise InputError("model.embedding_sizes names a column twice, ignoring case")
-    return replace(job_file, model=replace(job_file.model, embedding_sizes=sizes))
+    tables = {}
+    for key in ("embedding_sizes", "monotonic"):
+        table = getattr(job_file.model, key)
+        tables[key] = {normalize_name(name): value for name, value in table.items()}
+        if len(tables[key]) < len(table):
+            raise InputError(f"model.{key} names a column twice, ignoring case")
+    return replace(job_file, model=replace(job_file.model, **tables))
 
 
 def _check_records_remain(job: Job, paths: JobPaths) -> None:

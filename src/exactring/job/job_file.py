@@ -2,7 +2,7 @@
 
 import math
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from decimal import Decimal
 from fractions import Fraction
 from pathlib import Path
@@ -12,10 +12,16 @@ import msgspec
 from msgspec import Meta
 
 from exactring.errors import InputError
+from exactring.job.constraints import (
+    describe_constraints,
+    index_synthetic_columns,
+    resolve_constraints,
+)
 from exactring.job.spec import (
     MAX_LEVEL_TABLE_WIDTH,
     Count,
     DataSummary,
+    Direction,
     Exclusion,
     Index,
     Job,
@@ -79,6 +85,7 @@ class ModelSection(Spec, frozen=True, kw_only=True):
     warm_start: str | None = None
     level_table_width: Annotated[int, Meta(ge=2, le=MAX_LEVEL_TABLE_WIDTH)] | None = None
     column_dropout: Decimal | None = None
+    monotonic: dict[str, Direction] = msgspec.field(default_factory=dict)
 
 
 class OptimizerSection(Spec, frozen=True, kw_only=True):
@@ -140,8 +147,12 @@ def resolve_job(
     data: DataSummary,
     exclusions: Iterable[Exclusion],
     warm_start_hash: str | None = None,
+    numeric_indices: Mapping[str, int] | None = None,
 ) -> Job:
-    """Return the canonical job, so that equal settings have equal hashes however written."""
+    """Return the canonical job, so that equal settings have equal hashes however written.
+
+    numeric_indices locates a dataset's columns by name, at least those of model.monotonic.
+    """
     version = 1 if job_file.numerics_version is None else job_file.numerics_version
     check_numerics_version(version, "the job")
     if job_file.seed >= 2**63:
@@ -151,6 +162,7 @@ def resolve_job(
     synthetic = job_file.data.synthetic
     if synthetic is not None:
         synthetic = msgspec.structs.replace(synthetic, default_rate=_check_default_rate(synthetic))
+        numeric_indices = index_synthetic_columns(data.numeric_column_count)
     default_block_size = max(1, job_file.global_batch_size // READS_PER_STEP)
     epoch_count = Fraction(job_file.steps * job_file.global_batch_size, max(1, data.record_count))
     return Job(
@@ -161,7 +173,7 @@ def resolve_job(
         block_size=job_file.data.block_size or default_block_size,
         data=data,
         synthetic=synthetic,
-        model=_resolve_model(job_file.model, version, data, warm_start_hash),
+        model=_resolve_model(job_file.model, version, data, warm_start_hash, numeric_indices or {}),
         optimizer=_resolve_optimizer(job_file, version, epoch_count),
         exclusions=_resolve_exclusions(exclusions, data.record_count),
     )
@@ -174,6 +186,8 @@ def describe_job_file(job: Job) -> dict[str, Any]:
     model["embedding_sizes"] = dict(
         zip(job.data.categorical_names, job.model.embedding_sizes, strict=True)
     )
+    if job.model.monotonic:
+        model["monotonic"] = describe_constraints(job.model.monotonic)
     for name in ("warm_start_hash", "parent_weights_hash"):
         model.pop(name, None)
     table["data"] = {name: table.pop(name) for name in ("synthetic", "block_size")}
@@ -194,7 +208,11 @@ def _check_decimal(name: str, value: Decimal, minimum: str, maximum: str) -> Dec
 
 
 def _resolve_model(
-    model: ModelSection, version: int, data: DataSummary, warm_hash: str | None
+    model: ModelSection,
+    version: int,
+    data: DataSummary,
+    warm_hash: str | None,
+    numeric_indices: Mapping[str, int],
 ) -> ModelSpec:
     for name in model.embedding_sizes:
         if name not in data.categorical_names:
@@ -212,13 +230,18 @@ def _resolve_model(
         warm_start_hash=warm_hash,
     )
     if version == 1:
-        _refuse_version_2_keys("model", model, ("level_table_width", "column_dropout"))
+        _refuse_version_2_keys("model", model, ("level_table_width", "column_dropout", "monotonic"))
         return spec
     column_dropout = model.column_dropout or Decimal(0)
+    constraints = resolve_constraints(model.monotonic.items(), numeric_indices)
+    indices = [item.index for item in constraints]
+    if len(set(indices)) < len(indices) or max(indices, default=-1) >= data.numeric_column_count:
+        raise InputError(f"model.monotonic has the invalid column indices {indices}")
     return msgspec.structs.replace(
         spec,
         level_table_width=model.level_table_width or DEFAULT_LEVEL_TABLE_WIDTH,
         column_dropout=_check_decimal("model.column_dropout", column_dropout, "0", "0.9"),
+        monotonic=constraints or msgspec.UNSET,
     )
 
 

@@ -18,6 +18,7 @@ MAX_PACKED_RANGE_COUNT = 1_000_000  # hashes depend on this one
 
 Index = Annotated[int, Meta(ge=0, le=MAX_INDEX)]
 Count = Annotated[int, Meta(ge=1, le=MAX_INDEX)]
+Direction = Literal["increasing", "decreasing"]
 
 
 class Spec(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -111,6 +112,18 @@ class Exclusion(Spec, frozen=True, kw_only=True):
         return self.stop - self.start if self.records is UNSET else self.records.count
 
 
+class Constraint(Spec, frozen=True, kw_only=True):
+    """The probability only rises, or only falls, with the values of one numeric column."""
+
+    column: str
+    index: Index  # among the numeric columns
+    direction: Direction
+
+    @property
+    def sign(self) -> int:
+        return 1 if self.direction == "increasing" else -1
+
+
 class ModelSpec(Spec, frozen=True, kw_only=True):
     hidden_sizes: tuple[int, ...]
     embedding_sizes: tuple[int, ...]  # one per categorical column
@@ -121,6 +134,7 @@ class ModelSpec(Spec, frozen=True, kw_only=True):
     # A key of numerics version 2 is UNSET in a version 1 job, so that its JSON and hash omit it.
     level_table_width: int | UnsetType = UNSET  # inputs per numeric column
     column_dropout: Decimal | UnsetType = UNSET
+    monotonic: tuple[Constraint, ...] | UnsetType = UNSET  # by index; UNSET instead of empty
 
 
 class OptimizerSpec(Spec, frozen=True, kw_only=True):

@@ -17,6 +17,7 @@ from exactring.numerics.checksummed_arrays import ChecksummedArrays, sum_regions
 from exactring.numerics.digest_trees import LEAF_VALUE_COUNT, DigestTrees
 from exactring.numerics.optimizer.coefficients import CoefficientTables
 from exactring.numerics.optimizer.initialization import initialize_master
+from exactring.numerics.optimizer.monotonic import build_bound_table
 from exactring.numerics.optimizer.quantization import get_master_limit, to_compute_bytes
 from exactring.numerics.optimizer.update import (
     COLUMN_COUNT,
@@ -61,6 +62,8 @@ class HeldState:
         self._job, self._layout = job, layout
         self._get_coefficients = functools.lru_cache(1)(CoefficientTables(job, layout).build_table)
         self._counts = np.zeros((layout.chunk_count, 2), np.int64)
+        self._bounds = build_bound_table(job, layout)
+        self._checksummed_bounds = ChecksummedArrays("bounds of the weights", *self._bounds)
         self._undo_log: list[_UndoRecord] = []
         self.chunk_indices: Int64Array = np.empty(0, np.int64)  # held, ascending
         self._placements = _build_placements(layout)
@@ -148,6 +151,7 @@ class HeldState:
             self.trees.arrays.changed_leaves,
             self._newest_offsets,
             self._newest_checksums,
+            *self._bounds,
         )
 
     def apply_dense(
@@ -218,6 +222,7 @@ class HeldState:
         It reads the committed state of the dense chunks, and the newest of the embedding chunks.
         """
         self._verify_tables()
+        self._checksummed_bounds.verify_checksums()
         self.trees.verify_checksums()
         held, placements = self.chunk_indices, self._placements
         is_dense = held < self._layout.dense_chunk_count

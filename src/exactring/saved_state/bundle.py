@@ -15,6 +15,7 @@ from exactring.cluster.status import State, Status
 from exactring.data.stored_lineage import LINEAGE_NAME
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError
+from exactring.job.constraints import index_constraints
 from exactring.job.job_file import JobFile, describe_job_file, resolve_job
 from exactring.job.spec import Job, check_numerics_version, hash_job
 from exactring.ledger.entry import (
@@ -189,5 +190,6 @@ def _resolve_again(job: Job) -> Job:
     if len(job.data.categorical_cardinalities) != len(job.data.categorical_names):
         raise InputError("categorical_cardinalities and categorical_names differ in length")
     job_file, model = msgspec.convert(describe_job_file(job), JobFile), job.model
-    job = resolve_job(job_file, job.data, job.exclusions, model.warm_start_hash)
+    indices = index_constraints(model.monotonic or ())  # `verify` checks them against the manifest
+    job = resolve_job(job_file, job.data, job.exclusions, model.warm_start_hash, indices)
     return replace(job, model=replace(job.model, parent_weights_hash=model.parent_weights_hash))

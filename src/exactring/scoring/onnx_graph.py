@@ -17,6 +17,7 @@ from exactring.numerics.model.formats import (
     LOGIT_LIMIT,
     describe_hidden_layers,
 )
+from exactring.numerics.model.inference import compute_probabilities
 from exactring.scoring.raw_columns import MissingRange, RawColumns
 
 OPSET_VERSION = 17
@@ -200,4 +201,12 @@ def _add_layers(builder: _GraphBuilder, job: Job, layout: Layout, values: str) -
     totals = builder.add_layer("output", values)
     logits = builder.add_rounding(totals, LOGIT_FRACTION, -LOGIT_LIMIT, LOGIT_LIMIT)
     column = builder.add_node("Gather", logits, builder.add_constant(0, np.int64), axis=1)
-    builder.add_node("Sigmoid", column, output="probability")
+    if not job.model.monotonic:
+        builder.add_node("Sigmoid", column, output="probability")
+        return
+    # A runtime's sigmoid is an approximation, whose last bit can fall where the logit rises.
+    table = compute_probabilities(np.arange(-LOGIT_LIMIT, LOGIT_LIMIT + 1, dtype=np.int32))
+    scaled = builder.add_node("Mul", column, builder.add_constant(1 << LOGIT_FRACTION))
+    shifted = builder.add_node("Add", scaled, builder.add_constant(LOGIT_LIMIT))
+    indices = builder.add_node("Cast", shifted, to=TensorProto.INT64)
+    builder.add_node("Gather", builder.add_constant(table), indices, output="probability")

@@ -24,6 +24,12 @@ from exactring.numerics.optimizer.coefficients import (
     RATIO_FRACTION,
     Coefficients,
 )
+from exactring.numerics.optimizer.monotonic import (
+    ABOVE_RAMP,
+    MIN_RAMP_MASTER,
+    NON_NEGATIVE,
+    NON_POSITIVE,
+)
 from exactring.numerics.optimizer.schedule import FIRST_MOMENT_SHIFT, SECOND_MOMENT_SHIFT
 
 COEFFICIENT_COUNT = len(Coefficients._fields)
@@ -102,8 +108,8 @@ def _update_moments(
 
 def _update_master(
     master: Lanes, first: Lanes, code: Lanes, coefficients: _VectorCoefficients, can_wrap: bool
-) -> tuple[Lanes, Lanes]:
-    """Return the new master weight, and the mask of those at the weight constraint."""
+) -> Lanes:
+    """Return the new master weight, within the weight constraint."""
     mantissa = code & _MANTISSA_MASK
     constant, linear, quadratic = _INVERSE_ROOT_POLYNOMIAL
     inverse_root = constant - mantissa * (linear - mantissa * quadratic)
@@ -120,8 +126,23 @@ def _update_master(
     master -= _round_shift(decay, coefficients.get_lanes("decay_shift"))
     limit = coefficients.get_lanes("master_limit")
     master = master.subtract_saturating(change) if can_wrap else master - change
-    master = master.take_minimum(limit).take_maximum(-limit)
-    return master, abs(master).compare("==", limit)
+    return master.take_minimum(limit).take_maximum(-limit)
+
+
+def _apply_bounds(master: Lanes, base: Any, address: Any, mask: Lanes) -> Lanes:
+    """Clamp master by the bound codes at address, unless their array's base is 0."""
+    builder = master.builder
+    result = cgutils.alloca_once_value(builder, master.value)
+    with builder.if_then(cgutils.is_not_null(builder, base)):
+        codes = load_masked_lanes(address, 8, mask).resize(32)
+        for bit, take_bound, bound in (
+            (NON_NEGATIVE, Lanes.take_maximum, 0),
+            (NON_POSITIVE, Lanes.take_minimum, 0),
+            (ABOVE_RAMP, Lanes.take_maximum, MIN_RAMP_MASTER),
+        ):
+            master = (codes & bit).compare("!=", 0).select(take_bound(master, bound), master)
+        builder.store(master.value, result)
+    return Lanes(builder, builder.load(result))
 
 
 def _build_update(is_streaming: bool) -> Any:
@@ -134,15 +155,16 @@ def _build_update(is_streaming: bool) -> Any:
 
         Return (overflow count, constrained count, sum of the new state's words modulo 2**32).
 
-        addresses locates six arrays: int64 totals, old masters, old moments, new masters, new
-        moments, and the differences of int8 compute values, which address 0 omits.
+        addresses locates seven arrays: int64 totals, old masters, old moments, new masters, new
+        moments, bound codes, and the differences of int8 compute values. Address 0 omits either
+        of the last two.
         """
 
         def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
             bases, index = cgutils.unpack_tuple(builder, arguments[0]), arguments[1]
-            totals, old_masters, old_moments, new_masters, new_moments, differences = (
+            totals, old_masters, old_moments, new_masters, new_moments, bounds, differences = (
                 builder.add(base, builder.mul(index, index.type(item_size)))
-                for base, item_size in zip(bases, (8, 4, 4, 4, 4, 1), strict=True)
+                for base, item_size in zip(bases, (8, 4, 4, 4, 4, 1, 1), strict=True)
             )
             mask = build_prefix_mask(builder, arguments[2], lane_count)
             coefficients = _VectorCoefficients(builder, arguments[3], lane_count)
@@ -153,9 +175,11 @@ def _build_update(is_streaming: bool) -> Any:
                 moments, gradient, *map(coefficients.get_lanes, ("dither", "min_code"))
             )
             old_master = load_masked_lanes(old_masters, 32, mask)
-            master, is_constrained = _update_master(
+            master = _update_master(
                 old_master, first, code, coefficients, can_wrap=not is_streaming
             )
+            master = _apply_bounds(master, bases[-2], bounds, mask)
+            is_constrained = abs(master).compare("==", coefficients.get_lanes("master_limit"))
             moments = code << 16 | first & 0xFFFF
             for lanes, address in (master, new_masters), (moments, new_moments):
                 if is_streaming:
@@ -170,7 +194,7 @@ def _build_update(is_streaming: bool) -> Any:
             counts.append(builder.zext(mask.select(master + moments, 0).reduce("add"), index.type))
             return context.make_tuple(builder, signature.return_type, counts)
 
-        address_type = types.UniTuple(types.int64, 6)
+        address_type = types.UniTuple(types.int64, 7)
         coefficient_type = types.UniTuple(types.int64, COEFFICIENT_COUNT)
         count_type = types.UniTuple(types.int64, 3)
         return count_type(address_type, types.int64, types.int64, coefficient_type), generate

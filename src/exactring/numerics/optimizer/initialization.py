@@ -9,6 +9,7 @@ from exactring.job.layout import MASTER_FRACTION, Layout, Tensor
 from exactring.job.spec import DataSummary, Job
 from exactring.kernels.jit import compile_kernel
 from exactring.kernels.random import Stream, derive_key, draw_bits
+from exactring.numerics.optimizer.monotonic import constrain_initial_weights
 from exactring.numerics.optimizer.quantization import get_master_limit
 
 _EMBEDDING_BOUNDS = {1: 1 << (MASTER_FRACTION - 4), 2: 1 << (MASTER_FRACTION - 3)}  # by version
@@ -29,6 +30,8 @@ def initialize_master(job: Job, layout: Layout, chunk_index: int) -> Int32Array:
     elif tensor.layer_index == layout.layer_count - 1:
         limit = get_master_limit(tensor)
         master[:] = max(-limit, min(_compute_prior_logit(job.data), limit))
+    if job.model.monotonic and tensor.kind == "weight":
+        master = constrain_initial_weights(job, layout, chunk, master, bound)
     return master.reshape(-1)
 
 

@@ -17,7 +17,14 @@ from exactring.kernels.memory import (
     prefetch,
 )
 from exactring.kernels.parallel import divide_up, parallel_kernel
-from exactring.kernels.signatures import Bytes2D, Int32s1D, Int64s1D, Int64s2D, describe_tuple
+from exactring.kernels.signatures import (
+    Bytes1D,
+    Bytes2D,
+    Int32s1D,
+    Int64s1D,
+    Int64s2D,
+    describe_tuple,
+)
 from exactring.numerics.optimizer.adamw import (
     COEFFICIENT_COUNT,
     MAX_STREAMING_MASTER_LIMIT,
@@ -26,6 +33,7 @@ from exactring.numerics.optimizer.adamw import (
     update_vector_streaming,
 )
 from exactring.numerics.optimizer.coefficients import Coefficients
+from exactring.numerics.optimizer.monotonic import NO_BOUNDS
 
 # Columns of the placement table, which has one row for each chunk. Offsets count int32 words.
 PLACEMENT_COLUMN_COUNT = 8
@@ -59,6 +67,8 @@ class StateArrays(NamedTuple):
     changed_leaves: Bytes2D  # by slot
     newest_offsets: Int64s1D  # by chunk: where its state is with the pending update
     checksums: Int64s1D  # by chunk: the sum of the words of that state; the low 32 bits count
+    bound_offsets: Int64s1D  # this and the next are a monotonic.BoundTable
+    bound_codes: Bytes1D
 
 
 STATE_ARRAYS_TYPE = describe_tuple(StateArrays)
@@ -106,7 +116,9 @@ def update_chunks(
     Return the required sizes of totals and differences, or -1 if a chunk is not dense or not held.
     Nothing is written unless the arguments fit. All bookkeeping is here, outside the GIL.
     """
-    words, placements, coefficient_table, counts, changed_leaves, newest_offsets, checksums = state
+    words, placements, coefficient_table, counts, changed_leaves, newest_offsets, checksums = state[
+        :7
+    ]
     value_count = byte_count = 0
     for chunk_index in chunk_indices:
         if not 0 <= chunk_index < len(placements) or placements[chunk_index, SPARE_OFFSET] < 0:
@@ -121,13 +133,14 @@ def update_chunks(
         placement = placements[chunk_index]
         coefficients = to_fixed_tuple(coefficient_table[placement[TENSOR]], COEFFICIENT_COUNT)
         old, new = placement[COMMITTED_OFFSET], placement[SPARE_OFFSET]
-        is_wide = placement[COMPUTE_WIDTH] > 1
+        is_wide, bound_offset = placement[COMPUTE_WIDTH] > 1, state.bound_offsets[chunk_index]
         addresses = (
             get_address(totals, value_start),
             get_address(words, old),
             get_address(words, old + placement[MOMENT_DISTANCE]),
             get_address(words, new),
             get_address(words, new + placement[MOMENT_DISTANCE]),
+            0 if bound_offset == NO_BOUNDS else get_address(state.bound_codes, bound_offset),
             get_address(differences, byte_start) if len(differences) and not is_wide else 0,
         )
         added = _update_values(addresses, placement[VALUE_COUNT], coefficients)
@@ -180,7 +193,7 @@ def _update_row_group(
     old_state: Int32Array,
     leaf_shift: int,
 ) -> None:
-    words, placements, coefficient_table, counts, changed_leaves, _, checksums = state_arrays
+    words, placements, coefficient_table, counts, changed_leaves, _, checksums = state_arrays[:7]
     row_table = all_rows[group_index * _ROWS_PER_TASK : (group_index + 1) * _ROWS_PER_TASK]
     checksum_change, changed_chunk = 0, row_table[0, ROW_CHUNK]
     for index in range(len(row_table)):
@@ -212,7 +225,7 @@ def _update_row_group(
         coefficients = to_fixed_tuple(coefficient_table[tensor_index], COEFFICIENT_COUNT)
         state = get_address(words, masters), get_address(words, moments)
         difference_address = get_address(differences, start) if len(differences) else 0
-        addresses = (get_address(totals, start), *state, *state, difference_address)
+        addresses = (get_address(totals, start), *state, *state, 0, difference_address)
         for column in range(0, width, LANE_COUNT):
             added = update_vector(addresses, column, width - column, coefficients)
             checksum_change += added[2]
