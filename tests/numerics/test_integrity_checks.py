@@ -110,14 +110,13 @@ def test_flipped_master_weight_or_moment_is_detected_without_a_second_holder(mod
 
 def test_checksums_of_the_held_state_survive_a_rollback_and_a_change_of_chunks(model):
     held_state, chunks = model.held_state, model.held_state.chunk_indices
-    ones = np.ones(len(chunks), np.int64)
-    checksum = held_state.combine_checksums(ones)
+    checksum = held_state.get_newest_checksums().sum()
     held_state.apply_dense(4, chunks[:1], np.arange(model.layout.chunk_value_counts[0]), None)
     held_state.apply_sparse(4, SparseRows(np.array([3]), np.arange(16) << 20), False)
-    assert held_state.combine_checksums(ones) != checksum
+    assert held_state.get_newest_checksums().sum() != checksum
     held_state.verify_checksums(ThreadPool(1))
     held_state.rollback()
-    assert held_state.combine_checksums(ones) == checksum
+    assert held_state.get_newest_checksums().sum() == checksum
     held_state.set_chunks(chunks[1::2])
     held_state.set_chunks(chunks)
     held_state.verify_checksums(ThreadPool(1))

@@ -79,6 +79,10 @@ class Graph:
         self.input_counts.append(len(task.inputs) + len(predecessors))
         return index
 
+    def add_dependency(self, predecessor: int, successor: int) -> None:
+        self.successors[predecessor].append(successor)
+        self.input_counts[successor] += 1
+
     def add_barrier(self, run: Callable[[list[Any]], None], awaits_late: bool = True) -> None:
         skipped = set() if awaits_late else self._late_indices
         self.add_task(run, (), predecessors=set(range(len(self.tasks))) - skipped)

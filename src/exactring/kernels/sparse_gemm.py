@@ -56,10 +56,11 @@ IS_SUPPORTED = _VNNI.is_supported() and has_features("avx512vbmi2", "avx512vpopc
 _MIN_ROW_COUNT = 48
 _MIN_WEIGHT_COUNT = 1 << 19
 _MIN_DEPTH, _MAX_DEPTH = 512, 4096
-_MAX_KEPT_SHARE = 0.8  # of the steps, in the mean over the groups
+_MAX_KEPT_SHARE = 0.83  # of the steps, in the mean over the groups
 
 _SIGNATURE_WORDS = _MIN_DEPTH // 32  # rows are compared by the zeros of their first steps
 _CANDIDATE_BITS = 16
+_PREFETCH_STEP_DISTANCE = 24  # less than the spare offsets of a group
 _OFFSET_SCALE = 8  # the largest that an x86 address applies
 _VECTOR_COUNT = STRIP_WIDTH // LANE_COUNT
 _TILE_BYTES = 4 * TILE_ROWS * STRIP_WIDTH
@@ -238,16 +239,20 @@ def _emit_tile(builder: Any, is_left_signed: bool, arguments: list[Value]) -> No
     def load_element(element_type: Any, base: Value, index: Value) -> Value:
         return builder.load(builder.gep(to_pointer(builder, base, element_type), [index]), align=1)
 
+    def locate_line(quad: Value, step: int) -> Value:
+        index = builder.add(builder.mul(quad, INT64(4)), INT64(step))
+        offset = builder.zext(load_element(INT16, offsets, index), INT64)
+        return builder.gep(
+            to_pointer(builder, strip, INT8), [builder.mul(offset, INT64(_OFFSET_SCALE))]
+        )
+
     with cgutils.for_range(builder, quad_count) as quad:
         emit_prefetch(builder, builder.add(prefetch, builder.mul(quad.index, prefetch_stride)), 2)
-        lines = []
+        lines = [
+            load_vector(builder, locate_line(quad.index, step), STRIP_WIDTH, 8) for step in range(4)
+        ]
         for step in range(4):
-            index = builder.add(builder.mul(quad.index, INT64(4)), INT64(step))
-            offset = builder.zext(load_element(INT16, offsets, index), INT64)
-            line = builder.gep(
-                to_pointer(builder, strip, INT8), [builder.mul(offset, INT64(_OFFSET_SCALE))]
-            )
-            lines.append(load_vector(builder, line, STRIP_WIDTH, 8))
+            emit_prefetch(builder, locate_line(quad.index, step + _PREFETCH_STEP_DISTANCE))
         rights = [_VNNI.emit_operand(builder, q.value, False) for q in _interleave_lines(lines)]
         for row in range(GROUP_ROWS):
             address = builder.add(values, builder.mul(values_stride, INT64(row)))

@@ -212,9 +212,10 @@ class HeldState:
         """Return for each tensor (overflowing totals, updated weights at the constraint)."""
         return sum_counts(self._placements, self._counts, chunk_indices, len(self._layout.tensors))
 
-    def combine_checksums(self, coefficients: Int64Array) -> int:
-        """Return the sum over chunks of coefficient times checksum, with the pending update."""
-        return int((self._newest_checksums & _CHECKSUM_MASK) @ coefficients)
+    def get_newest_checksums(self) -> Int64Array:
+        """Return each chunk's 32-bit checksum with the pending update, or 0 if it is not held."""
+        checksums: Int64Array = self._newest_checksums & _CHECKSUM_MASK
+        return checksums
 
     def verify_checksums(self, pool: ThreadPool) -> None:
         """Raise CorruptionError if the state or a cached digest has changed by itself.

@@ -37,8 +37,10 @@ from exactring.numerics.weights_hash import WeightsDigest
 from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
 from exactring.step.dense.flow import DenseFlow
 from exactring.step.factors.tiling import choose_plan_tiling
+from exactring.step.holder_checks import HolderChecks
 from exactring.step.in_flight import InFlightStep
 from exactring.step.reports import SliceReport
+from exactring.step.row_checks import RowChecks
 from exactring.step.rows.flow import SparseFlow
 from exactring.step.rows.requests import RowRequest
 from exactring.step.summary import Review, Summary, SummaryTree, share_member_values
@@ -55,7 +57,7 @@ _PHASES: dict[int, int] = {
     Kind.SUMMARY: 5,
     Kind.RESULT: 6,
 }
-_CHECKSUM_COUNT = 8
+_CHECKSUM_COUNT = 10
 # A step's summary travels beside the frames that deliver the new weights. Their checksums go into
 # the next step's summary: wrong weights can harm only that step, which is then discarded
 # (journal/summary-tree.md).
@@ -103,6 +105,7 @@ class StepExecutor:
         self._tree = SummaryTree(context)
         self._synchronizer = Synchronizer(context, self._tree)
         self._sparse = SparseFlow(context)
+        self._row_checks, self._holder_checks = RowChecks(context), HolderChecks(context)
         self._ready_sources, self._ready_targets = _pair_holder_only_workers(plan, rank)
         self.review_reports: Review = share_member_values  # runs on rank 0, on all workers' reports
         self._previous_records = StepRecords()
@@ -155,8 +158,20 @@ class StepExecutor:
         targets = list_all_peers(repair.outgoing, chunk_count) | self._dense_targets
         partners = self._tree.peers
         return (
-            {*sources, *partners, *self._ready_sources, *self._sparse.sources},
-            {*targets, *partners, *self._ready_targets, *self._sparse.targets},
+            {
+                *sources,
+                *partners,
+                *self._ready_sources,
+                *self._sparse.sources,
+                *self._row_checks.sources,
+            },
+            {
+                *targets,
+                *partners,
+                *self._ready_targets,
+                *self._sparse.targets,
+                *self._row_checks.targets,
+            },
         )
 
     def connect(self) -> None:
@@ -236,6 +251,7 @@ class StepExecutor:
         graph.add_task(self._announce_readiness, keys)
         dense = DenseFlow(context, self._tiling)
         self._dense_sources, self._dense_targets = dense.add_tasks(graph)
+        self._row_checks.add_tasks(graph, itertools.chain(*dense.applying_tasks.values()))
         self._hides_collective = bool(dense.stop_units)
         predecessors = self._sparse.add_tasks(graph, updates=True)
         if context.computes:
@@ -278,6 +294,8 @@ class StepExecutor:
         start_s = time.perf_counter()
         self.context.trainer.run_layers(layer_indices.start)
         self.context.records.busy_seconds.append(time.perf_counter() - start_s)
+        if layer_indices.start == 0:
+            self._row_checks.send_rows()
         for index in layer_indices:
             self._dataflow.signal(get_layer_event(index))
 
@@ -304,6 +322,8 @@ class StepExecutor:
             previous.delivered_row_checksums,
             records.factor_checksums,
             [*records.dense_totals, -int(statistics[DENSE_TOTAL_INDEX])],
+            [self._row_checks.mismatch_count],
+            [self._holder_checks.compute_checksum()],
         )
         sums = [
             np.array([sum(values) & MASK_64 for values in checksums], np.uint64).view(np.int64),
@@ -317,7 +337,9 @@ class StepExecutor:
         )
 
     def _verify_checksums(self, step: int, checksums: list[int]) -> None:
-        gradients, totals, replica_totals, differences, applied, rows, factors, tiles = checksums
+        gradients, totals, replica_totals, differences, applied, rows, factors, tiles = checksums[
+            :-2
+        ]
         plan = self.context.plan
         applier_count = sum(member.computes for member in plan.members)
         for name, actual, expected in (
@@ -333,6 +355,11 @@ class StepExecutor:
                     f"in step {step}, the checksum of the {name} is {actual & MASK_64:#x}, "
                     f"expected {expected & MASK_64:#x}"
                 )
+        mismatch_count, holder_difference = checksums[-2:]
+        if mismatch_count:
+            raise ChecksumError(f"in step {step}, {mismatch_count} recomputed rows differ")
+        if holder_difference:
+            raise self._holder_checks.find_cause(step, self.gather_values)
 
 
 def _pair_holder_only_workers(plan: RingPlan, rank: int) -> tuple[list[int], list[int]]:

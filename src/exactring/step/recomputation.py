@@ -1,31 +1,17 @@
 """Recomputing every slice of a step on a second machine, before the step's gradients leave.
 
-Checksums cannot follow elementwise code, so only this finds a core that computes it wrongly.
-Whole slices in a share of the steps cost just that share; a few rows in every step would each
-need a pass over all weights (journal/integrity-checks.md).
+It also finds errors that are too rare for row_checks.py, and a third machine decides which of the
+two was wrong. So the steps after any failed check are recomputed (journal/integrity-checks.md).
 """
 
-from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import numpy as np
 
-from exactring.collective.plan import RingMember
 from exactring.step.executor import StepExecutor
+from exactring.step.row_checks import assign_checkers
 from exactring.step.slice_pass import SlicePass
 from exactring.transport.errors import ChecksumError
-
-
-def assign_checkers(members: Sequence[RingMember]) -> dict[int, int]:
-    """Return, by computing rank, the rank that recomputes its slice. Each rank gets one slice.
-
-    A checker is on another machine, unless one machine has most of the computing workers.
-    """
-    ranks = [rank for rank, member in enumerate(members) if member.computes]
-    ranks.sort(key=lambda rank: members[rank].machine)
-    largest_count = max(Counter(members[rank].machine for rank in ranks).values())
-    distance = min(largest_count, len(ranks) // 2)
-    return dict(zip(ranks, ranks[distance:] + ranks[:distance], strict=True))
 
 
 class Recomputation:

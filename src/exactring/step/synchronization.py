@@ -42,6 +42,9 @@ class Synchronizer:
     def synchronize(self, step: int) -> WeightsDigest:
         if self._is_synchronized:
             return self._verify_weights(step)
+        # A repair would hide a flipped bit that the steps in memory have read.
+        context = self._context
+        context.weights.verify_table_checksum(context.computes and not context.fetches_rows)
         result, is_stale = self._compare_checksums(step)
         if is_stale.any():
             self._repair_weights(step, is_stale, result.chunk_values)

@@ -29,6 +29,7 @@ class Kind(IntEnum):
     SUMMARY = 9
     RESULT = 10
     REPAIR = 11
+    CHECKED_ROWS = 12
     FACTORS = 20
 
 

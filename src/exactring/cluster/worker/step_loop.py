@@ -57,8 +57,8 @@ class StepLoop:
     def check_weights(self) -> None:
         """With all other workers, repair the compute weights and check the master weights."""
         job, entries = self._plan.job, self._retained_state.entries
+        self._held_state.verify_checksums(self._resources.pool)
         digest = self._ring.synchronize_weights(entries[-1].step if entries else 0)
-        self._held_state.trees.verify_checksums()
         actual = LedgerEntry(
             step=0, weights_hash=digest.weights_hash, tensor_hashes=digest.tensor_hashes
         )

@@ -21,8 +21,8 @@ from exactring.numerics.model.statistics import (
     TRACE_FORWARD_THREAD,
 )
 
-MIN_ROWS_PER_THREAD, MAX_ROWS_PER_THREAD = 2, 8
-_SAMPLES_PER_CHECKED_ROW = 256  # a checked row costs two forward passes, so this is below 1%
+MIN_ROWS_PER_THREAD, MAX_ROWS_PER_THREAD = 2, 4
+_SAMPLES_PER_CHECKED_ROW = 512  # a checked row costs two forward passes
 _DIGEST, _POSITION, _SAMPLE_WEIGHT, _LABEL, _LEVELS = 0, 8, 16, 20, 21  # byte offsets in a record
 _ROW_STRIDE = 2_654_435_761  # a prime above any row count, so its multiples visit each row once
 
