@@ -17,7 +17,7 @@ def use_small_buffers(monkeypatch):
         "ingest.tables.arrow_reader.CHUNK_ROW_COUNT": 97,
         "ingest.fitting.quantiles.MAX_SAMPLE_SIZE": 100,
         "ingest.fitting.key_counts.MAX_PENDING_KEY_COUNT": 150,
-        "ingest.fitting.writer._MIN_SEALED_BYTES": 2000,
+        "ingest.fitting.records_file._MIN_SEALED_BYTES": 2000,
         "ingest.fitting.schema.INFERENCE_ROW_COUNT": 120,
         "data.pages.MAX_GROUP_COUNT": 3,
         "data.pages.MAX_PAGE_BYTES": 64,

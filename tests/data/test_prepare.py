@@ -18,7 +18,7 @@ import pytest
 
 from exactring.data.manifest import list_preprocessing_files, read_manifest
 from exactring.errors import InputError
-from exactring.ingest.fitting.prepare_input import PrepareInput
+from exactring.ingest.fitting.passes import Passes
 from exactring.ingest.options import ColumnFilter, PrepareOptions
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.prepare import prepare_dataset
@@ -306,8 +306,8 @@ def test_row_cache_saves_a_read_and_changes_nothing(
     options["numeric"] = ["special"]  # else its value 1e300 causes a survey
     expected = preparer.prepare_inputs(table, **options)
     monkeypatch.setattr("exactring.ingest.fitting.parsed_rows.MAX_CACHE_BYTES", max_cache_bytes)
-    map_rows = mock.create_autospec(PrepareInput.map_rows, side_effect=PrepareInput.map_rows)
-    monkeypatch.setattr(PrepareInput, "map_rows", map_rows)
+    map_rows = mock.create_autospec(Passes._map_rows, side_effect=Passes._map_rows)
+    monkeypatch.setattr(Passes, "_map_rows", map_rows)
     assert preparer.prepare_inputs(table, **options) == expected
     assert map_rows.call_count == (1 if max_cache_bytes == 1 << 30 else 2)
     assert all(path.is_file() for path in preparer.output.iterdir())

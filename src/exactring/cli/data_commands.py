@@ -1,5 +1,6 @@
 """The commands `prepare` and `samples`."""
 
+import dataclasses
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,6 +16,7 @@ from exactring.errors import InputError
 from exactring.ingest.options import (
     DEFAULT_MAX_CATEGORIES,
     DEFAULT_MIN_CATEGORY_COUNT,
+    DEFAULT_READER_VERSION,
     ColumnFilter,
     Dialect,
     PrepareOptions,
@@ -36,10 +38,13 @@ SeparatorOption = Annotated[
     str | None, _declare_option("--separator", "CHARACTER", "CSV separator; detected by default.")
 ]
 DecimalMarkOption = Annotated[
-    str | None, _declare_option("--decimal-mark", ".|,", "Decimal mark; detected by default.")
+    Texts, _declare_option("--decimal-mark", "[COLUMN=].|,", "Decimal mark; detected by default.")
 ]
 HeaderRowsOption = Annotated[
     int, _declare_option("--header-rows", "N", "CSV header rows, from the column names down.")
+]
+FooterRowsOption = Annotated[
+    int | None, _declare_option("--footer-rows", "N", "Last CSV lines to skip; 0 keeps every line.")
 ]
 EncodingOption = Annotated[str, _declare_option("--encoding", "NAME", "CSV text encoding.")]
 ColumnNamesOption = Annotated[
@@ -52,15 +57,19 @@ AllowUnknownOption = Annotated[
 
 def build_dialect(
     separator: str | None,
-    decimal_mark: str | None,
+    decimal_marks: Texts,
     header_rows: int,
     encoding: str,
     column_names: str | None,
+    footer_rows: int | None = None,
 ) -> Dialect:
     """Return the dialect of the options that every command with input files has."""
+    marks = {name: mark for name, _, mark in (item.rpartition("=") for item in decimal_marks or ())}
     return Dialect(
         separator=separator,
-        decimal_mark=decimal_mark,
+        decimal_mark=marks.pop("", None),
+        column_decimal_marks=marks,
+        footer_rows=footer_rows,
         header_rows=header_rows,
         encoding=encoding,
         column_names=None if column_names is None else column_names.split(","),
@@ -85,6 +94,9 @@ def run_prepare(
         Texts, _declare_option("--key", "COLUMN", "Store for a job's exclusions; not a feature.")
     ] = None,
     weight: Annotated[str | None, _declare_option("--weight", "COLUMN", "Sample weights.")] = None,
+    weight_scale: Annotated[
+        float | None, _declare_option("--weight-scale", "FACTOR", "Multiply all weights.")
+    ] = None,
     positive_label: Annotated[
         Texts, _declare_option("--positive-label", "VALUE", "A label that counts as 1.")
     ] = None,
@@ -139,9 +151,13 @@ def run_prepare(
         int | None,
         _declare_option("--format-version", "N", "Default: 2. Use 1 to rebuild an old dataset."),
     ] = None,
+    reader_version: Annotated[
+        int, _declare_option("--reader-version", "N", "Use 1 to repeat an earlier misreading.")
+    ] = DEFAULT_READER_VERSION,
     separator: SeparatorOption = None,
     decimal_mark: DecimalMarkOption = None,
     header_rows: HeaderRowsOption = 1,
+    footer_rows: FooterRowsOption = None,
     encoding: EncodingOption = "utf-8",
     column_names: ColumnNamesOption = None,
     workers: Annotated[
@@ -154,6 +170,7 @@ def run_prepare(
         label=_read_stored_label(preprocessing) if label is None else label,
         positive_labels=positive_label or (),
         weight=weight,
+        weight_scale=weight_scale,
         categorical=categorical or (),
         numeric=numeric or (),
         ignore=ignore or (),
@@ -173,7 +190,10 @@ def run_prepare(
         keep_vocabularies=keep_vocabularies,
         format_version=format_version,
     )
-    dialect = build_dialect(separator, decimal_mark, header_rows, encoding, column_names)
+    dialect = build_dialect(
+        separator, decimal_mark, header_rows, encoding, column_names, footer_rows
+    )
+    dialect = dataclasses.replace(dialect, reader_version=reader_version)
     with shorten_imports():
         from exactring.ingest.prepare import prepare_dataset
 
@@ -264,6 +284,8 @@ def _describe_columns(result: "PrepareResult") -> dict[str, str]:
 
 
 def _print_dataset(result: "PrepareResult", as_json: bool) -> None:
+    if result.resumed_at is not None:
+        print(f"resumed an interrupted command at {result.resumed_at}", file=sys.stderr)
     for warning in result.warnings:
         print(f"warning: {warning}", file=sys.stderr)
     manifest, columns = result.manifest, _describe_columns(result)

@@ -1,16 +1,22 @@
 """Making a dataset appear complete or not at all, without overwriting anything else."""
 
+import hashlib
+import os
 import re
+import shutil
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 from exactring.data.manifest import MANIFEST_NAME
 from exactring.errors import InputError
-from exactring.files import stage_directory, sync_directory
+from exactring.files import create_directory, sync_directory
+from exactring.ingest.checkpoints import CHECKPOINT_NAME
+from exactring.locks import DirectoryLock
 from exactring.object_store import S3Path
 
+STAGED_DATASET_NAME = "dataset"
 _DATASET_FILE_NAME = re.compile(
     r"(records|index)\.bin|(vocabulary|keys)-\d+\.txt|(notation|lineage|distributions)\.json"
     r"|exclusions\.json|excluded-[0-9a-f]{64}\.bin"
@@ -19,23 +25,23 @@ _DATASET_FILE_NAME = re.compile(
 
 @contextmanager
 def stage_dataset(output: Path) -> Iterator[Path]:
-    """Yield a local directory whose files become output if no exception is raised.
+    """Yield a local directory, whose STAGED_DATASET_NAME becomes output without an exception.
 
+    The directory may have the files of an interrupted command.
     If output holds the same dataset, its files, which may be damaged, are replaced.
     """
     target = output.resolve()
     try:
         if not (target / MANIFEST_NAME).is_file() and _has_other_content(target):
             raise InputError(f"--output {output} exists and is not a dataset")
-        if isinstance(target, S3Path):
-            with tempfile.TemporaryDirectory(prefix="exactring-") as name:
-                yield Path(name)
-                if not _check_existing_dataset(output, Path(name)):
-                    target.delete_leftovers(Path(name), _DATASET_FILE_NAME)
-                target.upload_directory(Path(name), MANIFEST_NAME)
-            return
-        with stage_directory(target) as staging:
-            yield staging
+        with _lock_staging(target) as root:
+            yield root
+            staging = root / STAGED_DATASET_NAME
+            if isinstance(target, S3Path):
+                if not _check_existing_dataset(output, staging):
+                    target.delete_leftovers(staging, _DATASET_FILE_NAME)
+                target.upload_directory(staging, MANIFEST_NAME)
+                return
             if _check_existing_dataset(output, staging):
                 for path in list(staging.iterdir()):
                     path.replace(target / path.name)
@@ -45,6 +51,32 @@ def stage_dataset(output: Path) -> Iterator[Path]:
             sync_directory(target.parent)
     except OSError as error:
         raise InputError(f"cannot write --output {output}: {error}") from error
+
+
+@contextmanager
+def _lock_staging(target: Path) -> Iterator[Path]:
+    """Yield the directory in which every command stages target.
+
+    It outlives an interruption or an I/O error if it has a checkpoint, but no other outcome.
+    """
+    if isinstance(target, S3Path):
+        digest = hashlib.sha256(f"{os.getuid()} {target}".encode()).hexdigest()
+        root = Path(tempfile.gettempdir(), f"exactring-{digest[:16]}.partial")
+    else:
+        root = target.with_name(f".{target.name}.partial")
+    create_directory(root)
+    if root.is_symlink() or root.stat().st_uid != os.getuid():
+        raise InputError(f"{root} is a link or another user's directory; delete it")
+    with closing(DirectoryLock(root)):
+        try:
+            yield root
+        except BaseException as error:
+            is_io_error = isinstance(error, OSError) or isinstance(error.__cause__, OSError)
+            is_resumable = is_io_error or not isinstance(error, Exception)
+            if not (is_resumable and (root / CHECKPOINT_NAME).exists()):
+                shutil.rmtree(root, ignore_errors=True)
+            raise
+        shutil.rmtree(root, ignore_errors=True)
 
 
 def _has_other_content(target: Path) -> bool:

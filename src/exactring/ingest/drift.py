@@ -113,6 +113,12 @@ class DriftCheck:
     are_keys_renumbered is true if the rows' categories may differ from those of profile.
     """
 
+    # What a checkpoint of `prepare` keeps: all that add_rows changes.
+    STATE_FIELDS = (
+        *("_histograms", "_statistics", "_first_values", "_is_varied", "_has_only_new_periods"),
+        "_row_count",
+    )
+
     def __init__(
         self,
         profile: TrainingProfile,

@@ -42,6 +42,8 @@ class RowMatcher:
     Only the empty value matches a missing one, and only if matches_missing is true.
     """
 
+    STATE_FIELDS = "has_matched", "_is_matched"
+
     def __init__(
         self, column_filter: ColumnFilter, rules: ValueRules, matches_missing: bool = False
     ) -> None:

@@ -52,6 +52,8 @@ class Stability(NamedTuple):
 class ColumnHistograms:
     """counts is indexed by column, numeric ones first, and by level - MISSING_LEVEL or key bin."""
 
+    STATE_FIELDS = ("counts",)
+
     def __init__(self, numeric_count: int, categorical_count: int) -> None:
         self.numeric_count = numeric_count
         self.counts = np.zeros((numeric_count + categorical_count, BIN_COUNT), np.int64)

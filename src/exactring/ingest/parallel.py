@@ -55,6 +55,9 @@ class OrderedPool:
             self._start_executor()
             raise
 
+    def submit_task(self, function: Callable[..., Result], *arguments: object) -> Future[Result]:
+        return self._executor.submit(function, *arguments)
+
     def map_items(
         self, function: Callable[[Item], Result], items: Iterable[Item]
     ) -> Generator[Result, None, None]:

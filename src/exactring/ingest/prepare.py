@@ -1,18 +1,19 @@
 """From raw tables to an immutable dataset whose hash depends only on rows and options."""
 
 import os
-import shutil
-import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from exactring.data.manifest import (
     DEFAULT_FORMAT_VERSION,
     MANIFEST_NAME,
+    CategoricalColumn,
     Manifest,
+    NumericColumn,
     Preprocessing,
     ValueRules,
     encode_manifest,
@@ -23,18 +24,20 @@ from exactring.data.stored_lineage import LINEAGE_NAME
 from exactring.data.stored_notation import NOTATION_NAME, encode_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
-from exactring.ingest.dataset_output import stage_dataset
+from exactring.ingest.checkpoints import Checkpoints, compute_fingerprint
+from exactring.ingest.dataset_output import STAGED_DATASET_NAME, stage_dataset
 from exactring.ingest.drift import DriftCheck
 from exactring.ingest.encoding import Encoder, get_reading_rules, load_encoder
 from exactring.ingest.fitting.diagnosis import diagnose_input
 from exactring.ingest.fitting.fit import FittedColumns, fit_columns
 from exactring.ingest.fitting.kind_checks import UncertainKindError
 from exactring.ingest.fitting.label_leaks import find_label_leaks
-from exactring.ingest.fitting.passes import Passes
+from exactring.ingest.fitting.passes import FIRST_PASS_STATE, INPUT_STATE, Passes
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.reuse import StoredFeatures
 from exactring.ingest.fitting.row_selection import OriginalDataset, RowSelector
 from exactring.ingest.fitting.schema import Schema
+from exactring.ingest.fitting.weight_rounding import WeightRounding
 from exactring.ingest.fitting.writer import DatasetWriter
 from exactring.ingest.histograms import summarize_sample
 from exactring.ingest.lineage import LineageRecorder
@@ -46,12 +49,29 @@ from exactring.ingest.tables.sources import Inputs, list_sources
 from exactring.ingest.tables.text import canonicalize_text
 from exactring.object_store import parse_path
 
+_SPILL_NAME, _CACHE_NAME = "counts", "rows"  # in the staging directory
+_FITTED_STATE = "fitted"
+
 
 class PrepareResult(NamedTuple):
     dataset_hash: str
     manifest: Manifest
     warnings: tuple[str, ...]
     spellings: dict[str, str]  # the first file's column names, by normalized name
+    resumed_at: str | None = None  # the checkpoint from which an interrupted command continued
+
+
+class _FirstPassResult:
+    """In a checkpoint it lacks the plain keys, so a resumed last pass loads the vocabularies."""
+
+    fitted: FittedColumns | None = None
+
+    def export_state(self) -> object:
+        return self.fitted and msgspec.to_builtins(self.fitted[:3])
+
+    def import_state(self, state: object) -> None:
+        fields = tuple[int, tuple[NumericColumn, ...], tuple[CategoricalColumn, ...]]
+        self.fitted = FittedColumns(*msgspec.convert(state, fields))
 
 
 def prepare_dataset(
@@ -82,18 +102,24 @@ def prepare_dataset(
     carried = () if stored is None or original else stored.list_exclusions(options, rules)
     selector = RowSelector(options, rules, carried, original)
     with (
-        stage_dataset(parse_path(output_directory)) as directory,
-        tempfile.TemporaryDirectory(dir=directory) as spill_directory,
+        stage_dataset(parse_path(output_directory)) as root,
         OrderedPool(worker_count) as pool,
         LineageRecorder(sources if format_version > 1 else ()) as recorder,
     ):
+        directory = root / STAGED_DATASET_NAME
+        reused = stored and (stored.preprocessing, stored.notation)
+        rebuilt = original and (original.dataset_hash, original.row_form)
+        fingerprint = compute_fingerprint(
+            sources, (options, dialect, selector.exclusions, reused, rebuilt)
+        )
+        checkpoints = Checkpoints(root, [directory, root / _SPILL_NAME], fingerprint)
         names = None if stored is None else stored.preprocessing.list_feature_names()
         notation = None if stored is None else stored.notation
         data = PrepareInput(
             sources,
             options,
             rules,
-            dialect or Dialect(),
+            dialect,
             pool,
             warnings.add,
             names,
@@ -101,26 +127,36 @@ def prepare_dataset(
             selector,
         )
         schema = Schema(data, None) if stored is None else stored.build_schema(data)
-        manifest = _write_dataset(data, schema, stored, directory, Path(spill_directory))
+        checkpoints.track_state("schema", schema)  # first, because new kinds reset the notation
+        checkpoints.track_state(INPUT_STATE, data)
+        checkpoints.track_state("warnings", warnings)
+        resumed_at = _describe_progress(checkpoints)
+        manifest = _write_dataset(data, schema, stored, checkpoints, root)
         selector.finish_dataset(hash_manifest(manifest), directory)
         if format_version > 1:
-            lineage = recorder.encode_lineage(
-                hash_manifest(manifest), options, dialect or Dialect()
-            )
+            lineage = recorder.encode_lineage(hash_manifest(manifest), options, dialect)
             write_durably(directory / LINEAGE_NAME, lineage)
     return PrepareResult(
-        hash_manifest(manifest), manifest, tuple(sorted(warnings)), schema.spellings
+        hash_manifest(manifest), manifest, tuple(sorted(warnings)), schema.spellings, resumed_at
     )
+
+
+def _describe_progress(checkpoints: Checkpoints) -> str | None:
+    if not checkpoints.has_state(INPUT_STATE):
+        return None
+    cursor = checkpoints.get_cursor()
+    name = "last" if checkpoints.has_state(_FITTED_STATE) else "first"
+    return f"row {0 if cursor is None else cursor.row_count} of the {name} pass"
 
 
 def _write_dataset(
     data: PrepareInput,
     schema: Schema,
     stored: StoredFeatures | None,
-    directory: Path,
-    spill_directory: Path,
+    checkpoints: Checkpoints,
+    root: Path,
 ) -> Manifest:
-    drift_check = None
+    directory, drift_check = root / STAGED_DATASET_NAME, None
     if stored is not None:
         drift_check = DriftCheck(
             stored.profile, data.options.allow_unknown, are_keys_renumbered=True
@@ -130,7 +166,8 @@ def _write_dataset(
             stored.preprocessing.positive_labels,
         ):
             data.negative_labels = drift_check.negative_labels
-    passes, fitted = _run_first_pass(data, schema, stored, directory, spill_directory)
+    checkpoints.track_state("drift", drift_check)
+    passes, fitted = _run_first_pass(data, schema, stored, checkpoints, root)
     schema.report_inferences()
     _check_exclusions(data, fitted.record_count)
     is_format_1 = data.format_version == 1
@@ -178,21 +215,33 @@ def _run_first_pass(
     data: PrepareInput,
     schema: Schema,
     stored: StoredFeatures | None,
-    directory: Path,
-    spill_directory: Path,
+    checkpoints: Checkpoints,
+    root: Path,
 ) -> tuple[Passes, FittedColumns]:
     """Repeat the pass until it confirms every kind. Each survey makes at least one kind final."""
-    while True:
-        passes = Passes(data, schema, spill_directory / "rows")
+    directory, spill_directory = root / STAGED_DATASET_NAME, root / _SPILL_NAME
+    result = _FirstPassResult()
+    if checkpoints.has_state(_FITTED_STATE):
+        checkpoints.track_state(_FITTED_STATE, result)
+    passes = Passes(data, schema, checkpoints, root / _CACHE_NAME)
+    while result.fitted is None:
         try:
             if stored is None:
-                return passes, fit_columns(passes, schema, directory, spill_directory / "keys")
-            return passes, stored.update_columns(passes, directory, spill_directory / "keys")
+                result.fitted = fit_columns(passes, schema, directory, spill_directory / "keys")
+            else:
+                result.fitted = stored.update_columns(passes, directory, spill_directory / "keys")
+            checkpoints.track_state(_FITTED_STATE, result)
+            checkpoints.finish_pass(FIRST_PASS_STATE, spill_directory)
+            break
         except UncertainKindError as error:
             schema.survey_columns(error.names, spill_directory / "survey")
         except CellError as error:
             diagnose_input(data, schema, error, spill_directory / "survey")
-        shutil.rmtree(spill_directory / "rows", ignore_errors=True)
+        data.weight_rounding = WeightRounding()
+        checkpoints.restart_pass(FIRST_PASS_STATE)
+        passes = Passes(data, schema, checkpoints, root / _CACHE_NAME)
+    assert result.fitted is not None
+    return passes, result.fitted
 
 
 def _build_value_rules(options: PrepareOptions, format_version: int) -> ValueRules:

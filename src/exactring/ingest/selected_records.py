@@ -19,6 +19,8 @@ _CONVERTED_RECORD_COUNT = 1 << 22
 class SelectedRecords:
     """Keeps ranges while there are at most MAX_PACKED_RANGE_COUNT, and from then on a bitmap."""
 
+    STATE_FIELDS = "_parts", "_range_count", "count", "bitmap"
+
     def __init__(self, record_count: int) -> None:
         self.record_count = record_count
         self._parts = [np.empty((0, 2), np.int64)]

@@ -59,7 +59,7 @@ def fit_columns(passes: Passes, schema: Schema, directory: Path, spill_path: Pat
     """
     with closing(KeyCounter(spill_path)) as counter, passes.data.pool.drain_on_error():
         fitter = _Fitter(passes, schema, counter, directory)
-        record_count = passes.run_first_pass(fitter.add_rows)
+        record_count = passes.run_first_pass(fitter.add_rows, fitter)
         return FittedColumns(record_count, *fitter.finish_columns(), fitter.vocabularies)
 
 
@@ -74,6 +74,8 @@ def _format_sentinel(value: np.float32, kind: NumericKind) -> str | None:
 
 
 class _Fitter:
+    STATE_FIELDS = "_sampler", "_counter"
+
     def __init__(
         self, passes: Passes, schema: Schema, counter: KeyCounter, directory: Path
     ) -> None:

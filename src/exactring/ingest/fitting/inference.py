@@ -108,6 +108,13 @@ class KindProfiles:
                 units = pc.extract_regex(texts.filter(is_quantity), f"^{pattern}$").field(0)
                 self._add_units(units.to_pylist(), columns[is_quantity])
 
+    def export_column(self, name: str) -> tuple[dict[str, int], dict[str, int]]:
+        return dict(self.get_counts(name)), dict(self._units[self.names.index(name)])
+
+    def import_column(self, name: str, counts: dict[str, int], units: dict[str, int]) -> None:
+        index = self.names.index(name)
+        self._counts[index], self._units[index] = Counter(counts), Counter(units)
+
     def get_counts(self, name: str) -> Counter[str]:
         """Return the counts of "all" and of the names in _list_classes."""
         return self._counts[self.names.index(name)]

@@ -4,12 +4,13 @@ import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, closing
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from exactring.files import open_output
 from exactring.ingest.features import Features
 from exactring.ingest.fitting.vocabulary import assign_partitions, index_keys
 from exactring.ingest.parallel import OrderedPool
@@ -38,10 +39,20 @@ class KeyCounter:
         self._pending_lock, self._spill_lock = threading.Lock(), threading.Lock()
         self._pending: list[pa.RecordBatch] = []
         self._files = ExitStack()
-        self._writers: list[pa.ipc.RecordBatchStreamWriter] = []
+        self._writers: list[BinaryIO] = []
 
     def close(self) -> None:
         self._files.close()
+
+    def export_state(self) -> None:
+        """Move all counts to the files, which are the state."""
+        counts, self._pending = _merge_counts(self._pending), []
+        self._spill_counts(counts)
+        for writer in self._writers:
+            writer.flush()
+
+    def import_state(self, _: None) -> None:
+        self._writers = [self._files.enter_context(open_output(path, "ab")) for path in self._paths]
 
     def add_features(self, features: Features) -> None:
         counts = features.key_counts.astype(np.int64)
@@ -64,13 +75,15 @@ class KeyCounter:
     def _spill_counts(self, counts: pa.RecordBatch) -> None:
         columns = convert_to_numpy(counts["column"])
         partitions = assign_partitions(counts["key"], columns, self._depth, _PARTITION_COUNT)
-        parts = _split_counts(counts, partitions, _PARTITION_COUNT)
+        messages = [
+            part.serialize() for part in _split_counts(counts, partitions, _PARTITION_COUNT)
+        ]
         with self._spill_lock:
             for path in self._paths[len(self._writers) :]:
-                file = self._files.enter_context(pa.OSFile(str(path), "wb"))
-                self._writers.append(pa.ipc.new_stream(file, _SCHEMA))
-            for writer, part in zip(self._writers, parts, strict=True):
-                writer.write_batch(part)
+                self._writers.append(self._files.enter_context(open_output(path, "wb")))
+                self._writers[-1].write(_SCHEMA.serialize())  # an Arrow stream without its end
+            for writer, message in zip(self._writers, messages, strict=True):
+                writer.write(message)
 
     def list_partitions(self) -> list[Iterable[pa.RecordBatch]]:
         """End the counting. Each partition yields the totals of its keys, and may be lazy."""
@@ -78,8 +91,6 @@ class KeyCounter:
         if not self._writers:
             return [[counts]]
         self._spill_counts(counts)
-        for writer in self._writers:
-            writer.close()
         self.close()
         return [self._sum_partition(path) for path in self._paths]
 
@@ -90,7 +101,8 @@ class KeyCounter:
                 is_small = file.size() <= _MAX_WHOLE_READ_BYTES  # then the GIL is released once
                 for counts in reader.read_all().to_batches() if is_small else reader:
                     counter._add_counts(counts)
-            path.unlink()
+            if self._depth > 0:  # a checkpoint may still need the others
+                path.unlink()
             for partition in counter.list_partitions():
                 yield from partition
 

@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from exactring.ingest.features import Features
-from exactring.ingest.tables.chunk import Mask
+from exactring.ingest.tables.chunk import Mask, ReadCursor
 from exactring.ingest.tables.lines import get_text_buffers
 from exactring.job.arrays import Bytes, Int32Array
 from exactring.resources import read_available_memory_bytes
@@ -35,14 +35,17 @@ class RowCache:
     It deletes its files and stops above MAX_CACHE_BYTES, or half of the free disk space.
     """
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, is_enabled: bool) -> None:
+        shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir()
         self._directory = directory
         self._lock = threading.Lock()
-        self._remaining_bytes = min(MAX_CACHE_BYTES, shutil.disk_usage(directory).free // 2)
-        self._first_indices: list[int] = []
+        self._remaining_bytes = (
+            min(MAX_CACHE_BYTES, shutil.disk_usage(directory).free // 2) if is_enabled else -1
+        )
+        self._cursors: dict[int, ReadCursor] = {}
 
-    def add_rows(self, rows: ParsedRows) -> None:
+    def add_rows(self, rows: ParsedRows, cursor: ReadCursor) -> None:
         if self._remaining_bytes < 0:
             return
         parts = _serialize_rows(rows)
@@ -51,13 +54,13 @@ class RowCache:
             self._remaining_bytes = (
                 self._remaining_bytes - sum(map(len, parts)) if is_stored else -1
             )
-            self._first_indices.append(rows.first_index)
+            self._cursors[rows.first_index] = cursor
         if self._remaining_bytes < 0:
             shutil.rmtree(self._directory, ignore_errors=True)
 
-    def list_first_indices(self) -> list[int] | None:
-        """Return the first index of every added chunk in order, or None if one is not stored."""
-        return sorted(self._first_indices) if self._remaining_bytes >= 0 else None
+    def list_chunks(self) -> list[tuple[int, ReadCursor]] | None:
+        """Return the first index and cursor of every chunk in order, or None if one is absent."""
+        return sorted(self._cursors.items()) if self._remaining_bytes >= 0 else None
 
     def remove_rows(self, first_index: int) -> ParsedRows:
         path = self._get_path(first_index)

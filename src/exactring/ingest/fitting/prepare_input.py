@@ -1,6 +1,6 @@
 """The input of `prepare`, which each of its passes reads again."""
 
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Collection, Generator, Iterator, Sequence
 from dataclasses import replace
 from typing import TypeVar
 
@@ -13,7 +13,7 @@ from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
 from exactring.ingest.fitting.weight_rounding import WeightRounding
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.parallel import OrderedPool
-from exactring.ingest.tables.chunk import Chunk
+from exactring.ingest.tables.chunk import Chunk, ReadCursor
 from exactring.ingest.tables.reader import TableReader
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Source, Warn
@@ -27,6 +27,8 @@ MAX_LABEL_COUNT = 1000
 
 
 class PrepareInput:
+    STATE_FIELDS = "seen_labels", "weight_rounding", "selector", "notations"
+
     def __init__(
         self,
         sources: Sequence[Source],
@@ -67,6 +69,8 @@ class PrepareInput:
         if self.format_version == 1:
             sources = _remove_outer_partitions(sources, self._request.required_columns)
         self.reader = TableReader(sources, self._request, pool, stored_notation)
+        self.notations = self.reader.notations
+        self._first_file: tuple[str, dict[str, str]] | None = None  # its name and its columns
 
     def set_kinds(self, feature_kinds: dict[str, ColumnKind]) -> None:
         weight: dict[str, ColumnKind] = {} if self.weight is None else {self.weight: "number"}
@@ -81,12 +85,12 @@ class PrepareInput:
     def map_rows(self, function: Callable[[IncludedRows], Result]) -> Generator[Result, None, None]:
         """Apply function to all chunks in parallel, and yield the results in order."""
         return self.pool.map_items(
-            lambda chunk: function(self.selector.select_rows(chunk)), self._read_chunks()
+            lambda chunk: function(self.selector.select_rows(chunk)), self.read_chunks()
         )
 
     def iterate_included_chunks(self) -> Generator[Chunk, None, None]:
         """Yield the included rows without reading ahead, for a caller that may stop early."""
-        return (self.selector.select_rows(chunk).chunk for chunk in self._read_chunks())
+        return (self.selector.select_rows(chunk).chunk for chunk in self.read_chunks())
 
     def parse_targets(self, chunk: Chunk) -> tuple[Bytes, Int32Array]:
         """Return labels and weights, and add the labels' texts to seen_labels."""
@@ -104,15 +108,17 @@ class PrepareInput:
         self.weight_rounding.add_weights(scaled, labels)
         return labels, round_weights(scaled)
 
-    def _read_chunks(self) -> Iterator[Chunk]:
-        first: tuple[str, dict[str, str]] | None = None
-        for chunk in self.reader.read_chunks():
+    def read_chunks(
+        self, start: ReadCursor | None = None, number_columns: Collection[str] = ()
+    ) -> Iterator[Chunk]:
+        """Like TableReader.read_chunks, and refuse files with different columns."""
+        for chunk in self.reader.read_chunks(start, number_columns):
             spellings = {name: chunk.spellings[name] for name in chunk.table.column_names}
-            first = first or (chunk.source_name, spellings)
+            self._first_file = self._first_file or (chunk.source_name, spellings)
             if self._request.ignored_columns is not None:
-                self._check_same_columns(*first, chunk)
+                self._check_same_columns(*self._first_file, chunk)
             yield chunk
-        if first is None:
+        if self._first_file is None:
             raise InputError("the input has no rows")
 
     def _check_same_columns(self, first_name: str, spellings: dict[str, str], chunk: Chunk) -> None:

@@ -117,7 +117,7 @@ class LevelTables:
 
 
 def _allocate_samples(column_count: int, size: int) -> tuple[Float32Array, Bytes]:
-    return np.empty((column_count, size), np.float32), np.empty((column_count, size), np.uint8)
+    return np.zeros((column_count, size), np.float32), np.zeros((column_count, size), np.uint8)
 
 
 class QuantileSampler:
@@ -125,6 +125,8 @@ class QuantileSampler:
 
     That set is the same in whatever order the chunks arrive. add_values is thread-safe.
     """
+
+    STATE_FIELDS = "_samples", "_states"
 
     def __init__(self, column_count: int) -> None:
         self._locks = [

@@ -127,7 +127,7 @@ class StoredFeatures:
             updater = VocabularyUpdater(data, stored.categorical_columns, self._directory, counter)
             data.selector.inspect_excluded = updater.add_excluded
             try:
-                record_count = passes.run_first_pass(updater.add_included)
+                record_count = passes.run_first_pass(updater.add_included, updater)
             finally:
                 data.selector.inspect_excluded = None
             columns = updater.write_vocabularies(directory)
@@ -169,5 +169,5 @@ class StoredFeatures:
             name = get_vocabulary_name(index)
             content = read_verified_file(self._directory / name, column.vocabulary_hash)
             write_durably(directory / name, content)
-        record_count = passes.run_first_pass(lambda rows: None)
+        record_count = passes.run_first_pass(lambda rows: None, None)
         return FittedColumns(record_count, stored.numeric_columns, stored.categorical_columns)

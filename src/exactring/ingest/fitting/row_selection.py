@@ -49,6 +49,8 @@ class RowSelector:
     carried are the exclusions of an earlier dataset, which apply besides those of options.
     """
 
+    STATE_FIELDS = ("_filter_matchers",)
+
     def __init__(
         self,
         options: PrepareOptions,

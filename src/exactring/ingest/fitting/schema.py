@@ -10,6 +10,7 @@ import itertools
 import re
 from collections.abc import Collection, Iterator
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -98,6 +99,16 @@ class Schema:
         self._surveys |= dict.fromkeys(names, profiles)
         self._assign_kinds()
         return old_kinds != (self.features, self.keys)
+
+    def export_state(self) -> dict[str, Any]:
+        return {name: profiles.export_column(name) for name, profiles in self._surveys.items()}
+
+    def import_state(self, state: dict[str, Any]) -> None:
+        profiles = self._build_profiles(list(state))
+        for name, counts in state.items():
+            profiles.import_column(name, *counts)
+        self._surveys = dict.fromkeys(state, profiles)
+        self._assign_kinds()
 
     def report_inferences(self) -> None:
         """Warn of the inferences that a user may want to override."""

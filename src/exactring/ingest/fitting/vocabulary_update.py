@@ -45,6 +45,8 @@ _MIN_RESPELLED_COUNT = 10
 class VocabularyUpdater:
     """The add methods are thread-safe. columns are those of the vocabularies in directory."""
 
+    STATE_FIELDS = "_counter", "_is_included", "_is_excluded", "_included_counts"
+
     def __init__(
         self,
         data: PrepareInput,

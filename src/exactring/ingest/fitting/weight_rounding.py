@@ -31,6 +31,8 @@ def choose_weight_scale(weights: FloatArray) -> float | None:
 class WeightRounding:
     """Sums the rounding errors of the positive weights. Thread-safe."""
 
+    STATE_FIELDS = "sums", "extremes"
+
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self.sums = np.zeros((2, 2), np.int64)  # the count and the errors, by class

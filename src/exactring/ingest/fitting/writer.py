@@ -1,7 +1,6 @@
 """The last pass of `prepare`: it encodes the rows and writes the dataset's files."""
 
 import hashlib
-from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
 from typing import NamedTuple
@@ -18,19 +17,17 @@ from exactring.data.manifest import (
     Preprocessing,
     get_keys_name,
 )
-from exactring.data.pages import pack_records, plan_pages, seal_groups
-from exactring.errors import InputError
-from exactring.files import replace_durably, write_durably
+from exactring.data.pages import pack_records, plan_pages
+from exactring.files import open_output, replace_durably, sync_file, write_durably
 from exactring.ingest.encoding import Encoder
 from exactring.ingest.fitting.label_leaks import SAMPLE_ROW_COUNT
 from exactring.ingest.fitting.parsed_rows import ParsedRows
 from exactring.ingest.fitting.passes import Passes
+from exactring.ingest.fitting.records_file import RecordsFile
 from exactring.ingest.selected_records import SelectedRecords
 from exactring.ingest.tables.chunk import Mask
 from exactring.job.arrays import Batch, Bytes, Int64Array
 from exactring.job.spec import RecordSet
-
-_MIN_SEALED_BYTES = 8 << 20  # sealing makes as many calls that need the GIL for fewer bytes
 
 
 class _EncodedChunk(NamedTuple):
@@ -44,6 +41,8 @@ class _EncodedChunk(NamedTuple):
 
 
 class DatasetWriter:
+    STATE_FIELDS = "_records", "_excluded", "_positive_count", "_weight_sums", "_samples"
+
     def __init__(
         self,
         passes: Passes,
@@ -56,7 +55,7 @@ class DatasetWriter:
         self._directory = directory
         self._encoder = encoder
         self._layout = plan_pages(preprocessing, record_count)
-        self._key_digests = [hashlib.sha256() for _ in passes.keys]
+        self._records = RecordsFile(directory / RECORDS_NAME, self._layout, passes.data.pool)
         self._excluded = SelectedRecords(record_count)
         self._positive_count = 0
         self._weight_sums = np.zeros(2, np.int64)
@@ -68,14 +67,22 @@ class DatasetWriter:
 
     def write_files(self) -> Manifest:
         """Write records, index and keys, and return the manifest that describes them."""
-        roots = bytearray()
-        with replace_durably(self._directory / RECORDS_NAME) as file:
-            for pages, page_roots in self._passes.data.pool.map_items(
-                lambda records: seal_groups(self._layout, records), self._iterate_groups()
-            ):
-                file.write(pages.data)
-                roots += page_roots.tobytes()
-        write_durably(self._directory / INDEX_NAME, bytes(roots))
+        self._passes.checkpoints.track_state("last pass", self)
+        with ExitStack() as stack, self._passes.data.pool.drain_on_error():
+            paths = [self._directory / get_keys_name(index) for index in range(len(self._keys))]
+            key_files = [stack.enter_context(open_output(path, "ab")) for path in paths]
+            key_digests = list(map(_hash_file, paths))  # of what a checkpoint has restored
+            for encoded in self._passes.map_last_pass(self._encode_rows):
+                self._add_chunk(encoded)
+                for file, digest, lines in zip(
+                    key_files, key_digests, encoded.key_lines, strict=True
+                ):
+                    file.write(lines.data)
+                    file.flush()
+                    digest.update(lines.data)
+            roots = self._records.finish_file()
+            list(map(sync_file, key_files))
+        write_durably(self._directory / INDEX_NAME, roots)
         ranges = self._excluded.list_ranges()
         negative_sum, positive_sum = self._weight_sums.tolist()
         has_weight_sums = self._passes.data.format_version > 1 and self._preprocessing.weight
@@ -88,7 +95,7 @@ class DatasetWriter:
             index_hash=hashlib.sha256(roots).hexdigest(),
             key_columns=tuple(
                 KeyColumn(name=name, file_hash=digest.hexdigest())
-                for name, digest in zip(self._keys, self._key_digests, strict=True)
+                for name, digest in zip(self._keys, key_digests, strict=True)
             ),
             preprocessing=self._preprocessing,
             weight_sums=(negative_sum, positive_sum) if has_weight_sums else UNSET,
@@ -102,53 +109,25 @@ class DatasetWriter:
             file.write(self._excluded.bitmap.data)
         return records
 
-    def _iterate_groups(self) -> Iterator[Bytes]:
-        """Yield the records in whole groups; the last one is filled with zeros."""
-        group_size, record_count, pending_count = self._layout.group_record_count, 0, 0
-        pending: list[Bytes] = []
-        for records in self._iterate_records():
-            pending.append(records)
-            record_count += len(records)
-            pending_count += len(records)
-            if pending_count >= max(group_size, _MIN_SEALED_BYTES // self._layout.record_bytes):
-                whole, rest = np.split(
-                    np.vstack(pending), [pending_count // group_size * group_size]
-                )
-                pending, pending_count = [rest], len(rest)
-                yield whole
-        if record_count != self._layout.record_count:
-            raise InputError(
-                f"the input changed while it was read: it had {self._layout.record_count} rows, "
-                f"then {record_count}"
-            )
-        if pending_count > 0:
-            yield np.pad(np.vstack(pending), ((0, -pending_count % group_size), (0, 0)))
-
-    def _iterate_records(self) -> Iterator[Bytes]:
-        with ExitStack() as stack:
-            key_files = [
-                stack.enter_context(replace_durably(self._directory / get_keys_name(index)))
-                for index in range(len(self._keys))
-            ]
-            for encoded in self._passes.map_last_pass(self._encode_rows):
-                self._positive_count += encoded.positive_count
-                self._weight_sums += encoded.weight_sums
-                self._samples.append(encoded.sample)
-                self._excluded.add_mask(encoded.first_index, encoded.is_excluded)
-                for index, lines in enumerate(encoded.key_lines):
-                    key_files[index].write(lines.data)
-                    self._key_digests[index].update(lines.data)
-                yield encoded.records
+    def _add_chunk(self, encoded: _EncodedChunk) -> None:
+        self._positive_count += encoded.positive_count
+        self._weight_sums += encoded.weight_sums
+        if len(encoded.sample.labels) > 0 or not self._samples:
+            self._samples.append(encoded.sample)
+        self._excluded.add_mask(encoded.first_index, encoded.is_excluded)
+        self._records.add_records(encoded.records)
 
     def _encode_rows(self, rows: ParsedRows) -> _EncodedChunk:
         batch = self._encoder.encode_features(rows.features)
         batch = batch._replace(labels=rows.labels, weights=rows.weights)
         records = pack_records(self._layout, batch)
         stride = self._layout.record_count // SAMPLE_ROW_COUNT | 1
+        sample = np.arange(-rows.first_index % stride, len(rows.is_included), stride)
         if len(records) < len(rows.is_included):  # excluded rows keep their index and nothing else
             included_records = records
             records = np.zeros((len(rows.is_included), self._layout.record_bytes), np.uint8)
             records[rows.is_included] = included_records
+            sample = (rows.is_included.cumsum() - 1)[sample[rows.is_included[sample]]]
         return _EncodedChunk(
             records,
             int(np.count_nonzero(rows.labels)),
@@ -156,5 +135,10 @@ class DatasetWriter:
             ~rows.is_included,
             rows.key_lines,
             np.bincount(rows.labels, rows.weights, 2).astype(np.int64),
-            Batch._make(array[-rows.first_index % stride :: stride].copy() for array in batch),
+            Batch._make(array[sample] for array in batch),
         )
+
+
+def _hash_file(path: Path) -> "hashlib._Hash":
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256")

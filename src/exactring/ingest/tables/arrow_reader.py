@@ -2,9 +2,11 @@
 
 import contextlib
 import functools
+import itertools
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -20,44 +22,46 @@ from exactring.object_store import S3Path
 CHUNK_CELL_COUNT = 1 << 21
 CHUNK_ROW_COUNT = 1 << 17
 CHUNK_BYTES = 16 << 20
+_MAX_GROUP_FACTOR = 6  # twice the size of the largest row group that is one chunk, in chunks
 _READ_BUFFER_BYTES = 1 << 16  # without one, Arrow reads a row group's columns whole
 
 _LOGICAL_TYPES = "UUID", "INTERVAL"
 
 # Each with the Parquet types, by column index, that apply_logical_type converts.
-_Tables = Iterator[tuple[Selection, pa.Table, dict[int, str | None]]]
+_Table = tuple[Selection, pa.Table, dict[int, str | None]]
+_Tables = Iterator[tuple[int, Callable[[], _Table]]]  # the row count, and what loads the table
 
 
 def split_arrow_source(
-    source: Source, request: ReadRequest, use_threads: bool
+    source: Source, request: ReadRequest, use_threads: bool, first_row: int = 0
 ) -> Iterator[Callable[[], Chunk]]:
-    """Yield a thread-safe function for each chunk, which returns it.
+    """Yield a thread-safe function for each chunk from first_row on, which returns it.
 
-    With use_threads, Arrow's own threads decode the columns of a Parquet file.
+    With use_threads, Arrow's own threads decode the columns of a large Parquet row group.
     """
     if source.table is None:
-        tables = _read_parquet(source, request, use_threads)
+        tables = _read_parquet(source, request, use_threads, first_row)
     else:
-        tables = _slice_table(source, request)
-    first_row = 1
+        tables = _slice_table(source, request, first_row)
+    with _translate_errors(source.name):
+        for row_count, load_table in tables:
+            yield functools.partial(_build_chunk, source.name, load_table, first_row + 1, request)
+            first_row += row_count
+
+
+@contextlib.contextmanager
+def _translate_errors(source_name: str) -> Iterator[None]:
     try:
-        for selection, table, logical_types in tables:
-            yield functools.partial(
-                _build_chunk, source.name, selection, table, first_row, logical_types, request
-            )
-            first_row += table.num_rows
+        yield
     except (OSError, UnicodeError, pa.ArrowException) as error:
-        raise InputError(f"cannot read Parquet file {source.name}: {error}") from error
+        raise InputError(f"cannot read Parquet file {source_name}: {error}") from error
 
 
 def _build_chunk(
-    source_name: str,
-    selection: Selection,
-    table: pa.Table,
-    first_row: int,
-    logical_types: dict[int, str | None],
-    request: ReadRequest,
+    source_name: str, load_table: Callable[[], _Table], first_row: int, request: ReadRequest
 ) -> Chunk:
+    with _translate_errors(source_name):
+        selection, table, logical_types = load_table()
     fields, table = table.schema, table.rename_columns(list(selection.positions))
     for index, logical_type in logical_types.items():
         cells = apply_logical_type(table.column(index), logical_type)
@@ -76,20 +80,31 @@ def _choose_row_count(column_count: int, row_bytes: float) -> int:
     return max(1, min(CHUNK_ROW_COUNT, *row_counts))
 
 
-def _read_parquet(source: Source, request: ReadRequest, use_threads: bool) -> _Tables:
+def _open_parquet(stream: Any, is_remote: bool, metadata: Any = None) -> pq.ParquetFile:
+    return pq.ParquetFile(
+        stream,
+        metadata=metadata,
+        buffer_size=_READ_BUFFER_BYTES,
+        pre_buffer=is_remote,  # a few large requests for each row group
+        page_checksum_verification=True,
+        coerce_int96_timestamp_unit="us",  # nanoseconds wrap around after the year 2262
+    )
+
+
+def _open_stream(source: Source) -> Any:
+    if isinstance(source.path, S3Path):
+        return source.path.open("rb", buffering=0)
+    return pa.OSFile(source.name)  # a path given as text could be taken for a URL
+
+
+def _read_parquet(
+    source: Source, request: ReadRequest, use_threads: bool, first_row: int
+) -> _Tables:
     is_remote = isinstance(source.path, S3Path)
-    with contextlib.ExitStack() as stack:
-        # A path given as text could be taken for a URL.
-        stream = source.path.open("rb", buffering=0) if is_remote else pa.OSFile(source.name)
-        if stack.enter_context(stream).seek(0, 2) == 0:
+    with _open_stream(source) as stream:
+        if stream.seek(0, 2) == 0:
             return
-        file = pq.ParquetFile(
-            stream,
-            buffer_size=_READ_BUFFER_BYTES,
-            pre_buffer=is_remote,  # a few large requests for each row group
-            page_checksum_verification=True,
-            coerce_int96_timestamp_unit="us",  # nanoseconds wrap around after the year 2262
-        )
+        file = _open_parquet(stream, is_remote)
         metadata, schema = file.metadata, file.schema_arrow
         header = schema.names
         if metadata.num_rows == 0:
@@ -97,18 +112,42 @@ def _read_parquet(source: Source, request: ReadRequest, use_threads: bool) -> _T
         selection = request.select_columns(source, header, _list_index_names(schema))
         names = [header[position] for position in selection.positions.values()]
         logical_types = _list_logical_types(pa.schema(map(schema.field, names)), file.schema)
-        groups = map(metadata.row_group, range(metadata.num_row_groups))
+        groups = list(map(metadata.row_group, range(metadata.num_row_groups)))
         row_bytes = sum(group.total_byte_size for group in groups) / metadata.num_rows
         row_count = _choose_row_count(len(names), row_bytes)
-        # Arrow would buffer all the row groups of one call at once.
-        for indices in (
-            ([index] for index in range(metadata.num_row_groups)) if is_remote else [None]
-        ):
-            for batch in file.iter_batches(row_count, indices, names, use_threads):
-                yield selection, pa.Table.from_batches([batch.select(names)]), logical_types
+        sizes = np.array([group.num_rows for group in groups])
+        first_group = int(np.searchsorted(sizes.cumsum(), first_row, "right"))
+        skipped_count = first_row - int(sizes[:first_group].sum())
+
+        def read_group(index: int) -> _Table:
+            with _open_stream(source) as own_stream:
+                own_file = _open_parquet(own_stream, is_remote, metadata)
+                table = own_file.read_row_group(index, names, use_threads=False)
+            return selection, table.select(names), logical_types
+
+        def wrap_batch(batch: pa.RecordBatch) -> _Table:
+            return selection, pa.Table.from_batches([batch.select(names)]), logical_types
+
+        # A row group of about a chunk's size is decoded by the worker that parses it. Otherwise
+        # this thread waits for the slowest column of each batch.
+        def is_chunk(index: int) -> bool:
+            is_whole = index > first_group or skipped_count == 0
+            return bool(is_whole and row_count <= 2 * sizes[index] <= _MAX_GROUP_FACTOR * row_count)
+
+        for are_chunks, run in itertools.groupby(range(first_group, len(groups)), is_chunk):
+            if are_chunks:
+                yield from ((int(sizes[i]), functools.partial(read_group, i)) for i in run)
+                continue
+            # Arrow would buffer all the remote row groups of one call at once.
+            for indices in ([index] for index in run) if is_remote else [list(run)]:
+                for batch in file.iter_batches(row_count, indices, names, use_threads):
+                    rest = batch.slice(min(skipped_count, len(batch)))
+                    skipped_count -= len(batch) - len(rest)
+                    if len(rest) > 0:
+                        yield len(rest), functools.partial(wrap_batch, rest)
 
 
-def _slice_table(source: Source, request: ReadRequest) -> _Tables:
+def _slice_table(source: Source, request: ReadRequest, first_row: int) -> _Tables:
     table = source.table
     assert table is not None
     if table.num_rows == 0:
@@ -117,8 +156,12 @@ def _slice_table(source: Source, request: ReadRequest) -> _Tables:
     table = table.select(list(selection.positions.values()))
     row_bytes = table.get_total_buffer_size() / table.num_rows
     row_count = _choose_row_count(table.num_columns, row_bytes)
-    for start in range(0, table.num_rows, row_count):
-        yield selection, table.slice(start, row_count), _list_logical_types(table.schema, ())
+
+    def slice_rows(start: int) -> _Table:
+        return selection, table.slice(start, row_count), _list_logical_types(table.schema, ())
+
+    for start in range(first_row, table.num_rows, row_count):
+        yield row_count, functools.partial(slice_rows, start)
 
 
 def _list_index_names(schema: pa.Schema) -> list[str]:

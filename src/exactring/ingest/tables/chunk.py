@@ -75,12 +75,27 @@ class Column:
             )
 
 
+class ReadCursor(NamedTuple):
+    """The position after a chunk, from which a reader can continue."""
+
+    source_index: int
+    block_count: int  # of the source so far, also those without rows
+    source_row_count: int
+    row_count: int  # of all sources so far
+    summary_state: bytes  # of the source's SummaryFinder
+
+
+_START = ReadCursor(0, 0, 0, 0, b"")
+
+
 class CsvRows(NamedTuple):
     """The raw form of a chunk's rows, with their unread columns."""
 
     read_fields: Callable[[int], list[str]]
     is_last: bool  # whether the chunk ends its file
     footer_count: int  # of the non-empty lines that were skipped below it
+    probe_names: list[str]  # the columns whose running sums find the summary rows
+    amounts: NDArray[np.float64]  # their value and unit, by column and row
 
 
 @dataclass(frozen=True)
@@ -96,6 +111,7 @@ class Chunk:
     )  # why these rows of table are no records
     notation: Notation = field(default_factory=Notation)
     first_index: int = 0  # the global index of the first row of table
+    cursor: ReadCursor = _START
     rows: Int64Array | None = None  # the rows of table that belong to the chunk, or None for all
 
     @property

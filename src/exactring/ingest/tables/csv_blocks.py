@@ -135,6 +135,14 @@ def _fill_buffer(stream: pa.NativeFile, buffer: Bytes) -> int:
     return size
 
 
+def cut_block(block: Block, separator: str, byte_count: int) -> Block:
+    """Return the whole records among the first byte_count bytes of block."""
+    if len(block.content) <= byte_count:
+        return block
+    end = _find_last_record_end(block.content[:byte_count], ord(separator), 0)
+    return Block(block.content[:end], block.first_line, _count_lines(block.content[: end + 1]))
+
+
 def split_blocks(
     stream: pa.NativeFile, start: Block, separator: str, source_name: str
 ) -> Iterator[Block]:

@@ -5,6 +5,7 @@ import functools
 import itertools
 import lzma
 import re
+import threading
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator
@@ -16,8 +17,9 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from exactring.errors import InputError
+from exactring.ingest.tables import csv_fields
 from exactring.ingest.tables.chunk import Chunk, CsvRows, Mask, convert_to_numpy
-from exactring.ingest.tables.csv_blocks import Block, open_as_utf8, split_blocks
+from exactring.ingest.tables.csv_blocks import Block, cut_block, open_as_utf8, split_blocks
 from exactring.ingest.tables.csv_header import (
     HEAD_BYTES,
     Header,
@@ -30,9 +32,11 @@ from exactring.ingest.tables.csv_rows import check_quotes
 from exactring.ingest.tables.lines import is_utf8
 from exactring.ingest.tables.request import ReadRequest, Selection
 from exactring.ingest.tables.sources import Source
+from exactring.ingest.tables.summary_rows import choose_probes, read_amounts
 from exactring.ingest.tables.text import SPACES
 from exactring.job.arrays import Int64Array
 
+_SAMPLE_BYTES = 1 << 15
 _LINE = re.compile(rb"[^\r\n]*(?:\r\n?|\n|\Z)")
 _READ_ERRORS = (OSError, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.error, RuntimeError)
 
@@ -50,6 +54,8 @@ def split_csv_source(source: Source, request: ReadRequest) -> Iterator[Callable[
             header_size = max((line.end() for line in lines), default=0)
             start = Block(np.frombuffer(head, np.uint8)[header_size:], header.line_count + 1)
             for block in split_blocks(stream, start, header.separator, source.name):
+                if block.first_line == start.first_line:
+                    parser.first_block = block
                 yield functools.partial(parser.parse_block, block)
     except UnicodeError as error:
         raise build_encoding_error(source.name, request) from error
@@ -67,6 +73,10 @@ class _BlockParser:
         self._selection: Selection = request.select_columns(source, header.names)
         self._field_names = [str(position) for position in range(len(header.names))]
         self._selected_fields = [str(position) for position in self._selection.positions.values()]
+        self.first_block: Block | None = None  # until _plan_blocks has used it
+        self._plan_lock = threading.Lock()
+        self._probes = self._selected_fields[:1]
+        self._modes: Int64Array | None = None
         if header.title_row_count > 0:
             request.warn(
                 f"{source.name}: {header.title_row_count} rows above the column names are skipped"
@@ -74,6 +84,8 @@ class _BlockParser:
 
     def parse_block(self, block: Block) -> Chunk:
         separator, field_count = self._header.separator, len(self._header.names)
+        is_first = block.first_line == self._header.line_count + 1
+        self._plan_blocks()
         records, footer_count = BlockRecords(block, separator, field_count), 0
         if block.is_last:
             line, footer_count = records.remove_footer(self._request.dialect, self._source.name)
@@ -82,20 +94,29 @@ class _BlockParser:
                     f"{self._source.name}: {footer_count} lines of text below the table are "
                     f"skipped, from line {line} on"
                 )
-        table = self._read_table(records, footer_count > 0)
-        check_quotes(block, separator, field_count, table.num_rows, self._source.name)
-        kept_rows: Int64Array | range = range(table.num_rows)
-        if self._may_have_non_records(table):
-            kept_rows = np.flatnonzero(~self._find_non_records(block, table))
+        kept_rows: Int64Array | range = range(block.line_count)
+        table = None
+        if self._modes is not None and not is_first and is_utf8(block.content):
+            table = csv_fields.split_fields(block, separator, self._modes)
+        if table is None or self._may_have_non_records(table):
+            table = self._read_table(records, footer_count > 0)
+            check_quotes(block, separator, field_count, table.num_rows, self._source.name)
+            kept_rows = range(table.num_rows)
+            if self._may_have_non_records(table):
+                kept_rows = np.flatnonzero(~self._find_non_records(block, table))
+            if len(kept_rows) < table.num_rows:
+                table = table.take(kept_rows)
         csv_rows = None
-        if field_count > 1 and self._selected_fields and self._request.dialect.footer_rows != 0:
+        if field_count > 1 and self._probes and self._request.dialect.footer_rows != 0:
             csv_rows = CsvRows(
-                lambda row: records.read_fields(kept_rows[row]), block.is_last, footer_count
+                lambda row: records.read_fields(kept_rows[row]),
+                block.is_last,
+                footer_count,
+                [self._header.names[int(field)].strip() for field in self._probes],
+                read_amounts(table.select(self._probes)),
             )
-            if block.first_line == self._header.line_count + 1:
+            if is_first:
                 _ = records.spans  # on this thread, because the sequential one will need them
-        if len(kept_rows) < table.num_rows:
-            table = table.take(kept_rows)
         table = table.rename_columns([*self._selection.positions] or table.column_names)
         return Chunk(
             self._source.name,
@@ -105,6 +126,24 @@ class _BlockParser:
             separator,
             csv_rows,
         )
+
+    def _plan_blocks(self) -> None:
+        """Choose from the file's first rows the columns to sum, and those to read as numbers."""
+        with self._plan_lock:
+            if self.first_block is None or not self._selected_fields:
+                return
+            first, self.first_block = self.first_block, None
+            sample = cut_block(first, self._header.separator, _SAMPLE_BYTES)
+            with contextlib.suppress(pa.ArrowInvalid):
+                handler = (lambda _: "skip") if is_utf8(sample.content) else None
+                self._probes = choose_probes(self._run_parser(sample, handler))
+            if self._request.number_columns and not first.is_last:
+                modes = np.full(len(self._field_names), csv_fields.SKIPPED)
+                for name, position in self._selection.positions.items():
+                    is_number = name in self._request.number_columns
+                    is_number &= str(position) not in self._probes
+                    modes[position] = csv_fields.FRACTION if is_number else csv_fields.TEXT
+                self._modes = csv_fields.choose_modes(sample, self._header.separator, modes)
 
     def _read_table(self, records: BlockRecords, has_blank_lines: bool) -> pa.Table:
         block = records.block

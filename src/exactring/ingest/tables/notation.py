@@ -96,6 +96,8 @@ class NotationFinder:
     dialect overrides what the files show, and stored decides what none shows.
     """
 
+    STATE_FIELDS = "currencies", "_marks", "_orders", "_shapes"
+
     def __init__(
         self,
         source_count: int,

@@ -2,16 +2,17 @@
 
 import itertools
 import operator
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import replace
 
 import pyarrow as pa
 
 from exactring.data.stored_notation import StoredNotation
+from exactring.ingest.object_states import encode_state, restore_state
 from exactring.ingest.options import normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.arrow_reader import split_arrow_source
-from exactring.ingest.tables.chunk import Chunk
+from exactring.ingest.tables.chunk import Chunk, ReadCursor
 from exactring.ingest.tables.csv_reader import split_csv_source
 from exactring.ingest.tables.notation import FileNotation, NotationFinder
 from exactring.ingest.tables.request import ReadRequest
@@ -41,39 +42,50 @@ class TableReader:
             len(sources), self._read_columns, request.dialect, stored_notation
         )
 
-    def read_chunks(self) -> Iterator[Chunk]:
-        """Yield the non-empty chunks in order, each with its first global index."""
-        loaders = (
-            (source_index, load_chunk)
-            for source_index, source in enumerate(self._sources)
-            for load_chunk in _split_source(source, self._request, self._pool.worker_count > 1)
+    def read_chunks(
+        self, start: ReadCursor | None = None, number_columns: Collection[str] = ()
+    ) -> Iterator[Chunk]:
+        """Yield the non-empty chunks after start in order, each with its first global index.
+
+        A CSV file may give the columns number_columns as floats instead of text.
+        """
+        request = replace(self._request, number_columns=frozenset(number_columns))
+        loaded = self._pool.map_items(
+            lambda item: (*item[:2], item[2]()), self._iterate_loaders(request, start)
         )
-        loaded = self._pool.map_items(lambda item: (item[0], item[1]()), loaders)
-        non_empty = (item for item in loaded if item[1].row_count > 0)
-        empty_sources = dict(enumerate(self._sources))
-        first_index = 0
+        non_empty = (item for item in loaded if item[2].row_count > 0)
+        next_source, first_index = (
+            (0, 0) if start is None else (start.source_index + 1, start.row_count)
+        )
         for source_index, items in itertools.groupby(non_empty, operator.itemgetter(0)):
-            source, notation = empty_sources.pop(source_index), None
-            finder = SummaryFinder()
-            for _, chunk in items:
+            source, finder = self._sources[source_index], SummaryFinder()
+            self._warn_of_empty(self._sources[next_source:source_index])
+            next_source = source_index + 1
+            notation, source_row_count = None, 0
+            if start is not None and source_index == start.source_index:
+                restore_state(finder, start.summary_state)
+                chunks = (load_chunk() for load_chunk in _split_source(source, request, False))
+                head = next(chunk for chunk in chunks if chunk.row_count > 0)
+                notation = self._build_notation(source_index, head)
+                source_row_count = start.source_row_count
+            for _, block_count, chunk in items:
                 rows = chunk.csv_rows
                 summaries = {} if rows is None else finder.find_summaries(chunk.table, rows)
-                table = _add_partition_columns(chunk.table, source)
-                notation = notation or FileNotation(
-                    self.notations, source_index, table, chunk.separator
-                )
+                notation = notation or self._build_notation(source_index, chunk)
+                source_row_count += chunk.row_count
+                counts = block_count, source_row_count, first_index + chunk.row_count
                 yield replace(
                     chunk,
-                    table=table,
+                    table=_add_partition_columns(chunk.table, source),
                     notation=notation,
                     first_index=first_index,
                     summaries=summaries,
+                    cursor=ReadCursor(source_index, *counts, encode_state(finder)),
                 )
                 first_index += chunk.row_count
         for source in self._sources:
             source.check_version()
-        for source in empty_sources.values():
-            self._request.warn(f"{source.name} has no rows")
+        self._warn_of_empty(self._sources[next_source:])
 
     def has_column(self, name: str) -> bool:
         """Return whether any source has the column with this normalized name."""
@@ -82,6 +94,28 @@ class TableReader:
             for source in self._sources
             for load_chunk in itertools.islice(_split_source(source, self._request, False), 1)
         )
+
+    def _iterate_loaders(
+        self, request: ReadRequest, start: ReadCursor | None
+    ) -> Iterator[tuple[int, int, Callable[[], Chunk]]]:
+        """Yield the index of a source, the count of its blocks so far, and what loads the last."""
+        first_source, block_count, first_row = (0, 0, 0) if start is None else start[:3]
+        for source_index in range(first_source, len(self._sources)):
+            source = self._sources[source_index]
+            loaders = _split_source(source, request, self._pool.worker_count > 1, first_row)
+            if source.format == "csv":  # a compressed or transcoded stream has no offsets
+                loaders = itertools.islice(loaders, block_count, None)
+            for count, load_chunk in enumerate(loaders, block_count + 1):
+                yield source_index, count, load_chunk
+            block_count = first_row = 0
+
+    def _warn_of_empty(self, sources: Sequence[Source]) -> None:
+        for source in sources:
+            self._request.warn(f"{source.name} has no rows")
+
+    def _build_notation(self, source_index: int, head: Chunk) -> FileNotation:
+        table = _add_partition_columns(head.table, self._sources[source_index])
+        return FileNotation(self.notations, source_index, table, head.separator)
 
     def _read_columns(self, source_index: int, names: Sequence[str]) -> Iterator[pa.Table]:
         """Read on the calling thread, which may be a worker of the pool."""
@@ -92,11 +126,12 @@ class TableReader:
 
 
 def _split_source(
-    source: Source, request: ReadRequest, use_threads: bool
+    source: Source, request: ReadRequest, use_threads: bool, first_row: int = 0
 ) -> Iterator[Callable[[], Chunk]]:
+    """first_row does not apply to a CSV file."""
     if source.format == "csv":
         return split_csv_source(source, request)
-    return split_arrow_source(source, request, use_threads)
+    return split_arrow_source(source, request, use_threads, first_row)
 
 
 def _add_partition_columns(table: pa.Table, source: Source) -> pa.Table:

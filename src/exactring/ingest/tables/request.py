@@ -24,6 +24,8 @@ class ReadRequest:
     dialect: Dialect
     warn: Warn
     optional_columns: frozenset[str] = frozenset()  # normalized; read if the file has them
+    # Normalized. Their text is not needed, so a CSV block may give their plain numbers as floats.
+    number_columns: frozenset[str] = frozenset()
     converts_periods: bool = True  # else a pandas Period is its ordinal number
     keeps_blank_rows: bool = False  # else a CSV row of bare separators is no record
 

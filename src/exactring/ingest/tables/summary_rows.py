@@ -13,11 +13,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import CsvRows
 from exactring.ingest.tables.csv_records import has_word
 from exactring.ingest.tables.lines import get_text_buffers
 from exactring.job.arrays import Bytes, Int64Array
-from exactring.kernels.jit import compile_kernel, helper_kernel
+from exactring.kernels.jit import compile_kernel, inline_kernel
 
 Float64Array = NDArray[np.float64]
 
@@ -33,18 +34,18 @@ _CAPTION = re.compile(rf"(.{{1,40}} )?({_TOTAL_WORDS}|{_OTHER_WORDS})\b.{{0,40}}
 _BARE_TOTAL = re.compile(rf"({_TOTAL_WORDS}):?", re.IGNORECASE)
 _NEVER_A_CATEGORY = re.compile(r"(.{1,40} )?(sub|grand)[- ]?totals?\b.{0,40}", re.IGNORECASE)
 _PROBE_COUNT = 4
-_PROBED_ROW_COUNT = 64
 _LAST_ROW_COUNT = 4
 _NEIGHBOUR_COUNT = 12
 _MIN_SUMMED_COUNT = 5  # fewer values could add up to the next one by chance
 _MIN_SUM = 20  # in units of the last digit; smaller counts often add up by chance
 _MAX_MISS_COUNT = 32  # of candidates that were records; then only the last rows are checked
 _ZERO, _NINE, _POINT, _COMMA, _MINUS, _BRACKET, _SLASH = b"09.,-(/"
+_UNITS = 0.1 ** np.arange(20)
 _SUM, _COUNT, _MAXIMUM = range(3)  # the fields of a running state
 _NO_MATCH, _IS_MEAN, _IS_PRECISE_MEAN, _IS_COPY, _IS_SUM = range(5)
 
 
-@helper_kernel
+@inline_kernel
 def _parse_amount(content: Bytes, start: int, stop: int) -> tuple[float, float]:
     """Return the value in any notation, or NaN, and the unit of its last digit."""
     value, sign, digit_count, fraction_count, mark, mark_count = 0.0, 1.0, 0, 0, 0, 0
@@ -64,7 +65,11 @@ def _parse_amount(content: Bytes, start: int, stop: int) -> tuple[float, float]:
         else:
             is_ended |= digit_count > 0 and _SLASH <= byte < 128
     is_grouped = fraction_count == 3 and not has_two_marks and value >= 1000
-    unit = 1.0 if is_grouped and (mark_count > 1 or digit_count <= 6) else 0.1**fraction_count
+    unit = (
+        1.0
+        if is_grouped and (mark_count > 1 or digit_count <= 6)
+        else _UNITS[min(fraction_count, len(_UNITS) - 1)]
+    )
     return (sign * value * unit if digit_count > 0 else np.nan), unit
 
 
@@ -77,18 +82,19 @@ def _parse_amounts(offsets: Int64Array, content: Bytes, amounts: Float64Array) -
         amounts[row, 0], amounts[row, 1] = _parse_amount(content, offsets[row], offsets[row + 1])
 
 
-@helper_kernel
-def _match_state(value: float, unit: float, state: Float64Array) -> int:
-    total, count = state[_SUM], state[_COUNT]
+@inline_kernel
+def _match_state(value: float, unit: float, total: float, count: float, maximum: float) -> int:
+    is_mean = abs(value * count - total) <= 0.51 * unit * count + 1e-9 * abs(total)
+    if not (is_mean or abs(value - total) <= 2e-3 * abs(total)):
+        return _NO_MATCH
     # Each printed value may be rounded, but a sum must still exceed every summand.
     tolerance = min(unit * np.sqrt(count), 1e-3 * abs(total)) + 1e-9 * abs(total)
     if abs(value - total) <= tolerance and total != 0:
-        if abs(value) > state[_MAXIMUM] + tolerance:
+        if abs(value) > maximum + tolerance:
             return _IS_SUM if abs(value) >= _MIN_SUM * unit else _IS_COPY
         if count == 1:
             return _IS_COPY
-    is_mean = count > 1 and abs(value * count - total) <= 0.51 * unit * count + 1e-9 * abs(total)
-    if not is_mean or not _MIN_SUM * unit <= abs(value) < state[_MAXIMUM]:
+    if not is_mean or not _MIN_SUM * unit <= abs(value) < maximum:
         return _NO_MATCH
     is_precise = abs(value) > 3000 * unit and np.rint(abs(value) / unit) % 100 != 0
     return _IS_PRECISE_MEAN if is_precise else _IS_MEAN
@@ -113,10 +119,11 @@ def _find_candidate(
             match_count, present_count, rare_count = 0, 0, 0
             for probe in range(len(amounts)):
                 value, unit = amounts[probe, row, 0], amounts[probe, row, 1]
-                matches[probe] = max(
-                    _match_state(value, unit, states[probe, 0]),
-                    _match_state(value, unit, states[probe, 1]),
-                )
+                matches[probe] = _NO_MATCH
+                for span in range(2):
+                    total, count = states[probe, span, _SUM], states[probe, span, _COUNT]
+                    match = _match_state(value, unit, total, count, states[probe, span, _MAXIMUM])
+                    matches[probe] = max(matches[probe], match)
                 present_count += not np.isnan(value)
                 match_count += matches[probe] != _NO_MATCH
                 rare_count += 2 * (matches[probe] == _IS_SUM) + (matches[probe] == _IS_PRECISE_MEAN)
@@ -131,12 +138,20 @@ def _find_candidate(
     return stop
 
 
-def _read_amounts(table: pa.Table) -> Float64Array:
+def read_amounts(table: pa.Table) -> Float64Array:
     """Return value and unit, by column and row."""
     texts = pa.concat_arrays([part for cells in table.columns for part in cells.chunks])
     amounts = np.empty((len(texts), 2))
     _parse_amounts(*get_text_buffers(texts.cast(pa.large_string())), amounts)
-    return amounts.reshape(table.num_columns, -1, 2)
+    return amounts.reshape(table.num_columns, table.num_rows, 2)
+
+
+def choose_probes(table: pa.Table) -> list[str]:
+    """Return the columns to sum: with large values, that do not only rise as identifiers do."""
+    values = np.nan_to_num(abs(read_amounts(table)[:, :, 0]))
+    is_rising = (np.diff(values) > 0).all(axis=1)
+    order = np.lexsort((-np.log1p(values).sum(axis=1), is_rising, ~values.any(axis=1)))
+    return [table.column_names[index] for index in order[:_PROBE_COUNT]]
 
 
 class _RowText(NamedTuple):
@@ -178,8 +193,9 @@ def _describe_text(fields: list[str], neighbours: list[list[str]]) -> _RowText:
 class SummaryFinder:
     """Receives the chunks of one file in order."""
 
+    STATE_FIELDS = "_states", "_captions", "_row_count", "_miss_count"
+
     def __init__(self) -> None:
-        self._names: list[str] = []
         self._states = np.zeros((0, 2, 3))
         self._captions: set[str] = set()
         self._row_count = self._miss_count = 0
@@ -187,9 +203,8 @@ class SummaryFinder:
     def find_summaries(self, table: pa.Table, rows: CsvRows) -> dict[int, str]:
         """Return for each summary row of table why it is one."""
         if self._row_count == 0:
-            self._choose_probes(table)
-        row_count = table.num_rows
-        amounts = _read_amounts(table.select(self._names))
+            self._states = np.zeros((len(rows.probe_names), 2, 3))
+        row_count, amounts = table.num_rows, rows.amounts
         matches, summaries = np.zeros(len(amounts), np.int64), {}
         stops = {0} if self._row_count == 0 else set()
         stops |= {*range(max(0, row_count - _LAST_ROW_COUNT), row_count)} if rows.is_last else set()
@@ -210,14 +225,6 @@ class SummaryFinder:
         self._row_count += row_count
         return summaries
 
-    def _choose_probes(self, table: pa.Table) -> None:
-        """Prefer large values, as amounts have, that do not only rise, as identifiers do."""
-        values = np.nan_to_num(abs(_read_amounts(table[:_PROBED_ROW_COUNT])[:, :, 0]))
-        is_rising = (np.diff(values) > 0).all(axis=1)
-        order = np.lexsort((-np.log1p(values).mean(axis=1), is_rising, ~values.any(axis=1)))
-        self._names = [table.column_names[index] for index in order[:_PROBE_COUNT]]
-        self._states = np.zeros((len(self._names), 2, 3))
-
     def _explain_row(
         self, table: pa.Table, rows: CsvRows, row: int, values: Float64Array, matches: Int64Array
     ) -> str | None:
@@ -233,7 +240,8 @@ class SummaryFinder:
         elif text.word and any(text.word in item for item in neighbours[: row - indices.start]):
             is_summary = bool(_NEVER_A_CATEGORY.fullmatch(text.word))  # else records have that word
         elif text.is_caption:
-            count = sum(pc.sum(pc.equal(cells, text.word)).as_py() or 0 for cells in table.columns)
+            columns = filter(has_text_type, table.columns)
+            count = sum(pc.sum(pc.equal(cells, text.word)).as_py() or 0 for cells in columns)
             is_at_end = (is_last or row == 0) and count <= 1
             is_summary = self._check_caption(text, values, matches, is_at_end)
         else:
@@ -244,7 +252,7 @@ class SummaryFinder:
         if text.is_caption:
             return f"has {text.word[:80]!r}"
         aggregate = "sum" if matches.max() >= _IS_COPY else "mean"
-        return f"has the {aggregate} of column {self._names[matches.argmax()]!r}"
+        return f"has the {aggregate} of column {rows.probe_names[matches.argmax()]!r}"
 
     def _check_caption(
         self, text: _RowText, values: Float64Array, matches: Int64Array, is_at_end: bool
