@@ -69,7 +69,8 @@ class _Diagnosis:
         self._data, self._schema = data, schema
         self._problems: dict[tuple[str, str], _Problem] = {}
         self._is_complete = True
-        data.set_kinds(schema.features)  # forgets the currencies of the failed pass
+        for currencies in data.notations.currencies.values():
+            currencies.clear()  # or every amount would be in another currency
         row_count = 0
         try:
             with data.pool.drain_on_error():
@@ -125,7 +126,9 @@ class _Diagnosis:
         finding = str(problem.error).rpartition("', ")[2] if problem.name else ""
         key = problem.name, finding if problem.cause in ("other", "label") else problem.cause
         first = self._problems.setdefault(key, problem)
-        if first is not problem:
+        if problem.cause == "grouping":  # name a value like 1.200, not one of the whole numbers
+            self._problems[key] = first if first.values else problem
+        elif first is not problem:
             first.row_count += problem.row_count
             first.values |= problem.values if len(first.values) < _MAX_VALUE_COUNT else {}
             lows, highs = zip(first.weight_range, problem.weight_range, strict=True)
@@ -215,9 +218,11 @@ def _inspect_column(column: Column, parse: Callable[[Column], object]) -> Iterat
             if error.cause == "weight":
                 weights = parse_numbers(column)
                 problem.weight_range = weights[weights != 0].min(), weights.max()
-            yield problem
             if error.cause == "grouping":  # that holds for the other rows too
+                values = filter(re.compile(r"\d[.,]\d").search, problem.values)
+                yield dataclasses.replace(problem, row_count=1, values=dict.fromkeys(values))
                 return
+            yield problem
             column = column.take_rows(np.flatnonzero(~error.is_invalid))
 
 

@@ -29,6 +29,8 @@ from exactring.ingest.tables.chunk import Mask
 from exactring.job.arrays import Batch, Bytes, Int64Array
 from exactring.job.spec import RecordSet
 
+_MAX_SAMPLE_PART_COUNT = 64  # a checkpoint has a fixed cost for each array
+
 
 class _EncodedChunk(NamedTuple):
     records: Bytes
@@ -112,8 +114,9 @@ class DatasetWriter:
     def _add_chunk(self, encoded: _EncodedChunk) -> None:
         self._positive_count += encoded.positive_count
         self._weight_sums += encoded.weight_sums
-        if len(encoded.sample.labels) > 0 or not self._samples:
-            self._samples.append(encoded.sample)
+        self._samples.append(encoded.sample)
+        if len(self._samples) > _MAX_SAMPLE_PART_COUNT:
+            self._samples = [self.get_sample()]
         self._excluded.add_mask(encoded.first_index, encoded.is_excluded)
         self._records.add_records(encoded.records)
 
