@@ -152,19 +152,24 @@ def flip_bit_in_snapshot():
     HeldState.commit, HeldState.export_chunk = commit, export_chunk
 
 
-def miscompute_errors():
-    """A faulty core: one elementwise result in 1,000 rows is wrong before any checksum sees it."""
+def miscompute_errors(row_share=0.001, correct_pass_count=0):
+    """A faulty core: an elementwise result in row_share of the rows is wrong before any checksum.
+
+    The first correct_pass_count forward passes of a process are right.
+    """
     import numpy as np
 
     from exactring.numerics.model.backward_sampler import BackwardSampler
     from exactring.numerics.model.statistics import BALANCE_INDEX
 
     real_forward, generator = BackwardSampler.run_forward, np.random.default_rng(1)
+    pass_counts = itertools.count()
 
     def run_forward(self, step, *arguments):
         real_forward(self, step, *arguments)
         errors = self.get_rows().errors
-        is_wrong = (generator.random(len(errors)) < 0.001) & (step > FAULTY_STEP)
+        is_faulty = next(pass_counts) >= correct_pass_count and step > FAULTY_STEP
+        is_wrong = (generator.random(len(errors)) < row_share) & is_faulty
         errors[is_wrong] += 64
         self._statistics[0, BALANCE_INDEX] += 64 * is_wrong.sum()
 
@@ -224,6 +229,7 @@ BUGS = {
     "commit-record-not-synced": lambda: skip_fsync("state.json"),
     "fastest-copy-only": publish_fastest_copy,
     "faulty-core": miscompute_errors,
+    "broken-core": lambda: miscompute_errors(row_share=0.9, correct_pass_count=30),
     "wrong-loss-once": miscompute_loss_once,
     "omitted-frame": omit_frames,
     "no-threads": refuse_threads,

@@ -40,6 +40,17 @@ def test_faulty_core_is_blamed_by_a_third_machine_and_excluded(start_cluster):
     assert list_event_machines(cluster, "machine_excluded") == ["machine-3"]
 
 
+def test_core_that_breaks_publishes_nothing_with_default_options(start_cluster):
+    cluster = start_cluster(SAMPLED, machine_count=3, options=("--save-interval", 0.01))
+    cluster.product_command = build_command("broken-core")
+    cluster.start_hosts("machine-3")
+    wait_until(lambda: list_event_machines(cluster, "machine_excluded"), 60)
+    cluster.wait_for_sustained_progress(worker_count=3)
+    cluster.kill_hosts("machine-3")
+    cluster.finish()
+    assert list_event_machines(cluster, "machine_blamed") == ["machine-3"] * 2
+
+
 def test_recomputation_raises_no_false_alarm_through_kills(start_cluster):
     options = ("--recompute-fraction", 0.4)
     cluster = start_cluster(SAMPLED, machine_count=3, workers_per_machine=2, options=options)

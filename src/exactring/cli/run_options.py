@@ -66,7 +66,7 @@ RecomputeFractionOption = Annotated[
     float,
     Option(
         "--recompute-fraction",
-        help="The share of the steps whose rows a second machine recomputes; 1 checks all.",
+        help="The share of the steps in which a second machine recomputes all rows, not a few.",
     ),
 ]
 ParallelIntervalsOption = Annotated[
