@@ -77,16 +77,18 @@ def init(
     *,
     trials: int | None = None,
     warm_start: PathName | None = None,
+    target_workers: int = 1,
 ) -> InitResult:
     """Create the job file output_path, with every setting chosen for dataset.
 
     trials is the most settings to cross-validate; None means 20, or 0 from 500,000 records on.
     warm_start is a bundle, whose model and settings the job continues without trials.
+    target_workers chooses the batch and the rates that reach equal quality soonest on that many.
     """
     if warm_start is not None:
         paths = parse_path(dataset), parse_path(warm_start), parse_path(output_path)
-        return write_next_job_file(*paths, trials)
-    return write_job_file(parse_path(dataset), parse_path(output_path), trials)
+        return write_next_job_file(*paths, trials, target_workers)
+    return write_job_file(parse_path(dataset), parse_path(output_path), trials, None, target_workers)
 
 
 def train(

@@ -7,7 +7,7 @@ import pytest
 from exactring import api
 from exactring.errors import InputError
 from exactring.ingest.job_loading import load_job
-from exactring.job.spec import WarmStart, decode_job
+from exactring.job.spec import WarmStart, decode_job, hash_job
 from tests.support.jobs import build_job
 
 SYNTHETIC = "data.synthetic.record_count = 100"
@@ -17,6 +17,7 @@ VERSION_2_KEYS = (
     "optimizer.backward_sampling = true",
     "optimizer.embedding_learning_rate = 0.1",
     "optimizer.input_epsilon = 1",
+    "optimizer.input_learning_rate = 0.1",
 )
 
 
@@ -62,3 +63,18 @@ def test_a_decay_that_would_reverse_the_weights_is_refused(tmp_path):
     lines = "optimizer.learning_rate = 0.1", "optimizer.weight_decay = 10.5"
     with pytest.raises(InputError, match="must be at most 1"):
         load_lines(tmp_path, SYNTHETIC, "numerics_version = 2", *lines)
+
+
+def test_the_input_rate_is_checked_and_left_out_of_the_hash_at_its_default(tmp_path):
+    lines = SYNTHETIC, "numerics_version = 2", "optimizer = {learning_rate = 0.01, weight_decay = 8"
+
+    def load_input_rate(text):
+        return load_lines(tmp_path, *lines[:2], f"{lines[2]}, input_learning_rate = {text}}}")
+
+    default_job = load_lines(tmp_path, *lines[:2], lines[2] + "}")
+    assert b"input_learning_rate" not in msgspec.json.encode(default_job)
+    assert hash_job(load_input_rate("0.0100")) == hash_job(default_job)
+    assert hash_job(load_input_rate("0.02")) != hash_job(default_job)
+    for text, cause in (("0", "must be between"), ("0.2", "must be at most 1")):
+        with pytest.raises(InputError, match=f"input_learning_rate = {text} .*{cause}"):
+            load_input_rate(text)

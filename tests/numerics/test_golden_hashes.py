@@ -46,7 +46,9 @@ ALL_VERSION_2_OPTIONS |= {
     "optimizer": replace(VERSION_2["optimizer"], input_epsilon=Decimal("0.25")),
 }
 UNSAMPLED = {"optimizer": replace(VERSION_2["optimizer"], backward_sampling=False)}
+INPUT_RATE = {"optimizer": replace(VERSION_2["optimizer"], input_learning_rate=Decimal("0.056"))}
 RUNS |= {
+    "input_rate_2": ({"steps": 300, **VERSION_2, **INPUT_RATE}, None),
     "plain_2": ({"steps": 300, **VERSION_2}, None),
     "all_options_2": ({"steps": 300, **ALL_VERSION_2_OPTIONS}, 1000),
     "wide_2": ({"steps": 200, **VERSION_2, **WIDE, "level_table_width": 4}, None),
@@ -58,7 +60,7 @@ RUNS |= {
     "monotonic": ({"steps": 300, **ALL_VERSION_2_OPTIONS, **MONOTONIC}, 1000),
     "wide_monotonic": ({"steps": 200, **VERSION_2, **WIDE, **MONOTONIC}, None),
 }
-QUICK_RUNS = ("plain", "all_options", "plain_2", "all_options_2", "monotonic")
+QUICK_RUNS = ("plain", "all_options", "plain_2", "all_options_2", "monotonic", "input_rate_2")
 
 # name: (SHA-256 over every step's weights hash, loss and counters; the last weights hash)
 GOLDEN_HASHES = {

@@ -76,6 +76,10 @@ CASES |= {
         },
         None,
     ),
+    "input_learning_rate": (
+        {"numerics_version": 2, "optimizer": OptimizerSpec(input_learning_rate=Decimal("0.07"))},
+        None,
+    ),
     "many_columns_unsampled": (
         {
             "numerics_version": 2,

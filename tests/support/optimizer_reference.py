@@ -127,12 +127,15 @@ def choose_scales(job, tensor):
         return 1, 0, None
     if job.numerics_version == 1:
         return 1, weight_decay, None
+    input_factor = Fraction(options.input_learning_rate or learning_rate) / learning_rate
     if tensor.kind == "increments":
-        return min(2, 1 / learning_rate), weight_decay, None
+        return min(2 * input_factor, 1 / learning_rate), weight_decay, None
     count = data.record_count - sum(stop - start for start, stop in data.excluded_ranges)
     weight_bits = (sum(data.weight_sums) // count).bit_length() - 9 if data.weight_sums else 0
     if tensor.kind == "weight":
         scale, epsilon_bits = min(1, Fraction(256, tensor.column_count)), None
+        if tensor.name == "hidden.0.weight":
+            scale *= input_factor
         if tensor.name == "hidden.0.weight" and options.input_epsilon:
             epsilon_bits = weight_bits + max(
                 b for b in range(-64, 11) if 2**b <= options.input_epsilon

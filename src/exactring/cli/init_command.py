@@ -25,13 +25,16 @@ def run_init(
         Path | None,
         Option("--warm-start", metavar="BUNDLE", help="Continue this model, with its settings."),
     ] = None,
+    target_worker_count: options.TargetWorkersOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Write a job file with every setting, chosen for the dataset."""
+    worker_count = target_worker_count or 1
     if warm_start is not None:
         from exactring.tuning.next_job import write_next_job_file
 
-        print_result(write_next_job_file(dataset, warm_start, output_path, trial_count), as_json)
+        paths = dataset, warm_start, output_path
+        print_result(write_next_job_file(*paths, trial_count, worker_count), as_json)
         return
     from exactring.tuning.job_writer import write_job_file
     from exactring.tuning.trials import Score
@@ -41,7 +44,7 @@ def run_init(
             f"trial {number}: log loss {score.log_loss:.5f}, AUC {score.auc:.4f}", file=sys.stderr
         )
 
-    print_result(write_job_file(dataset, output_path, trial_count, report_trial), as_json)
+    print_result(write_job_file(dataset, output_path, trial_count, report_trial, worker_count), as_json)
 
 
 COMMANDS = {"init": run_init}

@@ -31,6 +31,15 @@ SigningKeyOption = Annotated[
 WorkersOption = Annotated[
     int, Option("--workers", min=1, max=MAX_WORKER_COUNT, help="Number of worker processes.")
 ]
+TargetWorkersOption = Annotated[
+    int | None,
+    Option(
+        "--target-workers",
+        metavar="N",
+        min=1,
+        help="The batch and the rates that reach equal quality soonest on N cores in all.",
+    ),
+]
 ThreadsOption = Annotated[
     int, Option("--threads", min=1, max=MAX_THREAD_COUNT, help="Compute threads per worker.")
 ]

@@ -1,6 +1,6 @@
 """The command that validates a job and estimates its cost without training."""
 
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 from typer import Option
@@ -8,6 +8,9 @@ from typer import Option
 from exactring.cli import options, run_options
 from exactring.cli.output import print_result
 from exactring.cluster.launch.local_cluster import MAX_WORKER_COUNT, choose_machine_count
+
+if TYPE_CHECKING:
+    from exactring.job.spec import Job
 
 
 def run_plan(
@@ -45,6 +48,7 @@ def run_plan(
             help="Choose --workers, --threads and --machines: the fewest core-hours within it.",
         ),
     ] = None,
+    target_worker_count: options.TargetWorkersOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Validate a job, and estimate its memory, disk, traffic and step time."""
@@ -88,9 +92,25 @@ def run_plan(
         "machine_count": hardware.machine_count,
         **msgspec.structs.asdict(estimate_capacity(job, layout, hardware)),
     }
+    if target_worker_count is not None:
+        result |= _advise_batch(job, target_worker_count, as_json)
     print_result(
         result | ({"accumulator_headroom_bits": headroom_bits} if as_json else {}), as_json
     )
+
+
+def _advise_batch(job: "Job", worker_count: int, as_json: bool) -> dict[str, object]:
+    from exactring.tuning.large_batch import choose_batch_factor, list_scaled_keys
+
+    keys, factor = list_scaled_keys(job, worker_count), choose_batch_factor(job, worker_count)
+    advice = f"keep the batch: at equal quality, no larger one is faster on {worker_count} workers"
+    if factor > 1:
+        advice = (
+            f"on {worker_count} workers, {factor} times the batch reaches equal quality sooner; "
+            "the advised keys make it another job, with other hashes"
+        )
+    lines = [f"{name} = {value}" for name, value in keys.items()]
+    return {"advice": advice, "advised_keys": keys if as_json else lines}
 
 
 COMMANDS = {"plan": run_plan}

@@ -98,6 +98,7 @@ class OptimizerSection(Spec, frozen=True, kw_only=True):
     backward_sampling: bool | None = None
     embedding_learning_rate: Decimal | None = None
     input_epsilon: Decimal | None = None
+    input_learning_rate: Decimal | None = None
 
 
 class JobFile(Spec, frozen=True, kw_only=True):
@@ -250,13 +251,8 @@ def _resolve_optimizer(job_file: JobFile, version: int, epoch_count: Fraction) -
     rate, decay = section.learning_rate, section.weight_decay
     rate = _choose_learning_rate(job_file, version) if rate is None else rate
     decay = DEFAULT_WEIGHT_DECAYS[version] if decay is None else decay
-    rate = _check_decimal("optimizer.learning_rate", rate, MIN_LEARNING_RATE, "1")
     decay = _check_decimal("optimizer.weight_decay", decay, "0", MAX_WEIGHT_DECAYS[version])
-    if Fraction(rate) * Fraction(decay) > 1:
-        raise InputError(
-            f"optimizer.learning_rate = {rate:f} times optimizer.weight_decay = {decay:f} must be "
-            "at most 1"
-        )
+    rate = _check_rate("optimizer.learning_rate", rate, decay)
     spec = OptimizerSpec(
         learning_rate=rate,
         weight_decay=decay,
@@ -264,13 +260,15 @@ def _resolve_optimizer(job_file: JobFile, version: int, epoch_count: Fraction) -
         decay=section.decay,
     )
     if version == 1:
-        names = "backward_sampling", "embedding_learning_rate", "input_epsilon"
+        names = "backward_sampling", "embedding_learning_rate", "input_epsilon", "input_learning_rate"
         _refuse_version_2_keys("optimizer", section, names)
         return spec
     embedding_rate = section.embedding_learning_rate
     if embedding_rate is None:
         embedding_rate = choose_embedding_rate(rate, epoch_count)
-    epsilon = section.input_epsilon or Decimal(0)
+    epsilon, input_rate = section.input_epsilon or Decimal(0), rate
+    if section.input_learning_rate is not None:
+        input_rate = _check_rate("optimizer.input_learning_rate", section.input_learning_rate, decay)
     return msgspec.structs.replace(
         spec,
         backward_sampling=section.backward_sampling is not False,
@@ -278,7 +276,17 @@ def _resolve_optimizer(job_file: JobFile, version: int, epoch_count: Fraction) -
             "optimizer.embedding_learning_rate", embedding_rate, MIN_LEARNING_RATE, "1"
         ),
         input_epsilon=_check_decimal("optimizer.input_epsilon", epsilon, "0", "1024"),
+        input_learning_rate=msgspec.UNSET if input_rate == rate else input_rate,
     )
+
+
+def _check_rate(name: str, rate: Decimal, weight_decay: Decimal) -> Decimal:
+    rate = _check_decimal(name, rate, MIN_LEARNING_RATE, "1")
+    if Fraction(rate) * Fraction(weight_decay) > 1:
+        raise InputError(
+            f"{name} = {rate:f} times optimizer.weight_decay = {weight_decay:f} must be at most 1"
+        )
+    return rate
 
 
 def _choose_learning_rate(job_file: JobFile, version: int) -> Decimal:

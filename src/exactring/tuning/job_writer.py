@@ -18,6 +18,7 @@ from exactring.job.spec import Job, JobPaths, hash_job
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
 from exactring.object_store import S3Path
 from exactring.saved_state.outputs import write_output_file
+from exactring.tuning.large_batch import choose_batch_factor, scale_job
 from exactring.tuning.search import LocalSearch
 from exactring.tuning.settings import LARGE_RECORD_COUNT, Settings, build_job, choose_settings
 from exactring.tuning.trials import FOLD_COUNT, CrossValidation, Score
@@ -43,16 +44,19 @@ def write_job_file(
     output_path: Path,
     trial_count: int | None = None,
     report_trial: Callable[[int, Score], None] | None = None,
+    target_worker_count: int = 1,
 ) -> InitResult:
     """Create the job file output_path for dataset. Equal datasets give equal settings.
 
     trial_count bounds the settings that are cross-validated; None chooses it by the dataset's size.
-    report_trial receives each trial's number and score.
+    report_trial receives each trial's number and score. The batch suits target_worker_count.
     """
     check_output_path(output_path, dataset, "dataset")
     data = read_data_summary(dataset)
     settings = choose_settings(data)
     job, scores = build_job(settings, data), dict[Settings, Score]()
+
+    choose_batch_factor(job, target_worker_count)  # refuses a bad count before the trials
 
     def record_trial(tried: Settings, score: Score) -> None:
         scores[tried] = score
@@ -64,6 +68,7 @@ def write_job_file(
         search = LocalSearch(validation, trial_count, record_trial)
         settings = search.find_settings(settings, bool(data.categorical_names))
         job = build_job(settings, data)
+    job = scale_job(job, target_worker_count)
     with write_output_file(output_path) as file:
         file.write(_format_job(job, settings, format_relative_path(dataset, output_path)).encode())
     return InitResult(
@@ -140,6 +145,7 @@ column_dropout = {model.column_dropout:f}
 
 [optimizer]
 learning_rate = {optimizer.learning_rate:f}
+input_learning_rate = {optimizer.input_learning_rate or optimizer.learning_rate:f}
 embedding_learning_rate = {optimizer.embedding_learning_rate:f}
 weight_decay = {optimizer.weight_decay:f}
 input_epsilon = {optimizer.input_epsilon:f}

@@ -9,6 +9,8 @@ from fractions import Fraction
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from exactring.audit.run_settings import load_job_or_bundle
 from exactring.data.manifest import read_data_summary
 from exactring.errors import InputError
@@ -18,10 +20,11 @@ from exactring.job.spec import Job, hash_job
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.outputs import write_output_file
 from exactring.tuning.job_writer import InitResult, check_output_path, format_relative_path
+from exactring.tuning.large_batch import scale_job
 
 
 def write_next_job_file(
-    dataset: Path, bundle_directory: Path, output_path: Path, trial_count: int | None = None
+    dataset: Path, bundle_directory: Path, output_path: Path, trial_count: int | None = None, target_worker_count: int = 1
 ) -> InitResult:
     """Create the job file output_path, which continues the bundle's model on dataset."""
     if trial_count:
@@ -32,7 +35,7 @@ def write_next_job_file(
     check_output_path(output_path, dataset, "dataset")
     check_output_path(output_path, bundle_directory, "bundle")
     parent = Bundle(bundle_directory).job
-    table = _choose_table(parent, read_data_summary(dataset).included_count)
+    table = _choose_table(parent, read_data_summary(dataset).included_count, target_worker_count)
     table["data"]["path"] = str(dataset.resolve())
     table["model"]["warm_start"] = str(bundle_directory.resolve())
     with tempfile.TemporaryDirectory(prefix="exactring-") as name:  # refuses what `train` would
@@ -58,12 +61,11 @@ def write_next_job_file(
     )
 
 
-def _choose_table(parent: Job, record_count: int) -> dict[str, Any]:
+def _choose_table(parent: Job, record_count: int, worker_count: int) -> dict[str, Any]:
     """Keep the parent's settings and epochs. journal/weekly.md compares other schedules."""
-    table = describe_job_file(parent)
-    del table["data"]["synthetic"]
     steps = math.ceil(parent.steps * Fraction(record_count, parent.data.included_count))
-    table["steps"] = min(steps, MAX_STEPS)
+    table = describe_job_file(scale_job(replace(parent, steps=min(steps, MAX_STEPS)), worker_count))
+    del table["data"]["synthetic"]
     return table
 
 

@@ -13,7 +13,7 @@ _BYTES_PER_ACTIVATION = 4
 _MAX_BATCH_BYTES = 1 << 30
 _MAX_EFFICIENT_THREAD_COUNT = 8
 _NOMINAL_MACHINE_COUNT, _NOMINAL_CORE_COUNT = 16, 8
-_RING_STEP_FLOOR_S, _RING_EFFICIENCY = 0.1, 0.6
+RING_STEP_FLOOR_S, _RING_EFFICIENCY = 0.1, 0.6
 # A step's processor time: per multiplication, per dense weight, and per input of a sample.
 _PRODUCT_NS, _UPDATE_NS, _INPUT_NS = 0.004, 3, 3
 _MIN_THREAD_STEP_NS = 1_000_000  # with less work, waking a thread costs more than it saves
@@ -56,5 +56,5 @@ def is_faster_than_ring(job: Job, interval_count: int, min_workers: int) -> bool
     """
     machine_count = max(min_workers, _NOMINAL_MACHINE_COUNT)
     machine_step_s = estimate_step_ns(job) / 1e9 / _NOMINAL_CORE_COUNT
-    ring_step_s = _RING_STEP_FLOOR_S + machine_step_s / (_RING_EFFICIENCY * machine_count)
+    ring_step_s = RING_STEP_FLOOR_S + machine_step_s / (_RING_EFFICIENCY * machine_count)
     return machine_step_s / min(interval_count, machine_count) < ring_step_s

@@ -30,13 +30,16 @@ def choose_tensor_rates(job: Job, tensor: Tensor) -> TensorRates:
         return TensorRates(one, Fraction(0), None)
     if job.numerics_version == 1:
         return TensorRates(one, weight_decay, None)
+    rate = Fraction(job.optimizer.learning_rate)
+    input_scale = Fraction(job.optimizer.input_learning_rate or rate) / rate
     if tensor.kind == "increments":
-        scale = min(Fraction(_INCREMENT_STEP_SCALE), 1 / Fraction(job.optimizer.learning_rate))
+        scale = min(_INCREMENT_STEP_SCALE * input_scale, 1 / rate)
         return TensorRates(scale, weight_decay, None)
     if tensor.kind == "weight":
         # Adam moves all weights of a unit by about the rate, and in one direction if the inputs
         # are non-negative. So the unit's sum moves with the fan-in, and wide layers would turn off.
         scale = min(one, Fraction(_FULL_RATE_FAN_IN, tensor.column_count))
+        scale *= one if tensor.layer_index else input_scale  # the first layer's inputs are signed
         epsilon = 0 if tensor.layer_index else Fraction(job.optimizer.input_epsilon or 0)
         epsilon_bits = (
             math.floor(epsilon * (1 << 64)).bit_length() - 65 + _get_weight_bits(job.data)
@@ -46,9 +49,7 @@ def choose_tensor_rates(job: Job, tensor: Tensor) -> TensorRates:
         # Adam alone moves a key with one sample as fast as a key with a thousand. Below epsilon,
         # a step is proportional to the key's total, so a rare key stays near its column's mean.
         assert job.optimizer.embedding_learning_rate
-        scale = Fraction(job.optimizer.embedding_learning_rate) / Fraction(
-            job.optimizer.learning_rate
-        )
+        scale = Fraction(job.optimizer.embedding_learning_rate) / rate
         return TensorRates(scale, weight_decay, _get_weight_bits(job.data))
     return _choose_offset_rates(job)
 
