@@ -161,3 +161,24 @@ def test_output_layer_cannot_overflow(global_batch_size, sample_weight):
     largest_error_sum = global_batch_size * 2**14 * sample_weight // UNIT_SAMPLE_WEIGHT
     assert get_total_limit(job, weight) >= 255 * largest_error_sum
     assert get_total_limit(job, bias) >= largest_error_sum
+
+
+@pytest.mark.parametrize(("learning_rate", "input_rate"), [("1e-7", "1"), ("1", "1e-7")])
+def test_extreme_input_rates_equal_the_reference(learning_rate, input_rate):
+    optimizer = OptimizerSpec(
+        learning_rate=Decimal(learning_rate),
+        input_learning_rate=Decimal(input_rate),
+        weight_decay=Decimal(1),
+        warmup_steps=0,
+        decay="constant",
+    )
+    sizes = {"numeric_column_count": 2, "categorical_cardinalities": (), "hidden_sizes": (3, 3)}
+    job = build_job(numerics_version=2, steps=5000, optimizer=optimizer, **sizes)
+    layout, generator = Layout(job), np.random.default_rng(0)
+    state, reference = build_held_state(job, layout), ReferenceState(job, layout.tensors)
+    for step in [*range(1, 6), *range(2046, 2052)]:
+        totals = draw_extreme_totals(job, layout, generator)
+        apply_totals(state, layout, step, totals)
+        reference.apply_totals(step, [total.ravel().tolist() for total in totals])
+        state.commit()
+    assert_equal_to_reference(state, layout, reference)
