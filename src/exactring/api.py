@@ -88,7 +88,9 @@ def init(
     if warm_start is not None:
         paths = parse_path(dataset), parse_path(warm_start), parse_path(output_path)
         return write_next_job_file(*paths, trials, target_workers)
-    return write_job_file(parse_path(dataset), parse_path(output_path), trials, None, target_workers)
+    return write_job_file(
+        parse_path(dataset), parse_path(output_path), trials, None, target_workers
+    )
 
 
 def train(

@@ -44,7 +44,9 @@ def run_init(
             f"trial {number}: log loss {score.log_loss:.5f}, AUC {score.auc:.4f}", file=sys.stderr
         )
 
-    print_result(write_job_file(dataset, output_path, trial_count, report_trial, worker_count), as_json)
+    print_result(
+        write_job_file(dataset, output_path, trial_count, report_trial, worker_count), as_json
+    )
 
 
 COMMANDS = {"init": run_init}

@@ -260,7 +260,12 @@ def _resolve_optimizer(job_file: JobFile, version: int, epoch_count: Fraction) -
         decay=section.decay,
     )
     if version == 1:
-        names = "backward_sampling", "embedding_learning_rate", "input_epsilon", "input_learning_rate"
+        names = (
+            "backward_sampling",
+            "embedding_learning_rate",
+            "input_epsilon",
+            "input_learning_rate",
+        )
         _refuse_version_2_keys("optimizer", section, names)
         return spec
     embedding_rate = section.embedding_learning_rate
@@ -268,7 +273,9 @@ def _resolve_optimizer(job_file: JobFile, version: int, epoch_count: Fraction) -
         embedding_rate = choose_embedding_rate(rate, epoch_count)
     epsilon, input_rate = section.input_epsilon or Decimal(0), rate
     if section.input_learning_rate is not None:
-        input_rate = _check_rate("optimizer.input_learning_rate", section.input_learning_rate, decay)
+        input_rate = _check_rate(
+            "optimizer.input_learning_rate", section.input_learning_rate, decay
+        )
     return msgspec.structs.replace(
         spec,
         backward_sampling=section.backward_sampling is not False,

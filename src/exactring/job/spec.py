@@ -145,6 +145,7 @@ class OptimizerSpec(Spec, frozen=True, kw_only=True):
     backward_sampling: bool | UnsetType = UNSET  # this and the following keys: version 2
     embedding_learning_rate: Decimal | UnsetType = UNSET
     input_epsilon: Decimal | UnsetType = UNSET
+    input_learning_rate: Decimal | UnsetType = UNSET  # UNSET: the same as learning_rate
 
 
 class Job(Spec, frozen=True, kw_only=True):

@@ -24,7 +24,11 @@ from exactring.tuning.large_batch import scale_job
 
 
 def write_next_job_file(
-    dataset: Path, bundle_directory: Path, output_path: Path, trial_count: int | None = None, target_worker_count: int = 1
+    dataset: Path,
+    bundle_directory: Path,
+    output_path: Path,
+    trial_count: int | None = None,
+    target_worker_count: int = 1,
 ) -> InitResult:
     """Create the job file output_path, which continues the bundle's model on dataset."""
     if trial_count:

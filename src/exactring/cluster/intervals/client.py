@@ -19,8 +19,7 @@ class IntervalClient(CoordinatorClient):
         content = self._request(self.urls[0], "POST", messages.INPUT_PATH, body)
         return msgspec.msgpack.decode(content, type=messages.TaskInput)
 
-    def read_chunks(self, step: int, first_index: int) -> list[bytes | None]:
-        """Return up to CHUNKS_PER_REQUEST chunk states of the bundle; None for a damaged one."""
+    def read_chunks(self, step: int, first_index: int) -> bytes:
+        """Return up to CHUNKS_PER_REQUEST chunk states of the bundle, concatenated."""
         path = f"{messages.CHUNKS_PATH}?step={step}&first_index={first_index}"
-        content = self._request(self.urls[0], "GET", path)
-        return msgspec.msgpack.decode(content, type=list[bytes | None])
+        return self._request(self.urls[0], "GET", path)

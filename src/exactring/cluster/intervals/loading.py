@@ -17,6 +17,7 @@ from exactring.cluster.record import CheckpointId
 from exactring.data.bitmaps import Bitmaps
 from exactring.data.source import RecordSource
 from exactring.errors import ExactringError, InputError
+from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.kernels.threads import ThreadPool
 from exactring.object_store import StoreUnavailableError, parse_path
 from exactring.step.local_trainer import LocalTrainer
@@ -25,7 +26,7 @@ LOAD_THREAD_COUNT = 4
 RETRY_INTERVAL_S = 1.0
 
 Result = TypeVar("Result")
-ReadChunks = Callable[[list[tuple[int, bytes]]], Iterable[bytes | None]]
+ReadChunks = Callable[[list[tuple[int, bytes]]], Iterable[bytes | memoryview | None]]
 _logger = logging.getLogger(__name__)
 
 
@@ -67,10 +68,13 @@ class TrainerLoader:
             if store.read_manifest(step, hash_manifest(manifest)):
                 return self._load_state(step, manifest, lambda keys: store.read_chunks(step, keys))
 
-        def fetch_chunks(keys: list[tuple[int, bytes]]) -> Iterable[bytes | None]:
-            states = retry_while_unavailable(lambda: client.read_chunks(step, keys[0][0]))
-            for (_, state_hash), state in zip(keys, states, strict=True):
-                yield state if state and hash_chunk_state(state) == state_hash else None
+        byte_counts = STATE_BYTES_PER_VALUE * Layout(self._input.job).chunk_value_counts
+
+        def fetch_chunks(keys: list[tuple[int, bytes]]) -> Iterable[memoryview | None]:
+            rest = memoryview(retry_while_unavailable(lambda: client.read_chunks(step, keys[0][0])))
+            for index, state_hash in keys:
+                state, rest = rest[: byte_counts[index]], rest[byte_counts[index] :]
+                yield state if hash_chunk_state(state) == state_hash else None
 
         return self._load_state(step, manifest, fetch_chunks)
 

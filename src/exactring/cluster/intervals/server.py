@@ -5,7 +5,7 @@ import signal
 import socket
 import time
 from collections import deque
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from typing import TypeVar
 
 import msgspec
@@ -201,9 +201,17 @@ class _Server:
         )
         return web.Response(body=msgspec.msgpack.encode(task_input))
 
-    async def _get_chunks(self, request: web.Request) -> web.Response:
+    async def _get_chunks(self, request: web.Request) -> web.StreamResponse:
+        """Write each state by itself: one large buffer costs several copies and their page faults."""
         step, first_index = (parse_step(request, name) or 0 for name in ("step", "first_index"))
-        return web.Response(body=await asyncio.to_thread(self._read_chunks, step, first_index))
+        states = await asyncio.to_thread(self._read_chunks, step, first_index)
+        response = web.StreamResponse()
+        response.content_length = sum(map(len, states))
+        with suppress(ConnectionError):
+            await response.prepare(request)
+            for state in states:
+                await response.write(state)
+        return response
 
     def _read_manifest(self, step: int) -> bytes:
         for item in self._intervals.checkpoints:
@@ -213,10 +221,16 @@ class _Server:
                 return manifest
         raise web.HTTPNotFound(text=f"the bundle has no intact checkpoint manifest of step {step}")
 
-    def _read_chunks(self, step: int, first_index: int) -> bytes:
+    def _read_chunks(self, step: int, first_index: int) -> list[bytes]:
         keys = list(enumerate(split_hashes(self._read_manifest(step))))
         keys = keys[first_index : first_index + messages.CHUNKS_PER_REQUEST]
-        return msgspec.msgpack.encode(list(self._bundle_store.read_chunks(step, keys)))
+        states = list(self._bundle_store.read_chunks(step, keys))
+        if None in states:
+            index = first_index + states.index(None)
+            raise web.HTTPNotFound(
+                text=f"the checkpoint of step {step} has no intact chunk {index}"
+            )
+        return [state for state in states if state]
 
     async def _get_status(self, _: web.Request) -> web.Response:
         body = msgspec.json.encode(await self._read_status())
