@@ -13,6 +13,7 @@ from exactring.cluster.intervals.sizing import RING_STEP_FLOOR_S, estimate_step_
 from exactring.cluster.launch.local_cluster import MAX_WORKER_COUNT
 from exactring.cluster.run_checks import check_range
 from exactring.errors import InputError
+from exactring.job.job_file import MAX_DECIMAL_PLACES
 from exactring.job.spec import Job
 
 MAX_BATCH_SIZE = 2_097_152
@@ -24,9 +25,9 @@ _ACCEPTED_SLOWDOWN = 1.1  # against the largest batch; a smaller one is closer t
 # Each rate grows by the batch factor to this power. A higher rate above the first layer turns
 # units off, because their inputs are never negative.
 _RATE_EXPONENT, _INPUT_RATE_EXPONENT = Decimal("0.125"), Decimal("0.75")
+_DECAY_EXPONENT = Decimal("-0.25")  # the first layer's decay grows with its rate
 _MAX_RATE = Decimal("0.0625")  # a job with a higher one keeps it
 _WARMUP_DIVISOR = 10
-_RATE_CONTEXT = Context(prec=2)
 
 
 def choose_batch_factor(job: Job, worker_count: int) -> int:
@@ -64,6 +65,7 @@ def scale_job(job: Job, worker_count: int) -> Job:
         optimizer,
         learning_rate=rate,
         input_learning_rate=UNSET if input_rate == rate else input_rate,
+        weight_decay=_multiply_by_power(optimizer.weight_decay, factor, _DECAY_EXPONENT),
         warmup_steps=max(-(-optimizer.warmup_steps // factor), steps // _WARMUP_DIVISOR),
     )
     batch_size = factor * job.global_batch_size
@@ -84,11 +86,16 @@ def list_scaled_keys(job: Job, worker_count: int) -> dict[str, int | float]:
         "global_batch_size": scaled.global_batch_size,
         "data.block_size": scaled.block_size,
         **{f"optimizer.{name}": float(rate) for name, rate in rates.items() if rate},
+        "optimizer.weight_decay": float(optimizer.weight_decay),
         "optimizer.warmup_steps": optimizer.warmup_steps,
     }
 
 
 def _scale_rate(rate: Decimal, factor: int, exponent: Decimal) -> Decimal:
-    """The decimal module gives the same digits on every machine."""
-    scaled = _RATE_CONTEXT.multiply(rate, Context().power(factor, exponent))
-    return max(rate, min(scaled, _MAX_RATE)).normalize()
+    return max(rate, min(_multiply_by_power(rate, factor, exponent), _MAX_RATE))
+
+
+def _multiply_by_power(value: Decimal, factor: int, exponent: Decimal) -> Decimal:
+    """Return three digits of the product. The decimal module gives the same on every machine."""
+    product = Context(prec=3).multiply(value, Context().power(factor, exponent))
+    return round(product, MAX_DECIMAL_PLACES).normalize()

@@ -202,7 +202,7 @@ class _Server:
         return web.Response(body=msgspec.msgpack.encode(task_input))
 
     async def _get_chunks(self, request: web.Request) -> web.StreamResponse:
-        """Write each state by itself: one large buffer costs several copies and their page faults."""
+        """Write each state by itself, because one large buffer is copied several times."""
         step, first_index = (parse_step(request, name) or 0 for name in ("step", "first_index"))
         states = await asyncio.to_thread(self._read_chunks, step, first_index)
         response = web.StreamResponse()
