@@ -32,6 +32,15 @@ DEFAULT_CASES = ["2000000.parquet", "20000000.parquet", "1000000.csv", "10000000
 CARDINALITIES = (5, 12, 50, 50, 300, 1000, 1000, 10_000, 100_000, 1_000_000)
 NUMERIC_COLUMN_COUNT = 40
 _CASE = re.compile(rf"(?:({'|'.join(SHAPES)})-)?(\d+)\.(parquet|csv|csv\.gz)")
+# As for an input whose parsed rows exceed a quarter of the memory.
+_UNCACHED_PROGRAM = """
+import runpy
+from exactring.cli.imports import shorten_imports
+with shorten_imports():
+    from exactring.ingest.fitting import parsed_rows
+parsed_rows.MAX_CACHE_BYTES = 0
+runpy.run_module("exactring", run_name="__main__")
+"""
 _API_PROGRAM = """
 import json, sys, time
 import pyarrow.parquet
@@ -107,12 +116,16 @@ def write_input(path: Path, shape: str | None, row_count: int, suffix: str) -> N
     os.sync()  # or the timed fsync would wait for the input
 
 
-def time_prepare(path: Path, worker_count: int, uses_api: bool) -> dict[str, object]:
+def time_prepare(
+    path: Path, worker_count: int, uses_api: bool, uses_cache: bool
+) -> dict[str, object]:
     """Run the command in a new process, so that start-up, fsync and peak memory all count."""
     output = path.with_name("benchmark.dataset")
     shutil.rmtree(output, ignore_errors=True)
     command = ["-m", "exactring", "prepare", str(path), "--label", "default"]
     command += ["--output", str(output), "--workers", str(worker_count), "--json"]
+    if not uses_cache:
+        command[:2] = ["-c", _UNCACHED_PROGRAM]
     if uses_api:
         command = ["-c", _API_PROGRAM, str(path), str(output), str(worker_count)]
     start_s = time.perf_counter()
@@ -138,6 +151,7 @@ def main() -> None:
     parser.add_argument("cases", nargs="*", default=DEFAULT_CASES)
     parser.add_argument("--directory", type=Path, required=True, help="keeps the input files")
     parser.add_argument("--api", action="store_true", help="time api.prepare on a loaded table")
+    parser.add_argument("--no-row-cache", action="store_true", help="parse the input twice")
     parser.add_argument("--workers", type=int, default=16)
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
@@ -151,7 +165,8 @@ def main() -> None:
             with ProcessPoolExecutor(1) as executor:
                 executor.submit(write_input, path, match[1], int(match[2]), match[3]).result()
         for _ in range(arguments.repeats):
-            print(json.dumps(time_prepare(path, arguments.workers, arguments.api)), flush=True)
+            modes = arguments.api, not arguments.no_row_cache
+            print(json.dumps(time_prepare(path, arguments.workers, *modes)), flush=True)
 
 
 if __name__ == "__main__":

@@ -15,6 +15,7 @@ from exactring.ingest.tables.chunk import allocate_array
 from exactring.ingest.tables.csv_blocks import Block
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.kernels.jit import compile_kernel
+from exactring.kernels.memory import copy_bytes, get_address
 
 # How a field is read. An INTEGER field must not have a decimal point.
 SKIPPED, TEXT, INTEGER, FRACTION = range(4)
@@ -23,6 +24,7 @@ _HAS_OTHER, _HAS_INTEGER, _HAS_POINT, _HAS_CERTAIN_POINT = 1, 2, 4, 8
 _QUOTE, _LINE_FEED, _CARRIAGE_RETURN, _MINUS, _POINT, _ZERO, _NINE = b'"\n\r-.09'
 _MAX_DIGIT_COUNT = 15  # then digits and power of ten are exact, and their quotient rounds once
 _DIGIT_MASK = 2**59 - 1  # a longer number is not used, but must not overflow
+_SHORT_BYTES, _TILE_ROW_COUNT = 16, 64
 _POWERS_OF_TEN = np.array([float(10**exponent) for exponent in range(_MAX_DIGIT_COUNT + 1)])
 
 
@@ -109,17 +111,21 @@ def _split_fields(
 def _gather_texts(
     content: Bytes, spans: Int32Array, offsets: Int32Array, validity: Bytes, texts: Bytes
 ) -> None:
-    size: Any = np.uint64(0)
-    for column in range(len(spans)):
-        validity[column] = 0
-        for row in range(spans.shape[1]):
-            start, stop = spans[column, row, 0], spans[column, row, 1]
-            offsets[column, row] = size
-            validity[column, row >> 3] |= (stop > start) << (row & 7)
-            for index in range(start, stop):
-                texts[size] = content[np.uint64(index)]
-                size += np.uint64(1)
-        offsets[column, spans.shape[1]] = size
+    """Each column starts at its first offset, and is followed by _SHORT_BYTES unused bytes."""
+    for first_row in range(0, spans.shape[1], _TILE_ROW_COUNT):
+        for column in range(len(spans)):
+            size = offsets[column, first_row]
+            for index in range(first_row, min(first_row + _TILE_ROW_COUNT, spans.shape[1])):
+                row = np.uint64(index)
+                start, stop = spans[column, row, 0], spans[column, row, 1]
+                target, source = get_address(texts, size), get_address(content, start)
+                if stop - start <= _SHORT_BYTES <= len(content) - start:
+                    copy_bytes(target, source, _SHORT_BYTES)  # one instruction, without a branch
+                else:
+                    copy_bytes(target, source, stop - start)
+                size += stop - start
+                offsets[column, row + np.uint64(1)] = size
+                validity[column, index >> 3] |= (stop > start) << (index & 7)
 
 
 def _run_kernel(
@@ -164,8 +170,10 @@ def split_fields(block: Block, separator: str, modes: Int64Array) -> pa.Table | 
         return split_fields(block, separator, np.where(has_other, TEXT, modes))
     row_count = block.line_count
     offsets = allocate_array((len(spans), row_count + 1), np.int32)
-    validity = np.empty((len(spans), -(-row_count // 8)), np.uint8)
-    content = allocate_array((int((spans[:, :, 1] - spans[:, :, 0]).sum()),), np.uint8)
+    validity = np.zeros((len(spans), -(-row_count // 8)), np.uint8)
+    sizes = (spans[:, :, 1] - spans[:, :, 0]).sum(axis=1) + _SHORT_BYTES
+    offsets[:, 0] = sizes.cumsum() - sizes
+    content = allocate_array((int(sizes.sum()),), np.uint8)
     _gather_texts(block.content, spans, offsets, validity, content)
     numbers = (
         pa.Array.from_buffers(pa.float64(), row_count, [None, pa.py_buffer(row)]) for row in values
