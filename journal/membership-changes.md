@@ -106,3 +106,42 @@ would be to connect to a prepared generation's new peers during the preparation.
 - With one computing worker, or slices above 32,768 samples, workers still copy the embedding tables. A joiner, or a
   crash in mid-step, then costs a broadcast of the tables before the first step.
 - There is no probation when no generation can run without the new workers.
+
+## The leader's part, and postponed joins
+
+On 512 machines a crash stopped training for 3.1 s and a join for 2.3 s, which leaves 91% of a minute.
+
+The real leader was traced in the simulator with the weekly layout and 512 machines, where messages cost nothing. From a crash to the plan took 0.59 s, of which 0.1 s was
+computation. The rest was four waits for the next pass, 150 ms apart: to notice the loss, for the last answer to the survey, for the ledger entries, and to start. A pass now
+follows each of those events at once. The leader also read a report of a closed link from every worker, a third of its messages during a survey, at 0.3 to 0.8 ms each on a virtual machine. A worker now
+holds that report for 1 ms per member, and drops it if the survey arrives first. No history copy starts during a change: one was 496 requests and answers.
+
+Placing the chunks takes 45 ms. An incremental placement could save no more than that, and was not built.
+
+One worker's processor time, with the weekly dense layers on 12 machines of one host (median, over three crashes):
+
+| Phase | Time | Remark |
+|---|---|---|
+| Routes and task graph | 15 to 19 ms | 56 ms among 512 |
+| Links | 11 to 14 ms | |
+| Loading chunks | 59 to 92 ms | It waits for the links, although it does not need them. |
+| Comparing the compute weights | 6 to 8 ms | A barrier |
+| Repairing them | 23 to 36 ms, and 5 to 7 MB sent | After two of the three crashes, on every worker: the aborted step had applied some differences. |
+| First step | 165 to 300 ms, where later ones take 55 | The save at the start. It replaces the next regular one. |
+
+A lone joiner among 512 needs 512 times the change's duration, 20 minutes, to make up for it. Options:
+
+| Option | Stops a minute, with a crash and a rejoin in each | Verdict |
+|---|---|---|
+| Admit at once | 2 | Before |
+| Admit at most once a minute | 2 | It only merges joins with each other. |
+| Prefetch, and wait for the next crash | 1 | The rounds would load the holders for the whole wait, and the copies would still be outdated. |
+| **Probation only, and wait for the next crash** | 1 | Chosen. The joiner's chunks move like lost replicas. |
+
+The wait ends 90 s after the last failure, so that a quiet cluster becomes complete. A missing machine costs 0.2% meanwhile.
+
+## A long ledger
+
+At step 250,000 a joiner peaked at 1,366 MB, and the member that served it at 705, where a member has 165. The ledger was in memory as objects and three times as text. Workers now read, send and write it in
+blocks of 2 MB, and keep received pages in an unnamed file: the peaks are 191 and 179 MB. The joiner still became a voter at once, so that no save was published for 5 s. It also answered
+the survey 2.7 s late, behind 128 pages on the same connection, while no step ran. It now copies the ledger from a peer before it votes or starts its probation.

@@ -71,7 +71,11 @@ def export_bundle(
         else:
             _write_bundle(source, directory)
         _seal_bundle(directory, signing_key)
-        return check_contents(Bundle(directory))  # its checksums have just been read from disk
+        bundle = Bundle(directory)
+        verification = check_contents(bundle)  # its checksums have just been read from disk
+    if isinstance(source, ClusterSource):
+        source.report_export(bundle.summary.run_id, verification.checkpoint_steps)
+    return verification
 
 
 def _write_bundle(source: ClusterSource, directory: Path) -> None:

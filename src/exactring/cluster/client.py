@@ -123,6 +123,11 @@ class CoordinatorClient:
         body = msgspec.json.encode(fields)
         self._request_with_retries("POST", "/v1/retire", body)
 
+    def report_export(self, run_id: str, checkpoint_steps: Sequence[int]) -> None:
+        """Tell the leader that a bundle has these checkpoints; without that, the run is kept."""
+        body = msgspec.json.encode({"run_id": run_id, "checkpoint_steps": checkpoint_steps})
+        self._request_with_retries("POST", "/v1/exported", body)
+
     def _request_with_retries(self, method: str, path: str, body: bytes | None = None) -> bytes:
         deadline_s = time.monotonic() + FAILOVER_TIMEOUT_S
         while True:

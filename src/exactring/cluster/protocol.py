@@ -81,6 +81,18 @@ class ReadHistory(Message, frozen=True):
     """Answered by ledger pages and HistoryReply."""
 
 
+class StoredRun(Struct, frozen=True):
+    name: str  # of its directory
+    settings_hash: Hash
+    run_id: str | None  # None until it has a record
+    has_ended: bool  # it finished, failed or was stopped
+
+
+class MachineRuns(Struct, frozen=True):
+    current: StoredRun | None = None
+    inactive: tuple[StoredRun, ...] = ()
+
+
 class MachineState(Message, frozen=True, kw_only=True):
     promised_epoch: Annotated[int, Meta(ge=0, le=MAX_EPOCH)] = 0
     promised_leader_id: str = ""
@@ -89,6 +101,7 @@ class MachineState(Message, frozen=True, kw_only=True):
     published: CommitRecord | None = None  # the newest record known to be published
     manifest_hashes: tuple[str, ...] = ()  # those of the record's manifests that are on the disk
     listing: dict[int, bytes] | None = None  # chunk_listing rows by step; answers only a Probe
+    runs: MachineRuns = MachineRuns()  # likewise
     free_byte_count: Natural | None = None  # of the disk; None if unknown
 
 
@@ -112,6 +125,12 @@ class Refusal(Message, frozen=True):
     """The worker exits with code 2."""
 
     message: str
+
+
+class SwitchRun(Message, frozen=True):
+    """Make the machine's current run inactive, and restart its workers."""
+
+    name: str | None  # of the inactive run to continue; None for an empty history
 
 
 class ConfirmEpoch(Message, frozen=True):
@@ -467,6 +486,7 @@ CoordinatorMessage = (
     | LedgerPage
     | Welcome
     | Refusal
+    | SwitchRun
     | ConfirmEpoch
     | Survey
     | SendEntries

@@ -103,6 +103,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     # At most two recent saves that also have copies on non-holders, in the order of their choice.
     spare_saves: tuple[CheckpointId, ...] = ()
     lost_head: LostHead | None = None  # readers get no head until step has reached it
+    exported_step: Natural | None = None  # if it equals step, a bundle has all of the ended run
     stopped_at_unix_s: float | None = None  # set by `stop`; a coordinator started later resumes
     failure: Failure | None = None  # an overflow, which every rerun would repeat
 

@@ -4,7 +4,7 @@ import hashlib
 import logging
 import tempfile
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
 
@@ -15,11 +15,11 @@ from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES
 from exactring.cluster.record import CheckpointId, History
-from exactring.cluster.run_reader import DirectoryReader, is_url, open_run
+from exactring.cluster.run_reader import DirectoryReader, find_client, is_url, open_run
 from exactring.cluster.status import Status
 from exactring.data.bitmaps import Bitmaps, get_bitmap_name, open_bitmaps
 from exactring.data.manifest import MANIFEST_NAME, list_preprocessing_files, read_manifest
-from exactring.errors import InputError, MismatchError
+from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.files import create_directory, write_durably
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import Layout
@@ -175,6 +175,12 @@ class ClusterSource:
             manifests=history.manifests | ({manifest_hash: manifest} if manifest else {}),
         )
         return _truncate_history(history, step)
+
+    def report_export(self, run_id: str, checkpoint_steps: list[int]) -> None:
+        """Let the machines of an ended run delete it when they take up later jobs."""
+        if client := find_client(self._reader):
+            with suppress(ExactringError):  # the machines then keep it
+                client.report_export(run_id, checkpoint_steps)
 
     def copy_checkpoint(
         self, history: History, checkpoint: CheckpointId, store: CheckpointStore

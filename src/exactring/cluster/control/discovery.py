@@ -10,6 +10,7 @@ from exactring.cluster.control import quorum
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import RecordEpoch, Resign
 from exactring.cluster.control.findings import Finding
+from exactring.cluster.control.foreign_runs import ForeignRuns
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.protocol import MachineState
 from exactring.cluster.record import CommitRecord, History, LostHead, Membership, continues_record
@@ -37,6 +38,7 @@ class Discovery:
         # With a shared store, the mirror is from this coordinator's last term, however long ago.
         self._has_stored_record = bool(term.stored_record or (term.mirror and term.is_exclusive))
         self._history = term.mirror
+        self._foreign_runs = ForeignRuns(context, roster)
         self._recorded_epoch = term.stored_epoch
         self._is_recording_epoch = False
         self.accepts_unknown_saves = False  # set by `retire`
@@ -55,10 +57,13 @@ class Discovery:
         self.reason = "waiting for machines"
 
     def check_state(self, machine: Machine, state: MachineState) -> None:
-        """Refuse a directory of another run, and yield to a higher epoch."""
-        context, record = self._context, state.record
+        """Switch or refuse a directory of another run, and yield to a higher epoch."""
+        context, record, foreign_runs = self._context, state.record, self._foreign_runs
+        foreign_runs.record_runs(state)
+        published_run_id = None if self.is_run_tentative else self.run_id
         if record is None and state.settings_hash not in (None, self._settings_hash):
-            self._roster.refuse(machine, "the data directory belongs to runs of another job")
+            refusal = "the data directory belongs to runs of another job"
+            foreign_runs.switch_or_refuse(machine, state, published_run_id, refusal)
             return
         # A first record that was never published binds nothing: its leader may have given up.
         if record and (state.published or not record.is_first):
@@ -68,10 +73,10 @@ class Discovery:
                 if self.is_run_tentative and record.settings_hash == self._settings_hash:
                     context.actions.append(Resign(f"{machine.id.name} knows a run of this job"))
                     return
-                self._roster.refuse(
-                    machine,
-                    f"the data directory belongs to run {record.run_id} of another job or cluster",
+                refusal = (
+                    f"the data directory belongs to run {record.run_id} of another job or cluster"
                 )
+                foreign_runs.switch_or_refuse(machine, state, published_run_id, refusal)
                 return
         if 0 < context.epoch <= state.promised_epoch and not self._roster.has_promised(machine):
             if self.head is None:

@@ -69,6 +69,14 @@ class RetireRequested:
     accepts_unknown_saves: bool = False  # see Leader.find_retirement_problem
 
 
+@dataclass(frozen=True)
+class ExportReported:
+    """A bundle of the run has been written, with the checkpoints of these steps."""
+
+    run_id: str
+    checkpoint_steps: tuple[int, ...]
+
+
 Event = (
     Received
     | Disconnected
@@ -78,6 +86,7 @@ Event = (
     | ReadRequested
     | StopRequested
     | RetireRequested
+    | ExportReported
 )
 
 

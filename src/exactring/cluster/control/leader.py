@@ -149,6 +149,8 @@ class Leader:
                 self._request_read(request_id)
             case events.StopRequested() if state.stop is None or state.is_handing_over:
                 state.stop = event
+            case events.ExportReported() if state.publisher and self.is_done:
+                _record_export(state.publisher, event)
             case events.RetireRequested(machine_names, accepts_unknown_saves):
                 self._discovery.accepts_unknown_saves |= accepts_unknown_saves
                 self._retire_machines(machine_names)
@@ -329,6 +331,15 @@ class Leader:
             if worker not in self._notified_workers:
                 self._notified_workers.add(worker)
                 self._context.send(worker.connection_id, protocol.Done(self._state.exit_code))
+
+
+def _record_export(publisher: Publisher, event: events.ExportReported) -> None:
+    """Let the machines delete the run some day, if the bundle has its head and its archives."""
+    record = publisher.latest.record if publisher.latest else None
+    if record and record.run_id == event.run_id and record.exported_step != record.step:
+        steps = {record.step, *(item.step for item in record.archives)}
+        if steps.issubset(event.checkpoint_steps):
+            publisher.amend(exported_step=record.step)
 
 
 def _concerns_reads(event: Event) -> bool:

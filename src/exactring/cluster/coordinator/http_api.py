@@ -10,7 +10,12 @@ import msgspec
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
-from exactring.cluster.control.events import TICK_INTERVAL_S, RetireRequested, StopRequested
+from exactring.cluster.control.events import (
+    TICK_INTERVAL_S,
+    ExportReported,
+    RetireRequested,
+    StopRequested,
+)
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator import metrics
 from exactring.cluster.coordinator.access import build_access_middleware
@@ -82,6 +87,7 @@ class HttpApi:
                 web.get("/v1/own-events", self._get_own_events),
                 web.post("/v1/stop", route(self._post_stop)),
                 web.post("/v1/retire", route(_post_retire)),
+                web.post("/v1/exported", route(_post_exported)),
                 web.get(WORKER_PATH, self._serve_worker),
             ]
         )
@@ -238,6 +244,14 @@ async def _post_retire(request: web.Request, driver: LeaderDriver) -> web.Respon
         raise web.HTTPConflict(text=problem)
     driver.dispatch(RetireRequested(names, body.accept_unknown_saves))
     return _respond_with_json({"retired": names})
+
+
+async def _post_exported(request: web.Request, driver: LeaderDriver) -> web.Response:
+    try:
+        driver.dispatch(msgspec.json.decode(await request.read(), type=ExportReported))
+    except DECODE_ERRORS as error:
+        raise web.HTTPBadRequest(text=f"expected run_id and checkpoint_steps: {error}") from error
+    return web.Response()
 
 
 async def _read_status(driver: LeaderDriver) -> Status:

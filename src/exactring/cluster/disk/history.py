@@ -108,6 +108,17 @@ class HistoryStore:
         state = self._read_state()
         return state.promised_epoch, state.promised_leader_id
 
+    def read_settings_hash(self) -> str | None:
+        return self._read_state().settings_hash
+
+    def has_job_ended(self) -> bool:
+        """Return whether the published record is the last, or that of a stop."""
+        state = self._read_state()
+        if (record := state.published) is None:
+            return False
+        is_stopped = record.failure is not None or record.stopped_at_unix_s is not None
+        return is_stopped or record.step == self._read_job(state, record).steps
+
     def read_machine_state(self, *, has_listing: bool = False) -> MachineState:
         """Return the state, which the leader takes as proof that it is durable."""
         state = self._read_state()

@@ -2,12 +2,20 @@
 
 import logging
 import os
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import NoReturn
+
+from msgspec.structs import replace
 
 from exactring import failpoints
 from exactring.cluster import protocol
 from exactring.cluster.disk.history import DamagedHistoryError
+from exactring.cluster.disk.inactive_runs import (
+    describe_runs,
+    is_switch_requested,
+    mark_run_ended,
+    request_switch,
+)
 from exactring.cluster.disk.ledger_spool import LedgerSpool
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.threads import RESTART_EXIT_CODE
@@ -39,6 +47,25 @@ def read_promise(resources: Resources) -> tuple[int, str]:
         return 0, ""
 
 
+def check_directory(resources: Resources) -> None:
+    """Restart if the directory was wiped or swapped, or if another worker wants to switch runs."""
+    read_promise(resources)
+    with suppress(OSError):
+        if is_switch_requested(resources.settings.data_directory):
+            os._exit(RESTART_EXIT_CODE)
+
+
+def record_job_end(resources: Resources) -> None:
+    with suppress(OSError):  # the published record usually shows it too
+        mark_run_ended(resources.settings.data_directory)
+
+
+def restart_for_switch(resources: Resources, disk_id: str, request: protocol.SwitchRun) -> NoReturn:
+    request_switch(resources.settings.data_directory, disk_id, request.name)
+    _logger.info("restarting, because the coordinator has another job")
+    os._exit(RESTART_EXIT_CODE)
+
+
 def restart_as_new_disk(error: DamagedHistoryError) -> NoReturn:
     _logger.error("restarting, because the data directory changed: %s", error)
     os._exit(RESTART_EXIT_CODE)
@@ -64,4 +91,7 @@ def _perform_request(
             for page in store.read_ledger_pages(history.record.step):
                 send(protocol.LedgerPage(page))
             return protocol.HistoryReply(history.record, history.job, history.manifests)
-    return store.read_machine_state(has_listing=isinstance(request, protocol.Probe))
+        case protocol.Probe():
+            runs = describe_runs(resources.settings.data_directory)
+            return replace(store.read_machine_state(has_listing=True), runs=runs)
+    return store.read_machine_state()

@@ -11,6 +11,7 @@ from functools import partial
 from exactring import failpoints
 from exactring.cluster import protocol
 from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.inactive_runs import enter_directory
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.record import MachineId
@@ -18,15 +19,23 @@ from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.allocator import configure_allocator
 from exactring.cluster.worker.backup_upload import BackupUploader
 from exactring.cluster.worker.connection import Receive, maintain_connection
+from exactring.cluster.worker.engine import SHARD_DIRECTORY
 from exactring.cluster.worker.health import HealthMeter
 from exactring.cluster.worker.history_copy import copy_history
 from exactring.cluster.worker.link_reports import LinkReportFilter
 from exactring.cluster.worker.loading import copy_chunks
-from exactring.cluster.worker.machine_requests import answer_request, read_promise
+from exactring.cluster.worker.machine_requests import (
+    answer_request,
+    check_directory,
+    read_promise,
+    record_job_end,
+    restart_for_switch,
+)
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.saving import Vote
 from exactring.cluster.worker.threads import RESTART_EXIT_CODE, SerialThread
 from exactring.cluster.worker.training_thread import TrainingThread
+from exactring.data.bitmap_cache import BITMAP_DIRECTORY
 from exactring.errors import InputError
 from exactring.kernels.threads import ThreadPool
 
@@ -48,7 +57,9 @@ def run_worker(settings: WorkerSettings) -> int:
 
 class _WorkerProcess:
     def __init__(self, settings: WorkerSettings) -> None:
-        history = HistoryStore(settings.data_directory)
+        directory = settings.data_directory
+        self._directory_lock = enter_directory(directory, (SHARD_DIRECTORY, BITMAP_DIRECTORY))
+        history = HistoryStore(directory)
         self._machine = MachineId(settings.machine, history.open_for_writing())
         tls = load_tls_contexts(settings.credentials)
         self._resources = Resources(settings, history, tls, ThreadPool(settings.thread_count))
@@ -114,7 +125,7 @@ class _WorkerProcess:
                     "restarting, because training was blocked for %.0f s", heartbeat.blocked_s
                 )
                 os._exit(RESTART_EXIT_CODE)
-            self._promise_thread.submit(lambda: read_promise(resources))
+            self._promise_thread.submit(lambda: check_directory(resources))
 
     def _count_loop_alarm(self, *_: object) -> None:
         """The event loop has not run. A signal handler runs even while its thread waits for a lock.
@@ -211,5 +222,12 @@ class _WorkerProcess:
             case protocol.Refusal(refusal):
                 self._refusal = refusal
                 self._exit_requested.set()
-            case protocol.Done() if resources.settings.exit_when_done:
-                self._exit_requested.set()
+            case protocol.SwitchRun():
+                disk_id = self._machine.disk_id
+                self._history_thread.submit(lambda: restart_for_switch(resources, disk_id, message))
+            case protocol.Done():
+                self._history_thread.submit(lambda: record_job_end(resources))
+                if resources.settings.exit_when_done:
+                    loop, request_exit = asyncio.get_running_loop(), self._exit_requested.set
+                    self._history_thread.submit(lambda: loop.call_soon_threadsafe(request_exit))
+                    loop.call_later(resources.failure_timeout_s, request_exit)  # a disk may hang

@@ -1,0 +1,114 @@
+"""Running workers take up the next job, and keep every run that was not exported."""
+
+import contextlib
+import itertools
+
+import pytest
+
+from exactring.cluster.disk import inactive_runs
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.inactive_runs import describe_runs, finish_switch, request_switch
+from exactring.cluster.protocol import Promise
+from exactring.cluster.run_reader import open_run
+from tests.support.commands import (
+    ENDLESS_STEP_COUNT,
+    run_command,
+    run_json_command,
+    start_command,
+    start_machine,
+    wait_for_progress,
+    wait_for_status,
+    write_job_file,
+)
+from tests.support.etcd_servers import find_free_ports
+from tests.support.waiting import wait_until
+
+
+def create_run(directory, settings_hash):
+    store = HistoryStore(directory)
+    disk_id = store.open_for_writing()
+    store.store_promise(Promise(1, "leader", settings_hash))
+    store.checkpoints.directory.mkdir()
+    (store.checkpoints.directory / "marker").write_text(settings_hash)
+    return disk_id
+
+
+def test_switch_that_crashes_at_any_point_loses_no_run(tmp_path, monkeypatch):
+    first, second = "a" * 64, "b" * 64
+    for sync_count in itertools.count():
+        directory = tmp_path / str(sync_count)
+        request_switch(directory, create_run(directory, first), None)
+        finish_switch(directory)
+        disk_id = create_run(directory, second)
+        request_switch(directory, disk_id, describe_runs(directory).inactive[0].name)
+        syncs = iter(range(sync_count))
+        with monkeypatch.context() as patch, contextlib.suppress(StopIteration):
+            patch.setattr(inactive_runs, "sync_directory", lambda _, syncs=syncs: next(syncs))
+            finish_switch(directory)
+        finish_switch(directory)
+        runs = describe_runs(directory)
+        assert [run.settings_hash for run in (runs.current, *runs.inactive)] == [first, second]
+        assert (directory / "checkpoints/marker").read_text() == first
+        assert next(directory.glob("runs/*/checkpoints/marker")).read_text() == second
+        if next(syncs, None) is not None:
+            break
+    assert sync_count > 8
+
+
+def test_end_mark_lapses_when_a_later_leader_resumes_the_run(tmp_path):
+    create_run(tmp_path, "a" * 64)
+    assert not describe_runs(tmp_path).current.has_ended
+    inactive_runs.mark_run_ended(tmp_path)
+    assert describe_runs(tmp_path).current.has_ended
+    HistoryStore(tmp_path).store_promise(Promise(2, "successor"))
+    assert not describe_runs(tmp_path).current.has_ended
+
+
+@pytest.mark.slow
+def test_workers_serve_four_weekly_jobs_and_return_to_one_that_was_not_exported(tmp_path):
+    [port] = find_free_ports(1)
+    url, machine_directory = f"http://127.0.0.1:{port}", tmp_path / "a"
+
+    @contextlib.contextmanager
+    def serve_week(week, steps=12):
+        job = write_job_file(tmp_path / f"week-{week}.toml", steps=steps, seed=week)
+        arguments = ["--run-dir", tmp_path / f"week-{week}", "--listen", f"127.0.0.1:{port}"]
+        with start_command("coordinator", job, *arguments, "--min-workers", 4):
+            yield
+
+    def wait_for_end():
+        return wait_for_status(url, lambda s: s.state == "finished" and s.saved_step is not None)
+
+    def list_inactive_run_ids():
+        return {run.run_id for run in describe_runs(machine_directory).inactive}
+
+    with contextlib.ExitStack() as stack:
+        machines = [start_machine(stack, url, tmp_path / name, "--workers", 2) for name in "abc"]
+        with serve_week(1, ENDLESS_STEP_COUNT):
+            wait_for_status(url, lambda status: status.machine_count == 3)
+            wait_for_progress(url)
+            machines[2].kill()  # it never learns that the job has ended
+            first = open_run(url).stop_job(600)
+        with serve_week(2):
+            machines[2] = start_machine(stack, url, tmp_path / "c", "--workers", 2)
+            second = wait_for_end()
+            wait_for_status(url, lambda status: status.machine_count == 3)
+            run_command("export", url, "--output", tmp_path / "bundle-2")
+            store = HistoryStore(machine_directory)
+            wait_until(lambda: store.read_published_record().exported_step == 12)
+        with serve_week(3):
+            third = wait_for_end()
+        assert list_inactive_run_ids() == {first.run_id, second.run_id}
+        with serve_week(4):
+            fourth = wait_for_end()
+        assert list_inactive_run_ids() == {first.run_id, third.run_id}
+        with serve_week(3):
+            wait_for_status(url, lambda status: status.machine_count == 3)
+            assert wait_for_end().run_id == third.run_id
+            run_command("export", url, "--output", tmp_path / "bundle-3")
+        assert run_json_command("status", tmp_path / "bundle-3")["chain_hash"] == third.chain_hash
+        with serve_week(1, ENDLESS_STEP_COUNT):
+            resumed = wait_for_progress(url)
+        assert resumed.run_id == first.run_id and resumed.saved_step > first.saved_step
+        assert list_inactive_run_ids() == {third.run_id, fourth.run_id}
+        assert [machine.poll() for machine in machines] == [None] * 3
