@@ -64,7 +64,8 @@ def describe_runs(directory: Path) -> MachineRuns:
 def mark_run_ended(directory: Path) -> None:
     """The mark lapses when a later leader resumes the run."""
     promise = HistoryStore(directory).read_promise()
-    write_durably(directory / _DONE_FILE, msgspec.json.encode(promise))
+    with open_output(directory / _DONE_FILE, "wb") as file:  # a torn mark only lapses too
+        file.write(msgspec.json.encode(promise))
 
 
 def request_switch(directory: Path, disk_id: str, next_name: str | None) -> None:
