@@ -15,7 +15,7 @@ from exactring.decoding import DECODE_ERRORS
 from tests.fuzz.cases import mutate_bytes, mutate_document
 from tests.simulation.coordinator import Coordinator
 from tests.simulation.faults import Faults
-from tests.simulation.world import Scenario, World, build_reference
+from tests.simulation.world import STEP_COUNT, Scenario, World, build_reference
 
 EDIT_PROBABILITIES = [0.02, 0.05, 0.2]
 RESTART_AT_S = 1.5
@@ -108,7 +108,7 @@ def test_an_impossible_machine_state_is_not_acted_on(edit_state):
 
 
 def test_entries_that_were_not_requested_are_ignored():
-    ledger = build_reference()[1]
+    ledger = build_reference(STEP_COUNT)[1]
 
     def edit_frames(message):
         messages = [message]
