@@ -125,6 +125,18 @@ def test_a_restarted_machine_continues_from_its_snapshot():
     assert machines[2].computed_steps[13:16] == [54, 53, 54]
 
 
+def test_a_machine_that_reports_but_never_steps_delays_neither_the_end_nor_a_stop():
+    for is_stopped in (False, True):
+        scheduler, hung = create_scheduler(build_run(2)), SimulatedMachine("hung")
+        hung.run_step = lambda task, report: report
+        machines = [hung, SimulatedMachine("healthy")]
+        tick = run_ticks(scheduler, machines, tick_count=2)
+        if is_stopped:
+            scheduler.request_stop()
+        assert run_ticks(scheduler, machines, tick) < 100
+        assert scheduler.describe_state()[0] == ("stopped" if is_stopped else "finished")
+
+
 def test_no_more_intervals_run_than_requested():
     scheduler = create_scheduler(build_run(6, max_parallel_count=2))
     machines = [SimulatedMachine(f"m{index}") for index in range(5)]

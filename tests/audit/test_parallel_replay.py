@@ -234,3 +234,20 @@ def test_a_machine_without_the_bundle_loads_its_checkpoint_from_the_coordinator(
         path.write_bytes(b"\xff" * 8 + path.read_bytes()[8:])
         with pytest.raises(InputError, match="step 4 has no intact chunk 0"):
             loader.load_origin(client)
+
+
+@pytest.mark.slow
+def test_a_machine_trains_again_after_a_replay_at_the_same_url(long_bundle, tmp_path):
+    job_path = write_job_file(tmp_path / "job.toml")
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, long_bundle, tmp_path / "replay")
+        for name in ("first", "second"):
+            start_machine(stack, url, tmp_path / name, "--workers", 2)
+        wait_for_status(url, lambda status: status.state == "finished")
+        assert run_command("ledger", url).stdout == (long_bundle / "ledger.jsonl").read_text()
+        coordinator.terminate()
+        assert json.loads(coordinator.stdout.read())["verdict"] == "complete"
+        coordinator.wait()
+        options = "--listen", url.removeprefix("http://"), "--exit-when-done"
+        status = run_json_command("coordinator", job_path, "--run-dir", tmp_path / "run", *options)
+        assert (status["state"], status["saved_step"]) == ("finished", 12)

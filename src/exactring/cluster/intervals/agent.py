@@ -110,6 +110,8 @@ class Agent:
                 self._client = self._create_client()
             return None
         except InputError as error:
+            _logger.warning("the coordinator assigns no intervals: %s", error)
+            time.sleep(RETRY_INTERVAL_S)
             raise NotIntervalReplayError(str(error)) from error
 
     def _apply_reply(self, reply: Reply) -> None:

@@ -1,5 +1,6 @@
 """Which machine recomputes which interval. It has no sockets, clocks or disks."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -18,6 +19,9 @@ from exactring.errors import ExactringError, MismatchError
 
 MIN_POLL_INTERVAL_S = 0.2
 POLL_INTERVAL_PER_MACHINE_S = 0.01  # so that all machines send 100 reports a second at most
+# These two are multiples of the failure timeout.
+STALL_TIMEOUT = 12  # after that long without a new step, an idle machine duplicates any task
+STOP_TIMEOUT = 12  # for the runners' last snapshots
 
 LogEvent = Callable[[str, dict[str, object]], None]
 
@@ -46,18 +50,28 @@ class Scheduler:
         self._run, self._settings, self._until_step = run, run.intervals, run.options.until_step
         self.progress, self._log_event = progress, log_event
         self.machines: dict[str, Machine] = {}  # those that report, by disk id
-        self.is_stopping = False
+        self._now_s, self._stop_deadline_s = 0.0, math.inf
         self.computed_step_count = 0  # by all machines; a step counts for its leading copy only
         self._leading_steps: dict[Task, int] = {}
+        self._advanced_at_s: dict[Task, float] = {}  # when each last made a step or was assigned
         self._interval_bytes = sizing.estimate_interval_bytes(run.job)
         self._useful_thread_count = sizing.count_useful_threads(run.job)
         self._efficient_thread_count = sizing.count_efficient_threads(run.job)
         self._open_tasks = self._list_open_tasks()
 
     @property
+    def is_stopping(self) -> bool:
+        return self._stop_deadline_s < math.inf
+
+    @property
     def is_done(self) -> bool:
-        is_stopped = self.is_stopping and not any(item.steps for item in self.machines.values())
+        is_idle = not any(machine.steps for machine in self.machines.values())
+        is_stopped = self.is_stopping and (is_idle or self._now_s >= self._stop_deadline_s)
         return not self._open_tasks or is_stopped or self._find_erratic_task() is not None
+
+    def request_stop(self, waits_for_snapshots: bool = True) -> None:
+        timeout_s = STOP_TIMEOUT * self._run.options.failure_timeout_s * waits_for_snapshots
+        self._stop_deadline_s = min(self._stop_deadline_s, self._now_s + timeout_s)
 
     def describe_state(self) -> tuple[State, str | None, int]:
         """Return the state, its reason and the exit code."""
@@ -84,7 +98,7 @@ class Scheduler:
 
     def handle_report(self, report: MachineReport, now_s: float) -> Reply:
         """Record the results in report. The caller must store the progress before it replies."""
-        self.expire_machines(now_s)
+        self.advance_clock(now_s)
         machine = Machine(report, now_s, self._count_slots(report))
         self.machines[machine.disk_id] = machine
         for item in report.tasks:
@@ -106,8 +120,9 @@ class Scheduler:
             is_done=machine.knows_end,
         )
 
-    def expire_machines(self, now_s: float) -> None:
+    def advance_clock(self, now_s: float) -> None:
         """Forget the silent machines, so that their tasks are assigned again."""
+        self._now_s = now_s
         timeout_s = self._run.options.failure_timeout_s + 2 * self._get_poll_interval_s()
         for machine in list(self.machines.values()):
             if now_s - machine.reported_at_s > timeout_s:
@@ -148,9 +163,9 @@ class Scheduler:
 
     def _record_results(self, machine: Machine, interval: Interval, report: TaskReport) -> None:
         task, snapshot = report.task, report.snapshot
-        leading_step = self._leading_steps.get(task, interval.matched_step)
-        self.computed_step_count += max(0, report.step - leading_step)
-        self._leading_steps[task] = max(leading_step, report.step)
+        if report.step > (leading_step := self._leading_steps.get(task, interval.matched_step)):
+            self.computed_step_count += report.step - leading_step
+            self._leading_steps[task], self._advanced_at_s[task] = report.step, self._now_s
         if snapshot and task.start_step < snapshot.step <= task.stop_step:
             interval.record_snapshot(machine.disk_id, snapshot)
         if report.mismatch:
@@ -204,18 +219,20 @@ class Scheduler:
 
     def _start_copy(self, machine: Machine, tasks: list[Task], others: list[Machine]) -> None:
         """An idle machine duplicates a task, so that a slow or lost machine costs less time."""
-        candidates = []
+        candidates, stall_timeout_s = [], STALL_TIMEOUT * self._run.options.failure_timeout_s
         for task in tasks:
             steps = [item.steps[task] for item in others if task in item.steps]
             has_snapshot = machine.disk_id in self._open_tasks[task].snapshots
+            advanced_at_s = self._advanced_at_s.setdefault(task, self._now_s)
+            is_stalled = self._now_s - advanced_at_s > stall_timeout_s
             # Until the first copy has loaded its checkpoint, a second would halve its bandwidth.
-            if has_snapshot or (len(steps) == 1 and steps[0] > 0):
+            if has_snapshot or is_stalled or (len(steps) == 1 and steps[0] > 0):
                 candidates.append(((has_snapshot, task.stop_step - max(steps)), task))
         if candidates:
             self._start_task(machine, max(candidates, key=lambda item: item[0])[1])
 
     def _start_task(self, machine: Machine, task: Task) -> None:
-        machine.steps[task] = 0
+        machine.steps[task], self._advanced_at_s[task] = 0, self._now_s
         snapshot = self._open_tasks[task].snapshots.get(machine.disk_id)
         from_step = snapshot.step if snapshot else task.start_step
         self._log_task_event("interval_assigned", machine, task, from_step=from_step)

@@ -37,7 +37,6 @@ from exactring.job.spec import hash_job
 from exactring.ledger.entry import encode_entries
 
 TICK_INTERVAL_S = 0.02
-STOP_TIMEOUT_S = 60.0  # for the runners' snapshots
 SPEED_WINDOW_S = 20.0
 
 Body = TypeVar("Body")
@@ -65,6 +64,7 @@ class _Server:
         self._scheduler = Scheduler(run, self._store.open_progress(), event_log.append)
         self._lock = asyncio.Lock()  # readers see no progress before it is stored
         self._step_counts: deque[tuple[float, int]] = deque()  # times and computed steps
+        self._scheduler.advance_clock(time.monotonic())
         self._store_error: OSError | None = None
 
     async def serve_requests(self, listener: socket.socket) -> Status:
@@ -84,20 +84,16 @@ class _Server:
             return await self._wait_for_end(stop_signals)
 
     async def _wait_for_end(self, stop_signals: list[int]) -> Status:
-        scheduler, deadline_s = self._scheduler, float("inf")
+        scheduler = self._scheduler
         while True:
             await asyncio.sleep(TICK_INTERVAL_S)
             async with self._lock:
                 if self._store_error is not None:
                     directory = self._settings.run_directory
                     raise InputError(f"cannot write to --run-dir {directory}: {self._store_error}")
-                now_s = time.monotonic()
-                scheduler.expire_machines(now_s)
+                scheduler.advance_clock(time.monotonic())
                 if stop_signals:
-                    scheduler.is_stopping = True
-                    deadline_s = min(deadline_s, now_s + STOP_TIMEOUT_S)
-                if now_s >= deadline_s or signal.SIGINT in stop_signals[1:]:
-                    scheduler.machines.clear()
+                    scheduler.request_stop(signal.SIGINT not in stop_signals[1:])
                 is_known = all(machine.knows_end for machine in scheduler.machines.values())
                 may_exit = stop_signals or (self._settings.exit_when_done and is_known)
                 if may_exit and scheduler.is_done:
@@ -261,7 +257,8 @@ class _Server:
         return web.Response(body=await self._event_log.read_lines(), content_type=JSON_LINES_TYPE)
 
     async def _post_stop(self, request: web.Request) -> web.Response:
-        self._scheduler.is_stopping, deadline_s = True, time.monotonic() + STOP_WAIT_S
+        self._scheduler.request_stop()
+        deadline_s = time.monotonic() + STOP_WAIT_S
         while not self._scheduler.is_done and time.monotonic() < deadline_s:
             await asyncio.sleep(TICK_INTERVAL_S)
         return await self._get_status(request)
