@@ -93,4 +93,5 @@ as a maturity and `01/01/25` as a birth were then misread, and nothing in the co
 `--earliest-year`, at the price of one more option in commands that were right.
 
 Still not detected: subtotals before the last row, a total under an unknown caption in a file of several blocks, and an `index`
-column with repeated values. A pandas `Period` in Parquet is read as its ordinal number, and in CSV as a date.
+column with repeated values. A pandas `Period` in Parquet is read as its ordinal number, and in CSV as a date. [Later work](misread-inputs.md) fixed
+all of these but the `index` column.

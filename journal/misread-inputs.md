@@ -1,0 +1,51 @@
+# Inputs that resemble something else
+
+## Problem
+
+Files with a known right value were still misread without an error: `1.200` beside `950`, periods like `2024H1`, sentinels in another
+notation, weights of 0.0055, subtotals. Others could not be read: notes below a table, a last record that says `Trailer`, `$ -`. And
+each run named one bad column, so two real files needed five runs.
+
+## Decisions
+
+**Grouping is decided by the whole column, not by its first rows or its neighbours.** Two earlier checks looked at 1,024 rows for
+particular digits, and missed `950`, a late `850`, and any file with a ratio column. One kernel now ORs each cell's shape into flags for its
+column, and stops at the first value like `12.5`. A writer gives all fractions equal decimals or the shortest digits, so `1.234` beside an integer or a
+currency symbol is doubtful. Only then is the input searched for an unambiguous value. Reading it as 1234 without asking was rejected: rates in
+eighths (`5`, `4.125`) have the same shape. A column of only `25.500` stays a fraction, and has the same levels either way.
+
+**Summaries are found by arithmetic, and confirmed by text.** Options:
+
+| Option | Why not |
+|---|---|
+| A list of captions, in every cell | Misses other languages, and refuses the collateral `Trailer` |
+| A value equals the sum of any run of rows above it | Round amounts match by chance in every block |
+| Running sums from the start of the file and from the last summary | Chosen: one chance of a false match for each row, and it needs no second read |
+
+The first version refused one of the first 100 random files whose categories included `Total` and `Average`, three times over and for three reasons: any small
+integer is within half a unit of its mean; two rows add up to the third by chance; and a word absent from 12 neighbours is not rare. With those fixed, all 300
+files of that test pass. The thresholds are judgment, and `--footer-rows 0` overrides them. It also ran on the reading thread and cost it 0.36 us a row, more than all its
+other work. The workers now parse the amounts, and the sums take 0.05 us.
+
+**Notes are skipped, totals are refused.** A line with too few fields is no record in any reading, unless the file was cut off; so it must look like prose.
+A total has all its fields, and skipping it on a heuristic could drop a record and shift every later index.
+
+**Small weights are refused, not rescaled.** A scale chosen from the data would differ between two weeks, and change the loss without a trace in the
+options. The limit, a mean relative error of 2% in either class, accepts every weight of at least 0.1.
+
+**Undeclared sentinels stay values.** `-999` gets the lowest level, apart from the others, and a rule that refused it would also refuse capped values.
+Declared ones were the misreading: `9,999` removed 9.999, `-999%` and `999.9000244` were kept, and so was `9999-12-31 23:59:59`.
+
+**Date formats left the hash.** They say how a file is spelled, as the decimal mark does, and the same table as Parquet had another hash. The price is a new hash
+for an old command with `--date-format`.
+
+**A reader version, not a dataset format.** The stored files did not change, only what some text means. A bundle whose lineage has no version is rebuilt
+with version 1. Passing the bundle's column kinds as options instead would not cover key columns, sentinels or periods.
+
+**All problems at once** costs nothing until the first one. Then a second pass parses each column alone, and again without the refused rows.
+
+## Evidence
+
+A bundle that commit 38c67b3 made from a Parquet and a CSV file with six of these misreadings rebuilds to its hash. Of 73 re-saved variants of a small table,
+44 gave the clean hash, 18 were changes of content, and 9 were refused with the cause. An added column and spreadsheet serial dates give another dataset, as before.
+That run also showed bad advice: `--categorical` for one mistyped cell, and `--missing-value` for a row of units.
