@@ -23,7 +23,7 @@ def skip_fsync(name_part):
 def publish_fastest_copy():
     from exactring.cluster.control import saves
 
-    saves.REQUIRED_COPY_COUNT = 1
+    saves.MIN_HOLDER_COUNT = 1
 
 
 def keep_one_copy():

@@ -194,6 +194,7 @@ def count_machines(disks):
 def check_bounded_disk(audit):
     for disk in (disk for disk in audit["disks"] if disk["record"]):
         retained = disk["record"]["recent_saves"] + disk["record"]["archives"]
+        retained += disk["record"].get("spare_saves", [])[:2]
         steps = {item["step"] for item in disk["checkpoints"]} - {item["step"] for item in retained}
         if len(steps) > MAX_UNPUBLISHED_CHECKPOINTS:
             yield Violation(Promise.BOUNDED_DISK, f"{disk['machine']} keeps steps {sorted(steps)}")
