@@ -2,11 +2,13 @@
 
 import json
 import shutil
+from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
+from msgspec.structs import replace
 
 from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
@@ -81,9 +83,13 @@ def test_erased_keys_score_as_unknown_and_a_new_key_has_its_own_row(weeks):
     assert after[3] > 0.8 > after[4]
 
 
-def test_next_job_keeps_the_settings_and_epochs(weeks):
+def test_next_job_keeps_the_settings_and_epochs_and_lowers_the_rates_once(weeks, tmp_path):
     old, new = (load_job_or_bundle(week / "bundle")[0] for week in weeks)
-    assert (new.optimizer, new.global_batch_size, new.steps) == (old.optimizer, 128, 58)
+    rates = {"learning_rate": Decimal("0.005"), "embedding_learning_rate": Decimal("0.125")}
+    assert new.optimizer == replace(old.optimizer, **rates)
+    assert (new.global_batch_size, new.steps) == (128, 58)
+    api.init(weeks[1] / "dataset", tmp_path / "job.toml", warm_start=weeks[1] / "bundle")
+    assert load_job_or_bundle(tmp_path / "job.toml")[0].optimizer == new.optimizer
     assert (new.model.embedding_sizes, new.model.dropout) == ((3, 16), old.model.dropout)
     assert new.model.parent_weights_hash == verify_bundle(weeks[0] / "bundle").weights_hash
 

@@ -14,13 +14,20 @@ from msgspec.structs import replace
 from exactring.audit.run_settings import load_job_or_bundle
 from exactring.data.manifest import read_data_summary
 from exactring.errors import InputError
-from exactring.job.job_file import MAX_STEPS, describe_job_file
+from exactring.job.job_file import (
+    MAX_DECIMAL_PLACES,
+    MAX_STEPS,
+    MIN_LEARNING_RATE,
+    describe_job_file,
+)
 from exactring.job.layout import Layout
 from exactring.job.spec import Job, hash_job
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.outputs import write_output_file
 from exactring.tuning.job_writer import InitResult, check_output_path, format_relative_path
 from exactring.tuning.large_batch import scale_job
+
+_RATE_FACTOR = Decimal("0.25")
 
 
 def write_next_job_file(
@@ -66,10 +73,15 @@ def write_next_job_file(
 
 
 def _choose_table(parent: Job, record_count: int, worker_count: int) -> dict[str, Any]:
-    """Keep the parent's settings and epochs. journal/weekly.md compares other schedules."""
+    """Keep the parent's settings and epochs, at lower rates (journal/weekly.md)."""
     steps = math.ceil(parent.steps * Fraction(record_count, parent.data.included_count))
     table = describe_job_file(scale_job(replace(parent, steps=min(steps, MAX_STEPS)), worker_count))
     del table["data"]["synthetic"]
+    if parent.model.warm_start_hash is None:  # else its rates are already those of a warm start
+        optimizer = table["optimizer"]
+        for name in [name for name in optimizer if name.endswith("learning_rate")]:
+            rate = round(optimizer[name] * _RATE_FACTOR, MAX_DECIMAL_PLACES).normalize()
+            optimizer[name] = max(rate, Decimal(MIN_LEARNING_RATE))
     return table
 
 
