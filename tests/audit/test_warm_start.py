@@ -103,6 +103,15 @@ def test_bundle_alone_carries_exclusions_without_their_values_and_replays(weeks,
     assert api.replay(bundle, tmp_path / "replay").verdict == "complete"
 
 
+def test_job_may_repeat_exclusions_that_its_dataset_has_inherited(weeks, tmp_path, caplog):
+    text, path = JOB.replace('"dataset"', json.dumps(f"{weeks[1]}/dataset")), tmp_path / "job.toml"
+    path.write_text(text)
+    assert load_job_or_bundle(path)[0].exclusions == ()
+    path.write_text(text.replace('"borrower 2"', '"borrower 2", "borrower 3"'))
+    assert [item.start for item in load_job_or_bundle(path)[0].exclusions] == [*range(3, 1200, 60)]
+    assert not caplog.records
+
+
 def test_plan_and_init_refuse_what_train_refuses(weeks, tmp_path):
     first, second = weeks
     text = (second / "job.toml").read_text().replace('"dataset"', json.dumps(f"{second}/dataset"))

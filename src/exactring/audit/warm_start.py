@@ -1,5 +1,6 @@
 """How a bundle's weights become step 0 of another job, and when they cannot."""
 
+import logging
 from pathlib import Path
 
 import numpy as np
@@ -18,6 +19,7 @@ from exactring.data.stored_exclusions import (
     StoredExclusions,
     find_dropped_column,
     read_bundle_exclusions,
+    read_dataset_exclusions,
 )
 from exactring.errors import InputError
 from exactring.job.arrays import Int64Array
@@ -26,6 +28,8 @@ from exactring.job.layout import Layout
 from exactring.job.spec import Job, JobPaths, RowMap, WarmStart
 from exactring.numerics.weights_hash import combine_digests, hash_master_chunk
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
+
+_logger = logging.getLogger(__name__)
 
 
 def read_warm_start(directory: Path) -> WarmStart:
@@ -50,6 +54,12 @@ def resolve_warm_start(
     if job.synthetic is not None or paths.dataset is None:
         return job, paths
     _check_exclusions(bundle, exclusions)
+    column = find_dropped_column(exclusions, read_dataset_exclusions(paths.dataset))
+    if column and job.data.categorical_names:
+        _logger.warning(
+            f"the job skips records by column {column!r}, but their keys keep the embedding rows "
+            f"of {bundle.directory}; an exclusion of `prepare` also erases those rows"
+        )
     if not (row_maps := _map_tables(bundle, paths.dataset)):
         return job, paths
     layout = Layout(job)

@@ -1,5 +1,6 @@
 """Exclusions by value as digests, which select the same rows later without holding the values."""
 
+import itertools
 from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
@@ -11,6 +12,7 @@ from exactring.data.stored_exclusions import (
     DIGEST_TYPE,
     StoredExclusion,
     StoredExclusions,
+    find_dropped_column,
 )
 from exactring.errors import InputError
 from exactring.ingest.filters import (
@@ -122,6 +124,26 @@ class StoredMatcher:
         distinct, codes = np.unique(values, return_inverse=True)
         tokens = _format_tokens(prefix, distinct)
         return self.match_hashes(hash_column_keys(self._exclusion.column, tokens))[codes]
+
+
+def subtract_exclusions(
+    column_filter: ColumnFilter, stored: StoredExclusions, rules: ValueRules
+) -> ColumnFilter | None:
+    """Return column_filter without texts that stored excludes, or None if stored has all of it."""
+    name = normalize_name(column_filter.column)
+    if not (items := tuple(item for item in stored.items if item.column == name)):
+        return column_filter
+    own = StoredExclusions(items=tuple(digest_filters([column_filter], rules)))
+    if own.items and find_dropped_column(own, StoredExclusions(items=items)) is None:
+        return None
+    values = [text.strip() for text in column_filter.values or ()]
+    for item in (item for item in items if item.kind == "text" == classify_values(values)):
+        keys = build_text_array(map(get_canonicalizer(rules), values))
+        is_stored = StoredMatcher(item).match_hashes(hash_column_keys(name, keys))
+        remaining = list(itertools.compress(values, ~is_stored))
+        if remaining and classify_values(remaining) == "text":
+            return ColumnFilter(column=column_filter.column, values=remaining)
+    return column_filter
 
 
 def carry_exclusions(

@@ -17,7 +17,9 @@ from exactring.data.manifest import (
     get_keys_name,
     read_manifest,
 )
+from exactring.data.stored_exclusions import read_dataset_exclusions
 from exactring.errors import InputError
+from exactring.ingest.carried_exclusions import subtract_exclusions
 from exactring.ingest.filters import RowMatcher
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.selected_records import SelectedRecords
@@ -53,7 +55,7 @@ def format_keys(column: Column, kind: ColumnKind) -> pa.Array:
 def find_matching_records(directory: Path, column_filter: ColumnFilter) -> SelectedRecords:
     """Return the records of a dataset that column_filter selects.
 
-    Raises InputError if it selects none, and logs the values that match no record.
+    Raises InputError if it selects none, unless `prepare` has excluded them. Logs the values that match no record.
     """
     manifest = read_manifest(directory)
     key_columns, form = manifest.key_columns, manifest.preprocessing.rules.canonical_form
@@ -65,8 +67,12 @@ def find_matching_records(directory: Path, column_filter: ColumnFilter) -> Selec
             f"{directory} are {names}; run `prepare` with --key {column_filter.column}"
         )
     path = directory / get_keys_name(names.index(name))
-    matcher, first_index = RowMatcher(column_filter, rules), 0
     records = SelectedRecords(manifest.record_count)
+    # A job may repeat last week's exclusions, whose keys this week's dataset no longer has.
+    remaining = subtract_exclusions(column_filter, read_dataset_exclusions(directory), rules)
+    if remaining is None:
+        return records
+    matcher, first_index = RowMatcher(remaining, rules), 0
     for texts in _read_keys(path, key_columns[names.index(name)].file_hash):
         column = _build_stored_column(path, name, texts, rules, first_index)
         records.add_mask(first_index, matcher.match_rows(column))
