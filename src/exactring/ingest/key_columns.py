@@ -55,7 +55,8 @@ def format_keys(column: Column, kind: ColumnKind) -> pa.Array:
 def find_matching_records(directory: Path, column_filter: ColumnFilter) -> SelectedRecords:
     """Return the records of a dataset that column_filter selects.
 
-    Raises InputError if it selects none, unless `prepare` has excluded them. Logs the values that match no record.
+    Raises InputError if it selects none, unless `prepare` has excluded them. Logs the values
+    that match no record.
     """
     manifest = read_manifest(directory)
     key_columns, form = manifest.key_columns, manifest.preprocessing.rules.canonical_form
