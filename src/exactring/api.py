@@ -6,6 +6,7 @@ subclasses of exactring.errors.ExactringError.
 
 import os
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -206,11 +207,23 @@ def evaluate(
     weighted: bool = False,
     by: str | Sequence[str] | None = None,
     step: Step = None,
+    against: PathName | None = None,
 ) -> Metrics:
-    """Return the saved model's metrics on labelled rows. run may also be a bundle."""
-    with load_model(run, step=step, credentials=credentials) as model:
+    """Return the saved model's metrics on labelled rows. run may also be a bundle.
+
+    against is another run or bundle, whose model is compared with this one on the same rows.
+    """
+    with (
+        load_model(run, step=step, credentials=credentials) as model,
+        nullcontext() if against is None else load_model(against, credentials=credentials) as other,
+    ):
         return model.evaluate(
-            inputs, dialect=dialect, allow_unknown=allow_unknown, weighted=weighted, by=by
+            inputs,
+            dialect=dialect,
+            allow_unknown=allow_unknown,
+            weighted=weighted,
+            by=by,
+            against=other,
         ).metrics
 
 

@@ -1,5 +1,6 @@
 import json
 import re
+from datetime import date
 from html.parser import HTMLParser
 
 import numpy as np
@@ -11,11 +12,13 @@ from exactring import api
 from exactring.audit.replay import RESULT_NAME, replay_bundle
 from exactring.audit.report.page import write_report
 from exactring.data.batches import allocate_batch
+from exactring.data.stored_lineage import SourceRecord, redact_source
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.histograms import ColumnHistograms
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.checksums import hash_file
-from tests.support.bundles import edit_summary, forge_ledger
+from tests.audit.conftest import build_loans
+from tests.support.bundles import edit_summary, forge_ledger, train_and_export
 
 
 class Page(HTMLParser):
@@ -40,7 +43,7 @@ def test_the_page_is_self_contained_and_shows_user_text_as_text(bundle, holdout,
     assert "<script>alert('duplicate')</script>" in page.text
     assert "<b>region</b>" in page.text
     assert not page.tags & {"script", "b", "link"}
-    assert [link[:5] for link in page.links] == ["data:"] * 4
+    assert [link[:5] for link in page.links] == ["data:"] * 6
 
 
 def test_the_page_identifies_its_files_and_shows_segments_and_shifts(bundle, holdout, tmp_path):
@@ -61,6 +64,54 @@ def test_the_page_identifies_its_files_and_shows_segments_and_shifts(bundle, hol
     assert "region 3" not in Page(output).text
     with pytest.raises(InputError, match="is not a dataset"):
         write_report(bundle, output, inputs=holdout, dataset=tmp_path)
+
+
+def test_the_risk_bands_partition_the_holdout(bundle, holdout, tmp_path):
+    probabilities, labels = (
+        api.predict(bundle, holdout),
+        pq.read_table(holdout)["default"].to_numpy(),
+    )
+    bands = api.load_model(bundle).evaluate(holdout).curves.risk_bands
+    write_report(bundle, tmp_path / "report.html", inputs=holdout)
+    text = Page(tmp_path / "report.html").text
+    assert sum(band.row_count for band in bands) == len(labels)
+    for band in bands:
+        is_inside = (band.low <= probabilities) & (probabilities < band.high)
+        assert (band.row_count, band.positive_count) == (is_inside.sum(), labels[is_inside].sum())
+        assert band.predicted_rate == pytest.approx(probabilities[is_inside].mean(), abs=1e-6)
+        assert f"{100 * band.high:g}%{band.row_count}" in text
+
+
+@pytest.mark.slow
+def test_the_training_window_is_that_of_the_weeks_own_records(tmp_path):
+    def prepare_months(months, name, **options):
+        for month in months:
+            days = [date(2024, month, 1 + row % 28) for row in range(50)]
+            rows = build_loans(50, month).append_column("opened", pa.array(days))
+            rows = rows.append_column("first_payment", pa.array([202400 + month] * 50))
+            directory = tmp_path / name / "servicer=Acme" / f"month={month}"
+            directory.mkdir(parents=True)
+            pq.write_table(rows, directory / "part-0.parquet")
+        options = api.PrepareOptions(label="default", ignore=["month"], **options)
+        api.prepare(tmp_path / name, tmp_path / f"{name}.dataset", label=options)
+
+    prepare_months([1, 2], "old")
+    prepare_months([2, 9, 10], "new", preprocessing=tmp_path / "old.dataset")
+    (tmp_path / "job.toml").write_text(
+        'steps = 2\nglobal_batch_size = 8\ndata.path = "new.dataset"\nmodel.hidden_sizes = [4]\n'
+    )
+    write_report(train_and_export(tmp_path / "job.toml", tmp_path).bundle, tmp_path / "a.html")
+    text = Page(tmp_path / "a.html").text
+    assert "partitions of the source filesmonth=2month=10" in text
+    assert "column opened2024-02-012024-10-28" in text
+    assert "column first_payment202402202410" in text
+    assert "servicer=*/month=9/" in text
+
+
+@pytest.mark.parametrize("directory", ["zip=2024", "birth_date=1980-01-02", "month=Acme", "id=7"])
+def test_only_periods_stay_in_a_source_name(directory):
+    source = redact_source(SourceRecord(name=f"as_of_date=2024-01-31/{directory}/a.csv"))
+    assert source.name == f"as_of_date=2024-01-31/{directory.partition('=')[0]}=*/a.csv"
 
 
 def test_the_stability_index_follows_its_formula():

@@ -1,9 +1,11 @@
 """The commands that read a saved run: export, verify, replay, evaluate, predict and others."""
 
+from contextlib import nullcontext
 from pathlib import Path
+from types import SimpleNamespace
 from typing import TYPE_CHECKING, Annotated
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 from typer import Argument, Option
 
 from exactring.cli import options, run_options
@@ -16,12 +18,13 @@ from exactring.cli.data_commands import (
     SeparatorOption,
     build_dialect,
 )
-from exactring.cli.output import print_result, print_table
+from exactring.cli.output import print_json, print_result, print_table
 from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION
 from exactring.errors import ExactringError, MismatchError
 
 if TYPE_CHECKING:
     from exactring.audit.replay import ReplayResult
+    from exactring.scoring.metrics import Metrics
 
 BundleArgument = Annotated[Path, Argument(metavar="BUNDLE", help="The output of `export`.")]
 InputsArgument = Annotated[
@@ -160,6 +163,10 @@ def run_evaluate(
         list[str] | None,
         Option("--by", metavar="COLUMN", help="Also for each value of this column; repeatable."),
     ] = None,
+    against: Annotated[
+        str | None,
+        Option("--against", metavar="RUN", help="Also the differences from this run's model."),
+    ] = None,
     step: options.StepOption = None,
     thread_count: ScoringThreadsOption = None,
     separator: SeparatorOption = None,
@@ -176,18 +183,38 @@ def run_evaluate(
     from exactring.scoring.prediction import Model
 
     dialect = build_dialect(separator, decimal_mark, header_rows, encoding, column_names)
-    with Model(open_saved_run(run, credentials, options.parse_step(step)), thread_count) as model:
+    with (
+        Model(open_saved_run(run, credentials, options.parse_step(step)), thread_count) as model,
+        nullcontext()
+        if against is None
+        else Model(open_saved_run(against, credentials), thread_count) as other,
+    ):
         metrics, _ = model.evaluate(
             inputs,
             dialect=dialect,
             allow_unknown=allow_unknown or (),
             weighted=is_weighted,
             by=segment_columns,
+            against=other,
         )
-    print_result(metrics if as_json else replace(metrics, segments=()), as_json)
-    if metrics.segments and not as_json:
+    (print_json if as_json else _print_metrics)(metrics)
+
+
+def _print_metrics(metrics: "Metrics") -> None:
+    print_result(replace(metrics, segments=(), differences={}), as_json=False)
+    fields = "metric", "against", "difference", "low", "high"
+    if metrics.differences:
+        items = metrics.differences.items()
+        print_table([SimpleNamespace(metric=name, **asdict(item)) for name, item in items], fields)
+    if metrics.segments:
         names = "column", "value", "row_count", "observed_rate", "predicted_rate", "auc", "log_loss"
         print_table(metrics.segments, names)
+    if rows := [
+        SimpleNamespace(column=segment.column, value=segment.value, metric=name, **asdict(item))
+        for segment in metrics.segments
+        for name, item in segment.differences.items()
+    ]:
+        print_table(rows, ("column", "value", *fields))
 
 
 def run_predict(

@@ -25,6 +25,8 @@ class StoredDistributions(Spec, frozen=True, kw_only=True):
 
     dataset_hash: str
     columns: dict[str, Annotated[dict[BinIndex, BinCount], Meta(min_length=1)]]
+    # By column of calendar time: the first and last value of all included records.
+    time_ranges: dict[str, tuple[str, str]] = {}  # noqa: RUF012
 
 
 def encode_distributions(distributions: StoredDistributions) -> bytes:

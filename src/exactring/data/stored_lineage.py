@@ -1,5 +1,6 @@
 """The files and options that a dataset was made from. The dataset hash does not cover them."""
 
+import re
 from pathlib import Path
 from typing import Any
 
@@ -9,6 +10,11 @@ from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 
 LINEAGE_NAME = "lineage.json"
+_TIME_PARTITION = re.compile(
+    r"(?i)(?![^=]*(?:birth|dob|born))(?:[^=]*[_ -])?"
+    r"(?:year|quarter|month|week|day|date|period|vintage|cohort|snapshot|as_?of|d[st]|y+m+d*)"
+    r"=[hmqw]?\d[-\d._hmqw]{0,10}"
+)
 
 
 class SourceRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -37,8 +43,20 @@ def read_dataset_lineage(directory: Path) -> DatasetLineage | None:
         raise InputError(f"cannot read {path}: {error}") from error
 
 
+def list_time_partitions(source: SourceRecord) -> list[str]:
+    """Return the directories in the name whose NAME and VALUE are both those of a period."""
+    return list(filter(_TIME_PARTITION.fullmatch, source.name.split("/")[:-1]))
+
+
 def redact_source(source: SourceRecord) -> SourceRecord:
-    """Hide the values of the NAME=VALUE directories in the name, which are keys of a column."""
+    """Hide the values of the NAME=VALUE directories in the name, which are keys of a column.
+
+    A period such as month=2024-03 identifies nobody, and shows the training window, so it stays.
+    """
     *directories, file_name = source.name.split("/")
-    parts = [f"{part.partition('=')[0]}=*" if "=" in part else part for part in directories]
+    periods = list_time_partitions(source)
+    parts = [
+        f"{part.partition('=')[0]}=*" if "=" in part and part not in periods else part
+        for part in directories
+    ]
     return msgspec.structs.replace(source, name="/".join([*parts, file_name]))

@@ -47,6 +47,11 @@ def find_year_length(column: NumericColumn) -> float | None:
     return None
 
 
+def has_year_digits(column: NumericColumn) -> bool:
+    """Return whether all of a number column's training values are like 2021, 202103 or 20210331."""
+    return (0, find_year_length(column)) in _DIGIT_SCALES
+
+
 def are_period_keys(keys: Iterable[str]) -> bool:
     """Return whether each key is a date or a period, such as 2021, 2021Q3 or Mar-2021."""
     return all(map(_PERIOD_KEY.fullmatch, keys))

@@ -42,6 +42,7 @@ from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Inputs, Warn, list_sources
 from exactring.ingest.tables.targets import parse_labels, parse_weights
 from exactring.ingest.tables.text import DEFAULT_MISSING_VALUES, build_text_array, parse_texts
+from exactring.ingest.time_window import TimeWindow
 from exactring.job.arrays import Batch
 
 _logger = logging.getLogger(__name__)
@@ -62,6 +63,7 @@ class Encoder:
         drift_check: DriftCheck | None = None,
     ) -> None:
         self._tables = LevelTables(preprocessing.numeric_columns)
+        self.time_window: TimeWindow | None = None  # if set, it receives the rows too
         self._vocabularies, self._drift_check = Vocabularies(vocabularies), drift_check
         names = [column.name for column in preprocessing.categorical_columns]
         self._hashed_names = build_text_array(names) if are_hashed else None
@@ -89,8 +91,9 @@ class Encoder:
                 features._replace(keys=_canonicalize_keys(features.keys)), aliased
             )
             np.copyto(batch.categories, aliased, where=batch.categories == OTHER_CATEGORY)
-        if self._drift_check is not None:
-            self._drift_check.add_rows(features, batch)
+        for collector in (self._drift_check, self.time_window):
+            if collector is not None:
+                collector.add_rows(features, batch)
         return batch
 
 

@@ -81,7 +81,9 @@ def allocate_histograms(preprocessing: Preprocessing) -> ColumnHistograms:
     )
 
 
-def summarize_sample(manifest: Manifest, sample: Batch) -> StoredDistributions | None:
+def summarize_sample(
+    manifest: Manifest, sample: Batch, time_ranges: dict[str, tuple[str, str]]
+) -> StoredDistributions | None:
     """Return the histograms of sample, which has records of manifest, or None if it is empty."""
     histograms = allocate_histograms(manifest.preprocessing)
     histograms.add_rows(sample)
@@ -90,7 +92,9 @@ def summarize_sample(manifest: Manifest, sample: Batch) -> StoredDistributions |
         name: {index: count for index, count in enumerate(counts) if count}
         for name, counts in zip(names, histograms.counts.tolist(), strict=True)
     }
-    distributions = StoredDistributions(dataset_hash=hash_manifest(manifest), columns=columns)
+    distributions = StoredDistributions(
+        dataset_hash=hash_manifest(manifest), columns=columns, time_ranges=time_ranges
+    )
     return distributions if len(sample.labels) > 0 else None
 
 

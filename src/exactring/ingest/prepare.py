@@ -47,6 +47,7 @@ from exactring.ingest.tables.chunk import CellError
 from exactring.ingest.tables.dates import STRPTIME_EARLIEST_YEAR
 from exactring.ingest.tables.sources import Inputs, list_sources
 from exactring.ingest.tables.text import canonicalize_text
+from exactring.ingest.time_window import TimeWindow
 from exactring.object_store import parse_path
 
 _SPILL_NAME, _CACHE_NAME = "counts", "rows"  # in the staging directory
@@ -189,6 +190,8 @@ def _write_dataset(
         )
     else:
         encoder = Encoder(preprocessing, fitted.vocabularies)
+    window = encoder.time_window = TimeWindow(preprocessing)
+    checkpoints.track_state("time window", window)
     writer = DatasetWriter(passes, preprocessing, encoder, fitted.record_count, directory)
     manifest = writer.write_files()
     _check_label_counts(data, manifest)
@@ -205,7 +208,7 @@ def _write_dataset(
         write_durably(
             directory / NOTATION_NAME, encode_notation(data.reader.notations.summarize_decisions())
         )
-        if distributions := summarize_sample(manifest, sample):
+        if distributions := summarize_sample(manifest, sample, window.describe_ranges()):
             write_durably(directory / DISTRIBUTIONS_NAME, encode_distributions(distributions))
     write_durably(directory / MANIFEST_NAME, encode_manifest(manifest))
     return manifest

@@ -4,6 +4,7 @@ Integer logits take a few thousand values, so the histogram is exact, small for 
 and independent of row order and batch boundaries.
 """
 
+import itertools
 import math
 from typing import NamedTuple
 
@@ -18,6 +19,8 @@ Float64Array = NDArray[np.float64]
 
 ROC_POINT_COUNT = 100
 CALIBRATION_BIN_COUNT = 10
+# Fixed, so that the bands of two weeks can be compared.
+RISK_BAND_LIMITS = (0, 0.001, 0.0025, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.35, 0.5, 0.75, 1)
 
 
 class Scores(msgspec.Struct, frozen=True, kw_only=True):
@@ -29,22 +32,46 @@ class Scores(msgspec.Struct, frozen=True, kw_only=True):
     positive_count: int
 
 
-class Segment(Scores, frozen=True, kw_only=True):
+class Difference(msgspec.Struct, frozen=True, kw_only=True):
+    """One metric compared with that of another model on the same rows."""
+
+    against: float  # the other model's value
+    difference: float  # this model's value minus that
+    low: float | None  # these two bound the 95% confidence interval; None with too few rows
+    high: float | None
+
+
+class Segment(Scores, frozen=True, kw_only=True, omit_defaults=True):
     column: str  # as given to --by
     value: str | None  # as canonical text; None is missing
     observed_rate: float
     predicted_rate: float  # the mean probability
+    differences: dict[str, Difference] = {}
 
 
 class Metrics(Scores, frozen=True, kw_only=True, omit_defaults=True):
     step: int
     weights_hash: str
     segments: tuple[Segment, ...] = ()  # only with `evaluate --by`
+    against_step: int | None = None  # this and the following: only with `evaluate --against`
+    against_weights_hash: str | None = None
+    differences: dict[str, Difference] = {}
+
+
+class RiskBand(msgspec.Struct, frozen=True, array_like=True):
+    """The rows whose probability is at least low and below high. Counts are sums of weights."""
+
+    low: float
+    high: float
+    row_count: int
+    positive_count: int
+    predicted_rate: float
 
 
 class Curves(msgspec.Struct, frozen=True):
     roc: list[tuple[float, float]]  # false and true positive rate
     calibration: list[tuple[float, float]]  # mean probability and positive rate of a quantile bin
+    risk_bands: tuple[RiskBand, ...] = ()  # those that have rows
 
 
 class Evaluation(NamedTuple):
@@ -77,7 +104,11 @@ class ScoreHistogram:
 
     def compute_evaluation(self, step: int, weights_hash: str) -> Evaluation:
         scores = msgspec.structs.asdict(self._compute_scores())
-        curves = Curves(_sample_roc(*self._compute_rates()), self._compute_calibration())
+        curves = Curves(
+            _sample_roc(*self._compute_rates()),
+            self._compute_calibration(),
+            self._compute_risk_bands(),
+        )
         return Evaluation(Metrics(**scores, step=step, weights_hash=weights_hash), curves)
 
     def compute_segment(self, column: str, value: str | None) -> Segment:
@@ -118,15 +149,28 @@ class ScoreHistogram:
     def _compute_calibration(self) -> list[tuple[float, float]]:
         totals = self._totals.sum(axis=0)
         bins = (totals.cumsum() - totals) * CALIBRATION_BIN_COUNT // totals.sum()
-        sums = (
-            np.bincount(bins, values).tolist()
-            for values in (totals, totals * self._probabilities, self._totals[1])
-        )
         return [
             (round(predicted / total, 6), round(observed / total, 6))
-            for total, predicted, observed in zip(*sums, strict=True)
+            for total, predicted, observed in self._sum_bins(bins)
             if total
         ]
+
+    def _compute_risk_bands(self) -> tuple[RiskBand, ...]:
+        bands = np.searchsorted(RISK_BAND_LIMITS, self._probabilities, side="right") - 1
+        return tuple(
+            RiskBand(low, high, int(total), int(observed), round(predicted / total, 6))
+            for (low, high), (total, predicted, observed) in zip(
+                itertools.pairwise(RISK_BAND_LIMITS), self._sum_bins(bands), strict=False
+            )
+            if total
+        )
+
+    def _sum_bins(self, bins: NDArray[np.int64]) -> list[list[float]]:
+        """Return by bin the total weight, and its predicted and observed positive part."""
+        totals = self._totals.sum(axis=0)
+        parts = totals, totals * self._probabilities, self._totals[1]
+        sums: list[list[float]] = np.transpose([np.bincount(bins, part) for part in parts]).tolist()
+        return sums
 
 
 def _sample_roc(false_rates: Float64Array, true_rates: Float64Array) -> list[tuple[float, float]]:

@@ -1,15 +1,16 @@
 """`evaluate` and `predict`: a saved model applied to raw rows, in bounded memory."""
 
+import logging
 from collections.abc import Iterator, Sequence
 from typing import Any, Self
 
-import msgspec
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from exactring.errors import InputError
 from exactring.ingest.encoding import EncodedRows, InputEncoder
-from exactring.ingest.options import Dialect
+from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import Column
 from exactring.ingest.tables.sources import Inputs
@@ -17,11 +18,15 @@ from exactring.job.spec import Job
 from exactring.saved_state.sources import Source
 from exactring.scoring.attribution import NO_REASON, Explainer, select_reasons
 from exactring.scoring.baseline import build_baseline
-from exactring.scoring.metrics import Evaluation, Float64Array, ScoreHistogram
+from exactring.scoring.comparison import ScoreStream
+from exactring.scoring.evaluation import Evaluator
+from exactring.scoring.metrics import Evaluation, Float64Array
 from exactring.scoring.saved_model import SavedModel, Scorer, load_model
-from exactring.scoring.segments import SegmentHistograms
+from exactring.scoring.segments import SegmentColumns
 
 PROBABILITY_COLUMN = "probability"
+
+_logger = logging.getLogger(__name__)
 
 
 def require_dataset_hash(job: Job) -> str:
@@ -126,26 +131,58 @@ class Model:
         dialect: Dialect | None = None,
         allow_unknown: Sequence[str] = (),
         weighted: bool = False,
-        by: str | Sequence[str] | None = None,
+        by: SegmentColumns = None,
+        against: "Model | None" = None,
     ) -> Evaluation:
-        """Return the metrics on labelled rows, and those for each value of each column in by."""
+        """Return the metrics on labelled rows, and those for each value of each column in by.
+
+        against adds the differences from that model, under this model's label and weights.
+        """
         if weighted and not self._saved.job.data.has_weights:
             raise InputError("weighted metrics need a run whose dataset was prepared with --weight")
-        histogram, segments = ScoreHistogram(), SegmentHistograms(by)
+        evaluator = Evaluator(by)
+        streams = [against._stream_scores(inputs, dialect, allow_unknown)] if against else []
         for (batch, columns), probabilities in self.score_rows(
             inputs,
             with_labels=True,
             with_weights=weighted,
-            copied_names=segments.column_names,
+            copied_names=evaluator.column_names,
             dialect=dialect,
-            allow_unknown=allow_unknown,
+            allow_unknown=self._drop_foreign_names(allow_unknown, against),
         ):
+            scores = [probabilities, *(item.take_scores(len(probabilities)) for item in streams)]
             weights = batch.weights if weighted else np.ones_like(batch.weights)
-            histogram.add_rows(probabilities, batch.labels, weights)
-            segments.add_rows(columns, probabilities, batch.labels, weights)
-        metrics, curves = histogram.compute_evaluation(self.step, self.weights_hash)
-        metrics = msgspec.structs.replace(metrics, segments=segments.compute_segments())
+            evaluator.add_rows(columns, scores, batch.labels, weights)
+        for stream in streams:
+            stream.check_end()
+        metrics, curves = evaluator.compute_evaluation(self.step, self.weights_hash)
+        if against is not None:
+            metrics = replace(
+                metrics, against_step=against.step, against_weights_hash=against.weights_hash
+            )
         return Evaluation(metrics, curves)
+
+    def _stream_scores(
+        self, inputs: Inputs, dialect: Dialect | None, allow_unknown: Sequence[str]
+    ) -> ScoreStream:
+        """Score inputs as the model of --against. The evaluated model checks allow_unknown."""
+        names = self.preprocessing.list_feature_names()
+        parts = self.score_rows(
+            inputs,
+            with_labels=False,
+            dialect=dialect,
+            allow_unknown=[name for name in allow_unknown if normalize_name(name) in names],
+            warn=lambda message: _logger.warning(f"--against: {message}"),
+        )
+        return ScoreStream(probabilities for _, probabilities in parts)
+
+    def _drop_foreign_names(self, names: Sequence[str], other: "Model | None") -> Sequence[str]:
+        """Return names without the columns that only other has."""
+        if other is None or isinstance(names, str):
+            return names
+        foreign = {*other.preprocessing.list_feature_names()}
+        foreign -= {*self.preprocessing.list_feature_names()}
+        return [name for name in names if normalize_name(name) not in foreign]
 
     def score_rows(
         self, inputs: Inputs, **options: Any

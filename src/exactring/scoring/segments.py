@@ -10,8 +10,7 @@ from exactring.errors import InputError
 from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.chunk import Column
 from exactring.ingest.tables.text import encode_texts
-from exactring.job.arrays import Bytes, Int32Array, Int64Array
-from exactring.scoring.metrics import Float64Array, ScoreHistogram, Segment
+from exactring.job.arrays import Int64Array
 
 MAX_SEGMENT_COUNT = 10_000  # for each column
 
@@ -46,26 +45,3 @@ class SegmentTable(Generic[Accumulator]):
         for name, accumulators in zip(self.column_names, self._accumulators, strict=True):
             for value in sorted(accumulators, key=lambda value: (value is None, value)):
                 yield name, value, accumulators[value]
-
-
-class SegmentHistograms(SegmentTable[ScoreHistogram]):
-    def __init__(self, by: SegmentColumns) -> None:
-        super().__init__(by, ScoreHistogram)
-
-    def add_rows(
-        self,
-        columns: Sequence[Column],
-        probabilities: Float64Array,
-        labels: Bytes,
-        weights: Int32Array,
-    ) -> None:
-        for histogram, rows in self.split_rows(columns):
-            histogram.add_rows(probabilities[rows], labels[rows], weights[rows])
-
-    def compute_segments(self) -> tuple[Segment, ...]:
-        """Return the segments whose weight is above 0."""
-        return tuple(
-            histogram.compute_segment(name, value)
-            for name, value, histogram in self.list_segments()
-            if histogram.total_weight
-        )

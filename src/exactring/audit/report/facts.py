@@ -8,7 +8,9 @@ import msgspec
 import numpy as np
 
 from exactring.audit.lineage import Lineage, decode_lineage
+from exactring.audit.monotonic_proof import prove_constraints
 from exactring.audit.report.holdout import Holdout, Quality, measure_holdout
+from exactring.audit.report.model_facts import ModelFacts, collect_model_facts
 from exactring.audit.report.replay_evidence import ReplayEvidence, read_replay_evidence
 from exactring.audit.verify import Verification, verify_bundle
 from exactring.cluster.status import Status
@@ -63,6 +65,7 @@ class Facts(NamedTuple):
     replays: list[ReplayEvidence]
     events: list[Event]
     quality: Quality | None
+    model_facts: ModelFacts
     trusted_signers: frozenset[str]  # the fingerprints of --public-key
 
 
@@ -83,8 +86,13 @@ def collect_facts(
     model = load_model(source)
     if bundle is None and (step := find_broken_link(None, model.entries)) is not None:
         raise MismatchError(f"the ledger's hash chain breaks at step {step}")
+    if bundle is None and model.job.model.monotonic:  # verify_bundle proves those of a bundle
+        source.read_snapshot(
+            lambda item: prove_constraints(item.job, item.layout, item.masters, "the run")
+        )
     checkpoints = bundle.summary.checkpoints if bundle else ()
     event_log = source.read_events()
+    quality = _measure_quality(source, model, holdout, dataset, event_log)
     return Facts(
         status=source.read_status(),
         job=model.job,
@@ -97,7 +105,8 @@ def collect_facts(
             for path in replay_directories
         ],
         events=[event for event, _ in _decode_events(event_log)],
-        quality=_measure_quality(source, model, holdout, dataset, event_log),
+        quality=quality,
+        model_facts=collect_model_facts(source, model, quality.sample if quality else None),
         trusted_signers=trusted_signers,
     )
 
@@ -118,8 +127,8 @@ def _measure_quality(
     if holdout is not None:
         with Model(source, saved_model=model) as scorer:
             return measure_holdout(scorer, holdout, _sample_training(source, job, dataset))
-    if validation := _find_validation(log, model.entries[-1].step):
-        return validation
+    if job.synthetic is None and (validation := _find_validation(log, model.entries[-1].step)):
+        return validation._replace(sample=_sample_training(source, job, dataset))
     if job.synthetic is not None:
         count = job.synthetic.record_count
         extended = msgspec.structs.replace(job.synthetic, record_count=count + SAMPLE_ROW_COUNT)
@@ -127,7 +136,9 @@ def _measure_quality(
             count + np.arange(SAMPLE_ROW_COUNT)
         )
         return Quality(
-            "On synthetic records not used in training.", evaluate_batches(model, [batch])
+            "On synthetic records not used in training.",
+            evaluate_batches(model, [batch]),
+            sample=batch,
         )
     if (sample := _sample_training(source, job, dataset)) is None:
         return None
@@ -135,6 +146,7 @@ def _measure_quality(
         "On TRAINING records, which overstates the quality on new rows; give `report` a holdout "
         "file instead.",
         evaluate_batches(model, [sample]),
+        sample=sample,
     )
 
 

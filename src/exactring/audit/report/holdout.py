@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from exactring.data.manifest import RESERVED_CATEGORY_COUNT, Preprocessing
 from exactring.data.stored_lineage import SourceRecord
 from exactring.ingest.histograms import allocate_histograms
@@ -10,9 +12,9 @@ from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.tables.sources import Inputs
 from exactring.job.arrays import Batch
-from exactring.scoring.metrics import Evaluation, ScoreHistogram, Segment
+from exactring.scoring.evaluation import Evaluator
+from exactring.scoring.metrics import Evaluation, Segment
 from exactring.scoring.prediction import Model
-from exactring.scoring.segments import SegmentHistograms
 
 # Without --by, only large groups are named, so that the page shows no individual's key.
 MAX_DEFAULT_KEY_COUNT = 20
@@ -34,28 +36,26 @@ class Quality(NamedTuple):
     evaluation: Evaluation
     sources: Sequence[SourceRecord] = ()  # of the evaluated rows
     segments: Sequence[Segment] = ()
-    stability: Sequence[tuple[str, float]] | None = (
-        None  # by column; None without training's counts
-    )
+    stability: Sequence[tuple[str, float]] | None = None  # None without training's counts
+    sample: Batch | None = None  # rows for the response curves
 
 
 def measure_holdout(model: Model, holdout: Holdout, training_sample: Batch | None) -> Quality:
     """Score holdout in one pass. training_sample replaces the model's histograms of training."""
     preprocessing = model.preprocessing
     names = holdout.segment_columns or _list_small_columns(preprocessing, holdout.allow_unknown)
-    segments = SegmentHistograms(names)
-    scores, histograms = ScoreHistogram(), allocate_histograms(preprocessing)
+    evaluator, histograms, sample = Evaluator(names), allocate_histograms(preprocessing), None
     for (batch, columns), probabilities in model.score_rows(
         holdout.inputs,
         with_labels=True,
-        copied_names=segments.column_names,
+        copied_names=evaluator.column_names,
         dialect=holdout.dialect,
         allow_unknown=holdout.allow_unknown,
     ):
-        scores.add_rows(probabilities, batch.labels)
+        sample = sample or batch
         histograms.add_rows(batch)
-        segments.add_rows(columns, probabilities, batch.labels, batch.weights)
-    evaluation, stability = scores.compute_evaluation(model.step, model.weights_hash), None
+        evaluator.add_rows(columns, [probabilities], batch.labels, np.ones_like(batch.weights))
+    evaluation, stability = evaluator.compute_evaluation(model.step, model.weights_hash), None
     training = model.training_histograms
     if training_sample is not None:
         training = allocate_histograms(preprocessing)
@@ -69,10 +69,11 @@ def measure_holdout(model: Model, holdout: Holdout, training_sample: Batch | Non
         hash_sources(holdout.inputs),
         [
             segment
-            for segment in segments.compute_segments()
+            for segment in evaluation.metrics.segments
             if holdout.segment_columns or segment.row_count >= MIN_DEFAULT_SEGMENT_ROW_COUNT
         ],
         stability,
+        training_sample or sample,
     )
 
 

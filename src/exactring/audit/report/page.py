@@ -13,15 +13,18 @@ import msgspec
 from exactring.audit.report import plots
 from exactring.audit.report.facts import SAMPLE_ROW_COUNT, Event, Facts, collect_facts
 from exactring.audit.report.holdout import Holdout
+from exactring.audit.report.model_facts import find_partition_window
 from exactring.audit.report.verdict import decide_verdict
 from exactring.audit.signatures import load_fingerprints
 from exactring.data.stored_lineage import SourceRecord
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from exactring.ingest.tables.sources import Inputs
+from exactring.job.constraints import describe_constraints
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_job
 from exactring.saved_state.outputs import check_output_file, write_output_file
+from exactring.scoring.comparison import compute_wilson_interval
 
 MAX_TABLE_ROW_COUNT = 200
 _ROUTINE_EVENTS = (
@@ -43,6 +46,7 @@ tr { border-bottom: 1px solid #f0f0f0 }
 th[scope=row] { font-weight: normal; color: #555; width: 17em }
 img { max-width: 100% }
 img.half { width: 440px }
+figure { display: inline-block; width: 440px; margin: .4em 0; overflow-wrap: anywhere }
 .verdict { padding: .8em 1em; border-left: 6px solid #d9780f; background: #fdf3e4 }
 .verdict.passed { border-color: #2e7d32; background: #e9f5ea }
 .verdict.failed { border-color: #b3261e; background: #fbeae8 }
@@ -97,8 +101,11 @@ def render_page(facts: Facts) -> bytes:
         ("Hashes", _build_hashes),
         ("Loss", _build_loss),
         ("Quality", _build_quality),
+        ("Risk bands", _build_risk_bands),
         ("Calibration by segment", _build_segments),
         ("Population stability", _build_stability),
+        ("Response curves", _build_responses),
+        ("Training window", _build_window),
         ("Lineage", _build_lineage),
         ("Declared bounds", _build_bounds),
         ("Workers and failures", _build_timeline),
@@ -154,6 +161,63 @@ def _build_quality(facts: Facts) -> Iterator[Element]:
     yield _build_table(names, [[getattr(metrics, name) for name in names]])
     yield _build_image(plots.plot_roc(curves), "ROC curve", "half")
     yield _build_image(plots.plot_calibration(curves), "Calibration", "half")
+
+
+def _build_risk_bands(facts: Facts) -> Iterator[Element]:
+    if facts.quality is None or not (bands := facts.quality.evaluation.curves.risk_bands):
+        yield _build_note("Give `report` a holdout file.")
+        return
+    yield _build_note(
+        "The rows of the section above, by predicted probability. In a calibrated band, the "
+        "predicted rate is usually inside the 95% Wilson interval of the observed one."
+    )
+    row_count = sum(band.row_count for band in bands)
+    rows = [
+        [
+            f"{100 * band.low:g}% to {100 * band.high:g}%",
+            band.row_count,
+            f"{band.row_count / max(1, row_count):.1%}",
+            band.positive_count,
+            band.predicted_rate,
+            band.positive_count / band.row_count,
+            "{:.5f} to {:.5f}".format(
+                *compute_wilson_interval(band.positive_count, band.row_count)
+            ),
+        ]
+        for band in bands
+        if 0 <= band.positive_count <= band.row_count > 0  # an event log is not trusted
+    ]
+    names = "band", "row_count", "share", "positive_count", "predicted_rate", "observed_rate"
+    yield _build_table([*names, "interval"], rows)
+
+
+def _build_responses(facts: Facts) -> Iterator[Element]:
+    curves, row_count, _ = facts.model_facts
+    rows = f"the mean of {row_count} sampled rows" if row_count else "the typical row of training"
+    yield _build_note(
+        f"The probability of {rows}, when one column takes each of its levels: for {len(curves)} "
+        f"of {facts.job.data.numeric_column_count} numeric columns."
+    )
+    if facts.job.model.monotonic:
+        yield _build_note(
+            "The weights prove each constraint for every row in which its column is present."
+        )
+    for curve in curves:
+        caption = f"{curve.column}: {curve.direction or 'not constrained'}"
+        image = _build_image(plots.plot_response(curve), "Response curve")
+        yield _build("figure", _build("figcaption", caption), image)
+
+
+def _build_window(facts: Facts) -> Iterator[Element]:
+    rows = [[f"column {name}", *limits] for name, limits in facts.model_facts.time_ranges.items()]
+    dataset = facts.lineage.dataset
+    if dataset is not None and (window := find_partition_window(dataset.sources)):
+        rows.insert(0, ["partitions of the source files", *window])
+    if rows:
+        yield _build_note("A column's range is that of the records that `prepare` included.")
+        yield _build_table(["time", "first", "last"], rows)
+    else:
+        yield _build_note("The dataset records no column or partition of calendar time.")
 
 
 def _build_segments(facts: Facts) -> Iterator[Element]:
@@ -235,6 +299,7 @@ def _build_timeline(facts: Facts) -> Iterator[Element]:
 
 def _build_job(facts: Facts) -> Iterator[Element]:
     job = facts.job
+    constraints = describe_constraints(job.model.monotonic or ())
     yield _build_fields(
         {
             "parameter_count": Layout(job).parameter_count,
@@ -245,6 +310,7 @@ def _build_job(facts: Facts) -> Iterator[Element]:
             "numeric_column_count": job.data.numeric_column_count,
             "categorical columns": job.data.categorical_names,
             **msgspec.structs.asdict(job.model),
+            "monotonic": [" ".join(item) for item in constraints.items()] or None,
             **msgspec.structs.asdict(job.optimizer),
             "numerics_version": job.numerics_version,
         }
@@ -296,7 +362,7 @@ def _build_fields(fields: dict[str, object]) -> Element:
     rows = (
         _build("tr", _build("th", name, scope="row"), _build("td", _format_value(value)))
         for name, value in fields.items()
-        if value is not None
+        if value is not None and value is not msgspec.UNSET
     )
     return _build("table", *rows)
 

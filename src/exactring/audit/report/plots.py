@@ -10,12 +10,13 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator
 
 from exactring.audit.report.facts import Event
+from exactring.audit.report.model_facts import ResponseCurve
 from exactring.ledger.entry import LedgerEntry
 from exactring.scoring.metrics import Curves
 from exactring.scoring.validation import VALIDATION_EVENT
 
 MAX_POINT_COUNT = 1000
-_WIDE, _SQUARE = (9.0, 2.8), (4.4, 3.6)
+_WIDE, _SQUARE, _SMALL = (9.0, 2.8), (4.4, 3.6), (4.4, 2.2)
 _BLUE, _ORANGE, _RED, _GREY = "#1f5fa8", "#d9780f", "#b3261e", "#999999"
 
 
@@ -47,6 +48,15 @@ def plot_calibration(curves: Curves) -> bytes:
     points = np.reshape(curves.calibration, (-1, 2))
     axes.plot(*[[0, points.max(initial=0)]] * 2, "--", color=_GREY, linewidth=1)
     axes.plot(*points.T, "o-", color=_BLUE)
+    return _encode_svg(axes)
+
+
+def plot_response(curve: ResponseCurve) -> bytes:
+    """The levels are evenly spaced, so the horizontal axis roughly follows the ranks."""
+    axes = _create_axes(_SMALL, "value", "mean probability")
+    axes.plot(curve.probabilities, ".-" if len(curve.labels) < 30 else "-", color=_BLUE)
+    ticks = np.unique(np.linspace(0, len(curve.labels) - 1, 4).round().astype(int))
+    axes.set_xticks(ticks, [curve.labels[tick] for tick in ticks])
     return _encode_svg(axes)
 
 

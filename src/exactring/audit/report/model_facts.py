@@ -1,0 +1,115 @@
+"""What a report states about the model's inputs: response curves and the training window."""
+
+import re
+from collections.abc import Sequence
+from contextlib import closing
+from typing import NamedTuple
+
+import numpy as np
+
+from exactring.data.manifest import NumericColumn, read_manifest
+from exactring.data.stored_distributions import read_distributions
+from exactring.data.stored_lineage import SourceRecord, list_time_partitions
+from exactring.ingest.histograms import read_histograms
+from exactring.ingest.time_window import format_column_value
+from exactring.job.arrays import Batch
+from exactring.job.constraints import index_synthetic_columns
+from exactring.job.layout import INT8_LIMIT
+from exactring.saved_state.sources import Source
+from exactring.scoring.baseline import build_baseline
+from exactring.scoring.metrics import Float64Array
+from exactring.scoring.saved_model import SavedModel, Scorer
+
+CURVE_ROW_COUNT = 64
+MAX_CURVE_COUNT = 24  # of a model without constraints; every constrained column has a curve
+_MAX_CURVE_PRODUCTS = 10**12  # a few core-seconds; a larger model averages fewer rows
+_SYNTHETIC_LEVELS = tuple(range(-INT8_LIMIT, INT8_LIMIT + 1))
+
+
+class ResponseCurve(NamedTuple):
+    column: str
+    direction: str | None  # None if the column is not constrained
+    labels: list[str]  # the lowest value of each level
+    probabilities: Float64Array  # by level
+
+
+class ModelFacts(NamedTuple):
+    curves: list[ResponseCurve]
+    curve_row_count: int  # 0 if the curves are those of the typical row
+    time_ranges: dict[str, tuple[str, str]]  # by column
+
+
+def collect_model_facts(source: Source, model: SavedModel, sample: Batch | None) -> ModelFacts:
+    """The curves are means over evenly spaced rows of sample, or else of the typical row."""
+    job = model.job
+    with closing(Scorer(model)) as scorer:
+        if job.synthetic is not None:
+            assert sample is not None
+            time_ranges: dict[str, tuple[str, str]] = {}
+            columns: Sequence[NumericColumn] = [
+                NumericColumn(
+                    name=name, kind="number", edges=_SYNTHETIC_LEVELS[1:], levels=_SYNTHETIC_LEVELS
+                )
+                for name in index_synthetic_columns(job.data.numeric_column_count)
+            ]
+            rows = sample
+        else:
+            with source.open_preprocessing(job) as directory:
+                manifest = read_manifest(directory, job.data.dataset_hash)
+                histograms = read_histograms(directory, manifest)
+                stored = read_distributions(directory, job.data.dataset_hash or "")
+            columns, time_ranges = (
+                manifest.preprocessing.numeric_columns,
+                stored.time_ranges if stored else {},
+            )
+            rows = sample or (
+                build_baseline(
+                    scorer.predictor, manifest.preprocessing, histograms, scorer.pool
+                ).row
+            )
+        directions = {item.index: item.direction for item in job.model.monotonic or ()}
+        others = [index for index in range(len(columns)) if index not in directions]
+        indices = [*directions, *others][: max(MAX_CURVE_COUNT, len(directions))]
+        row_cost = model.layout.dense_parameter_count * sum(len(columns[i].levels) for i in indices)
+        row_count = min(CURVE_ROW_COUNT, max(1, _MAX_CURVE_PRODUCTS // max(1, row_cost)))
+        rows = Batch._make(array[:: -(-len(array) // row_count)] for array in rows)
+        curves = [
+            ResponseCurve(
+                columns[index].name,
+                directions.get(index),
+                _label_levels(columns[index]),
+                _compute_response(scorer, rows, index, columns[index].levels),
+            )
+            for index in indices
+        ]
+    return ModelFacts(curves, 0 if sample is None else len(rows.levels), time_ranges)
+
+
+def _compute_response(
+    scorer: Scorer, rows: Batch, column_index: int, levels: Sequence[int]
+) -> Float64Array:
+    """Return the mean probability of rows with each of levels in the column."""
+    swept = Batch._make(np.repeat(array, len(levels), axis=0) for array in rows)
+    swept.levels[:, column_index] = np.tile(levels, len(rows.levels))
+    means: Float64Array = scorer.score_batch(swept).reshape(-1, len(levels)).mean(axis=0)
+    return means
+
+
+def _label_levels(column: NumericColumn) -> list[str]:
+    def format_value(value: float) -> str:
+        is_date = column.kind == "date"
+        return format_column_value(column, value) if is_date else f"{value:.6g}"
+
+    lowest = format_value(column.value_range[0]) if column.value_range else "lowest"
+    return [lowest, *map(format_value, column.edges)]
+
+
+def find_partition_window(sources: Sequence[SourceRecord]) -> tuple[str, str] | None:
+    """Return the first and last of the sources' time partitions, such as year=2024/month=3."""
+
+    def list_numbers(partition: str) -> list[tuple[int, str]]:
+        return [(len(item.lstrip("0")), item.lstrip("0")) for item in re.findall(r"\d+", partition)]
+
+    partitions = {"/".join(list_time_partitions(source)) for source in sources} - {""}
+    ordered = sorted(partitions, key=list_numbers)
+    return (ordered[0], ordered[-1]) if ordered else None

@@ -1,0 +1,142 @@
+"""`evaluate --against`: paired differences of two models' metrics, with confidence intervals.
+
+Each metric is, to first order, a mean of one term per row; for the AUC that is DeLong's method.
+The variance of the two models' terms' differences gives the interval. journal/comparison.md has
+its measured coverage.
+"""
+
+import math
+from collections.abc import Iterator
+from statistics import NormalDist
+
+import numpy as np
+
+from exactring.errors import InputError
+from exactring.job.arrays import Bytes, Int32Array, Int64Array
+from exactring.numerics.model.formats import LOGIT_LIMIT
+from exactring.numerics.model.inference import compute_probabilities
+from exactring.scoring.metrics import Difference, Float64Array
+
+CONFIDENCE_LEVEL = 0.95
+
+_QUANTILE = NormalDist().inv_cdf((1 + CONFIDENCE_LEVEL) / 2)
+_PROBABILITIES = compute_probabilities(np.arange(-LOGIT_LIMIT, LOGIT_LIMIT + 1, dtype=np.int32))
+_CELL_SHAPE = 2, len(_PROBABILITIES), len(_PROBABILITIES)  # label, and each model's score
+_MIN_MERGED_COUNT = 1 << 12
+
+
+class PairHistogram:
+    """The sums of weights, and of their squares, for each label and pair of scores that occurs."""
+
+    def __init__(self) -> None:
+        # Each part has the rows cell, weight and squared weight. The first has distinct cells.
+        self._parts: list[Int64Array] = [np.empty((3, 0), np.int64)]
+        self._pending_count = 0
+
+    def add_rows(self, probabilities: Float64Array, labels: Bytes, weights: Int32Array) -> None:
+        """probabilities has one row for the evaluated model, and one for the other."""
+        scores = np.searchsorted(_PROBABILITIES, probabilities)
+        cells = np.ravel_multi_index((labels, *scores), _CELL_SHAPE)
+        self._parts.append(np.stack([cells, weights, weights.astype(np.int64) ** 2]))
+        self._pending_count += len(cells)
+        if self._pending_count > max(_MIN_MERGED_COUNT, self._parts[0].shape[1]):
+            self._merge_parts()
+
+    def compute_differences(self) -> dict[str, Difference]:
+        """Return the differences by metric. With one class, there is no AUC or KS statistic."""
+        self._merge_parts()
+        cells, *sums = self._parts[0][:, self._parts[0][1] > 0]
+        weights, squares = np.array(sums, np.float64)
+        labels, *scores = np.unravel_index(cells, _CELL_SHAPE)
+        classes, everything = [labels == 0, labels == 1], [np.ones(len(cells), np.bool_)]
+        terms = [dict(_compute_terms(item, labels, weights)) for item in scores]
+        differences = {}
+        for name, own_terms in terms[0].items():
+            strata = classes if name in ("auc", "ks_statistic") else everything
+            against = _estimate_sum(terms[1][name], weights, squares, strata)[0]
+            value, variance = _estimate_sum(own_terms - terms[1][name], weights, squares, strata)
+            margin = _QUANTILE * math.sqrt(variance)
+            low, high = (value - margin, value + margin) if math.isfinite(margin) else (None, None)
+            differences[name] = Difference(against=against, difference=value, low=low, high=high)
+        return differences
+
+    def _merge_parts(self) -> None:
+        table = np.concatenate(self._parts, axis=1)
+        table = table[:, np.argsort(table[0], kind="stable")]
+        starts = np.flatnonzero(np.diff(table[0], prepend=-1))
+        self._parts = [np.vstack([table[0, starts], np.add.reduceat(table[1:], starts, axis=1)])]
+        self._pending_count = 0
+
+
+def _compute_terms(
+    scores: Int64Array, labels: Int64Array, weights: Float64Array
+) -> Iterator[tuple[str, Float64Array]]:
+    """Yield each metric's term by cell. The metric is the sum of the terms' means by stratum."""
+    values, ranks = np.unique(scores, return_inverse=True)
+    totals = np.array([np.bincount(ranks, weights * (labels == i), len(values)) for i in (0, 1)])
+    has_both_classes = bool(totals.sum(axis=1).all())
+    if has_both_classes:
+        shares = totals / totals.sum(axis=1, keepdims=True)
+        cumulative = shares.cumsum(axis=1)
+        midpoints = cumulative - shares / 2
+        # The mean of either class's placements is the AUC; the constant keeps their sum at that.
+        placements = np.where(labels, midpoints[0, ranks], 1 - midpoints[1, ranks])
+        yield "auc", placements - float(shares[1] @ midpoints[0]) / 2
+    probabilities = _PROBABILITIES[scores]
+    yield "log_loss", -np.where(labels, np.log(probabilities), np.log1p(-probabilities))
+    yield "brier_score", (labels - probabilities) ** 2
+    if has_both_classes:
+        gaps = cumulative[0] - cumulative[1]
+        threshold = abs(gaps).argmax()
+        yield "ks_statistic", np.sign(gaps[threshold]) * (1 - 2 * labels) * (ranks <= threshold)
+
+
+def _estimate_sum(
+    terms: Float64Array, weights: Float64Array, squares: Float64Array, strata: list[np.ndarray]
+) -> tuple[float, float]:
+    """Return the sum of the strata's weighted means, and its variance: infinite with one row."""
+    value = variance = 0.0
+    for mask in strata:
+        total = math.fsum(weights[mask])
+        mean = math.fsum(weights[mask] * terms[mask]) / total
+        # n (n - 1) for n rows of weight 1
+        divisor = total**2 - math.fsum(squares[mask])
+        deviations = math.fsum(squares[mask] * (terms[mask] - mean) ** 2)
+        value, variance = value + mean, variance + (deviations / divisor if divisor else math.inf)
+    return value, variance
+
+
+def compute_wilson_interval(positive_count: int, row_count: int) -> tuple[float, float]:
+    """Return the confidence interval of a rate."""
+    spread = positive_count * (row_count - positive_count) / row_count + _QUANTILE**2 / 4
+    middle, margin = positive_count + _QUANTILE**2 / 2, _QUANTILE * math.sqrt(spread)
+    total = row_count + _QUANTILE**2
+    return max(0, middle - margin) / total, (middle + margin) / total
+
+
+class ScoreStream:
+    """Regroups the probabilities of parts, because two models read chunks of different sizes."""
+
+    def __init__(self, parts: Iterator[Float64Array]) -> None:
+        self._parts, self._buffer = parts, np.empty(0)
+
+    def take_scores(self, row_count: int) -> Float64Array:
+        if not self._fill_buffer(row_count):
+            raise InputError("--against: its model read fewer rows from the input")
+        scores, self._buffer = np.split(self._buffer, [row_count])
+        return scores
+
+    def check_end(self) -> None:
+        """Exhaust the parts, which runs their final checks."""
+        if self._fill_buffer(1):
+            raise InputError("--against: its model read more rows from the input")
+
+    def _fill_buffer(self, row_count: int) -> bool:
+        try:
+            while len(self._buffer) < row_count:
+                self._buffer = np.concatenate([self._buffer, next(self._parts)])
+        except StopIteration:
+            return False
+        except InputError as error:
+            raise InputError(f"--against: {error}") from error
+        return True

@@ -1,0 +1,62 @@
+"""The metrics of `evaluate`, overall and by segment, alone or against another model."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from exactring.ingest.tables.chunk import Column
+from exactring.job.arrays import Bytes, Int32Array
+from exactring.scoring.comparison import PairHistogram
+from exactring.scoring.metrics import Difference, Evaluation, Float64Array, ScoreHistogram
+from exactring.scoring.segments import SegmentColumns, SegmentTable
+
+
+class _RowGroup:
+    def __init__(self) -> None:
+        self.histogram = ScoreHistogram()
+        self._pairs: PairHistogram | None = None
+
+    def add_rows(self, probabilities: Float64Array, labels: Bytes, weights: Int32Array) -> None:
+        self.histogram.add_rows(probabilities[0], labels, weights)
+        if len(probabilities) > 1:
+            self._pairs = self._pairs or PairHistogram()
+            self._pairs.add_rows(probabilities, labels, weights)
+
+    def compute_differences(self) -> dict[str, Difference]:
+        return self._pairs.compute_differences() if self._pairs else {}
+
+
+class Evaluator:
+    """Collects scored rows. by names the columns whose values are segments."""
+
+    def __init__(self, by: SegmentColumns) -> None:
+        self._overall, self._segments = _RowGroup(), SegmentTable(by, _RowGroup)
+        self.column_names = self._segments.column_names
+
+    def add_rows(
+        self,
+        columns: Sequence[Column],
+        scores: Sequence[Float64Array],
+        labels: Bytes,
+        weights: Int32Array,
+    ) -> None:
+        """columns are those of column_names. scores has the model's, and optionally another's."""
+        probabilities = np.stack(scores)
+        self._overall.add_rows(probabilities, labels, weights)
+        for group, rows in self._segments.split_rows(columns):
+            group.add_rows(probabilities[:, rows], labels[rows], weights[rows])
+
+    def compute_evaluation(self, step: int, weights_hash: str) -> Evaluation:
+        """Segments whose weight is 0 are left out."""
+        metrics, curves = self._overall.histogram.compute_evaluation(step, weights_hash)
+        segments = tuple(
+            replace(
+                group.histogram.compute_segment(name, value),
+                differences=group.compute_differences(),
+            )
+            for name, value, group in self._segments.list_segments()
+            if group.histogram.total_weight
+        )
+        differences = self._overall.compute_differences()
+        return Evaluation(replace(metrics, segments=segments, differences=differences), curves)
