@@ -15,7 +15,7 @@ state in memory, and a mismatch before a generation's first step failed the job.
   Sums per chunk need no atomics when workers share the weights.
 - *Recomputation takes whole slices in 1% of the steps, not 1% of the rows in every step.* With 128 rows per
   worker, one further row needs a pass over all weights and its own embedding rows. The price: a core that starts to
-  fail is found up to 100 steps later, and those steps may be published.
+  fail is found up to 100 steps later, and those steps may be published. [row-checks.md](row-checks.md) reverses this choice.
 - *The comparison precedes the exchange.* The weights are then still those of the step, so a third machine can
   recompute the disputed slice at once.
 

@@ -11,7 +11,9 @@ from exactring.ledger.entry import LedgerEntry
 
 DEFAULT_FAILURE_TIMEOUT_S = 5.0
 DEFAULT_BACKUP_INTERVAL_S = 300.0
-DEFAULT_RECOMPUTE_FRACTION = 0.01
+# Every step recomputes a few rows. Whole slices also find rare errors, but cost their share of the
+# steps again, without overlap. Raise it on hardware that you distrust (journal/row-checks.md).
+DEFAULT_RECOMPUTE_FRACTION = 0.0
 MIN_DEFAULT_ARCHIVE_INTERVAL = 1000
 
 

@@ -14,6 +14,7 @@ from typing import Any, TypeAlias
 from numba import types
 from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
 
+from exactring.kernels.instruction_sets import INSTRUCTION_SETS
 from exactring.kernels.intrinsics import INT64, CallSite, Value
 from exactring.kernels.lanes import (
     LANE_COUNT,
@@ -186,6 +187,25 @@ def scale_lanes(site: CallSite, lanes: Lanes, factor: Value, shift: Value) -> La
 def add_bytes(site: CallSite, lanes: Lanes, other: Lanes) -> Lanes:
     """Add the bytes of both operands modulo 256, with no carry between bytes."""
     return (lanes.reinterpret(8) + other.reinterpret(8)).reinterpret(lanes.bit_count)
+
+
+@define_vector_function(_INT32_LANES)
+def load_quad_sums(site: CallSite, array: Value, index: Value) -> Lanes:
+    """Return lanes whose total is that of the 4 * LANE_COUNT elements from array[index] on."""
+    builder, element_type, vnni = site.builder, site.argument_types[0].dtype, INSTRUCTION_SETS[0]
+    values = emit_load(site, array, index, _BYTE_COUNT)
+    if values.bit_count == 8 and vnni.is_supported():
+        pair = values.broadcast(1), values
+        operands = [vnni.emit_operand(builder, v.reinterpret(32).value, False) for v in pair]
+        operands = operands if element_type.signed else operands[::-1]
+        return Lanes(
+            builder, vnni.emit_step(builder, get_vector_type(32, LANE_COUNT)(None), *operands)
+        )
+    parts = (
+        values.shuffle(values, range(start, start + LANE_COUNT)).resize(32, element_type.signed)
+        for start in range(0, _BYTE_COUNT, LANE_COUNT)
+    )
+    return functools.reduce(operator.add, parts)
 
 
 @define_vector_function(types.int64)

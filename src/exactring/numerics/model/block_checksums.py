@@ -12,14 +12,16 @@ import numpy as np
 from exactring.job.arrays import Bytes, Int8Array, Int32Array, Int64Array
 from exactring.kernels.jit import helper_kernel, inline_kernel
 from exactring.kernels.lanes import LANE_COUNT
-from exactring.kernels.vectors import broadcast_lanes, load_lanes, sum_lanes
+from exactring.kernels.vectors import broadcast_lanes, load_lanes, load_quad_sums, sum_lanes
 
 
 @inline_kernel
 def sum_row(matrix: Any, row: int, width: int) -> int:
     """Return the sum of a row's first width columns, rounded up to whole vectors, as an int32."""
-    sums = broadcast_lanes(0)
-    for column in range(0, width, LANE_COUNT):
+    sums, wide_stop = broadcast_lanes(0), width - width % (4 * LANE_COUNT)
+    for column in range(0, wide_stop, 4 * LANE_COUNT):
+        sums += load_quad_sums(matrix, (row, column))
+    for column in range(wide_stop, width, LANE_COUNT):
         sums += load_lanes(matrix, (row, column))
     return int(sum_lanes(sums))
 
