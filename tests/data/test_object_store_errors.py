@@ -134,7 +134,7 @@ def test_a_file_of_terabytes_has_at_most_10_000_parts_and_is_streamed(server, tm
         part_sizes.append(len(request.body))
         raise InputError("refused")
 
-    with operations.open_client(URL, operations.WRITE_TIMEOUT_S) as client:
+    with operations.open_client(URL, operations.WRITE_LIMITS) as client:
         client.meta.events.register_first("request-created.s3.UploadPart", refuse_part)
         tracemalloc.start()
         try:

@@ -223,7 +223,7 @@ class PageReader:
         manifest = read_manifest(directory, dataset_hash)
         layout = self.layout = plan_pages(manifest.preprocessing, manifest.record_count)
         roots = read_verified_file(directory / INDEX_NAME, manifest.index_hash)
-        _check_file_size(directory / INDEX_NAME, len(roots), layout.group_count * DIGEST_BYTES)
+        check_file_size(directory / INDEX_NAME, len(roots), layout.group_count * DIGEST_BYTES)
         self._roots = np.frombuffer(roots, np.uint8).reshape(-1, DIGEST_BYTES).copy()
         self._widths = np.array(layout.category_widths, np.int64)
         columns = manifest.preprocessing.categorical_columns
@@ -233,9 +233,11 @@ class PageReader:
         return np.empty((page_count, self.layout.stored_page_bytes), np.uint8)
 
     def load_pages(self, descriptor: int, first_page: int, table: PageTable) -> bool:
-        """Fill table from a file that starts with first_page. Returns whether all are intact."""
-        bad_page = _load_pages(descriptor, table.page_numbers - first_page, table.pages)
-        return bad_page == _NO_FAILURE and self.find_bad_page(table) is None
+        """Fill table from a file that starts with first_page. Returns whether it has all.
+
+        The pages are not verified.
+        """
+        return _load_pages(descriptor, table.page_numbers - first_page, table.pages) == _NO_FAILURE
 
     def find_bad_page(self, table: PageTable) -> int | None:
         """Return the first page of table that does not match the dataset hash."""
@@ -293,7 +295,7 @@ class DatasetSource:
             raise InputError(f"cannot read dataset file: {error}") from error
         weakref.finalize(self, os.close, self._descriptor)
         byte_count = os.fstat(self._descriptor).st_size
-        _check_file_size(self._path, byte_count, self._reader.layout.file_bytes)
+        check_file_size(self._path, byte_count, self._reader.layout.file_bytes)
         # Read-ahead would only evict pages that are needed.
         os.posix_fadvise(self._descriptor, 0, 0, os.POSIX_FADV_RANDOM)
 
@@ -301,7 +303,7 @@ class DatasetSource:
         return self._reader.read_batch(self._descriptor, indices, thread_state_address, self._path)
 
 
-def _check_file_size(path: Path, byte_count: int, expected_byte_count: int) -> None:
+def check_file_size(path: Path, byte_count: int, expected_byte_count: int) -> None:
     if byte_count != expected_byte_count:
         raise InputError(
             f"dataset {path.parent} was altered or is incomplete: {path.name} has {byte_count} "

@@ -1,22 +1,22 @@
 """Reading pages of a dataset straight from an object store, with ranged requests."""
 
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from pathlib import Path
-from typing import BinaryIO
 
 import numpy as np
 
 from exactring.data.batches import check_indices
-from exactring.data.dataset import PageReader, PageTable
+from exactring.data.dataset import PageReader, PageTable, check_file_size
 from exactring.data.manifest import RECORDS_NAME
 from exactring.errors import InputError
-from exactring.job.arrays import Batch, Int64Array
+from exactring.job.arrays import Batch, Bytes, Int64Array
 from exactring.kernels.task_queue import NO_THREAD_STATE
+from exactring.object_store import S3Path
+from exactring.object_store.client import READ_LIMITS, RequestLimits
+from exactring.object_store.operations import ObjectVersion, read_range, read_version
 
 _MAX_GAP_BYTES = 256 << 10  # reading through a smaller gap is cheaper than another request
-_MAX_REQUEST_BYTES = 8 << 20
+MAX_REQUEST_BYTES = 8 << 20
 _REQUEST_THREAD_COUNT = 8
 
 
@@ -29,6 +29,8 @@ class RemoteDataset:
 
     def __init__(self, directory: Path, reader: PageReader) -> None:
         self.reader, self.records_path = reader, directory / RECORDS_NAME
+        self._directory = directory
+        self._version: ObjectVersion | None = None
 
     def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
         layout = self.reader.layout
@@ -40,7 +42,7 @@ class RemoteDataset:
     def fill_table(self, table: PageTable) -> None:
         """Read and verify the pages of table."""
         offsets = table.page_numbers * self.reader.layout.stored_page_bytes
-        is_cut = (np.diff(offsets) > _MAX_GAP_BYTES) | (np.diff(offsets // _MAX_REQUEST_BYTES) > 0)
+        is_cut = (np.diff(offsets) > _MAX_GAP_BYTES) | (np.diff(offsets // MAX_REQUEST_BYTES) > 0)
         cuts = np.flatnonzero(is_cut) + 1
         parts = list(map(PageTable, *(np.split(array, cuts) for array in table)))
         groups = [parts[start::_REQUEST_THREAD_COUNT] for start in range(_REQUEST_THREAD_COUNT)]
@@ -49,28 +51,35 @@ class RemoteDataset:
         if (bad_page := self.reader.find_bad_page(table)) is not None:
             raise self.reader.build_page_error(self.records_path, bad_page)
 
-    def copy_pages(self, page_numbers: range, target: BinaryIO) -> None:
-        """Write consecutive pages to target, without verifying them."""
+    def check_records(self, limits: RequestLimits = READ_LIMITS) -> ObjectVersion:
+        """Ask the store for the records' object, which must have the expected size."""
+        self._version = None
+        version = read_records_version(self._directory, limits)
+        check_file_size(self.records_path, version.st_size, self.reader.layout.file_bytes)
+        # Any version will do, since each page is verified.
+        self._version = version = version._replace(etag="")
+        return version
+
+    def read_pages(self, page_numbers: range) -> Bytes:
+        """Return consecutive pages from one request, without verifying them."""
         page_bytes = self.reader.layout.stored_page_bytes
-        start, stop = page_numbers.start * page_bytes, page_numbers.stop * page_bytes
-        for offset in range(start, stop, _MAX_REQUEST_BYTES):
-            with self._open_records() as file:
-                file.seek(offset)
-                content = file.read(min(_MAX_REQUEST_BYTES, stop - offset))
-            target.write(content)
+        version, offset = self._version or self.check_records(), page_numbers.start * page_bytes
+        try:
+            content = read_range(version, offset, len(page_numbers) * page_bytes)
+        except FileNotFoundError as error:
+            raise InputError(f"cannot read dataset file: {error}") from error
+        return np.frombuffer(content, np.uint8).reshape(-1, page_bytes)
 
     def _read_ranges(self, parts: list[PageTable]) -> None:
-        with self._open_records() as file:
-            for page_numbers, pages in parts:
-                span = self.reader.allocate_pages(page_numbers[-1] + 1 - page_numbers[0])
-                file.seek(int(page_numbers[0]) * span.shape[1])
-                file.readinto(span.reshape(-1).data)  # type: ignore[attr-defined]
-                pages[:] = span[page_numbers - page_numbers[0]]
+        for page_numbers, pages in parts:
+            span = self.read_pages(range(page_numbers[0], page_numbers[-1] + 1))
+            pages[:] = span[page_numbers - page_numbers[0]]
 
-    @contextmanager
-    def _open_records(self) -> Iterator[BinaryIO]:
-        try:
-            with self.records_path.open("rb", buffering=0) as file:
-                yield file
-        except OSError as error:
-            raise InputError(f"cannot read dataset file: {error}") from error
+
+def read_records_version(directory: Path, limits: RequestLimits) -> ObjectVersion:
+    """Raises InputError if the dataset has no records, or StoreUnavailableError."""
+    path = directory / RECORDS_NAME
+    assert isinstance(path, S3Path)
+    if (version := read_version(path.object_name, limits)) is None:
+        raise InputError(f"cannot read dataset file: {path} does not exist")
+    return version

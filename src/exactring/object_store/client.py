@@ -9,16 +9,24 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import Any
+from typing import Any, NamedTuple
 
 from exactring.errors import ExactringError, InputError
 
 MAX_ATTEMPT_COUNT = 6  # with the client's backoff, a request outlasts seconds of throttling
-READ_TIMEOUT_S = 10.0
-WRITE_TIMEOUT_S = 60.0  # a store may join the parts of an upload before it answers
-_CONNECT_TIMEOUT_S = 10.0
 _MAX_IDLE_CONNECTION_COUNT = 32
 _CREDENTIAL_RELOAD_INTERVAL_S = 30.0
+
+
+class RequestLimits(NamedTuple):
+    connect_timeout_s: float
+    read_timeout_s: float
+    attempt_count: int
+
+
+READ_LIMITS = RequestLimits(10.0, 10.0, MAX_ATTEMPT_COUNT)
+WRITE_LIMITS = RequestLimits(10.0, 60.0, MAX_ATTEMPT_COUNT)  # a store may join parts that long
+PROBE_LIMITS = RequestLimits(2.0, 3.0, 2)
 
 
 class StoreUnavailableError(ExactringError):
@@ -54,12 +62,12 @@ class _ClientCache:
         self._clients: dict[tuple[object, ...], Any] = {}
         self._creation_time = 0.0
 
-    def get_client(self, timeout_s: float) -> Any:
+    def get_client(self, limits: RequestLimits) -> Any:
         variables = ((name, os.environ[name]) for name in os.environ if name.startswith("AWS_"))
-        key = timeout_s, *variables
+        key = limits, *variables
         with self._lock:
             if key not in self._clients:
-                self._clients[key] = _create_client(timeout_s)
+                self._clients[key] = _create_client(limits)
                 self._creation_time = time.monotonic()
             return self._clients[key]
 
@@ -74,7 +82,7 @@ _cache = _ClientCache()
 
 
 @contextmanager
-def open_client(url: str, timeout_s: float = READ_TIMEOUT_S) -> Iterator[Any]:
+def open_client(url: str, limits: RequestLimits = READ_LIMITS) -> Iterator[Any]:
     """Yield the client for requests about url, and translate their failures.
 
     Raises FileNotFoundError, PreconditionError, InputError or StoreUnavailableError.
@@ -83,7 +91,7 @@ def open_client(url: str, timeout_s: float = READ_TIMEOUT_S) -> Iterator[Any]:
     from botocore.parsers import ResponseParserError
 
     try:
-        yield _cache.get_client(timeout_s)
+        yield _cache.get_client(limits)
     except exceptions.ClientError as error:
         raise _translate_response(url, error) from error
     except exceptions.ParamValidationError as error:
@@ -111,16 +119,16 @@ def _translate_response(url: str, error: Any) -> Exception:
     return (AccessDeniedError if code in ("AccessDenied", "403") else RequestRefusedError)(message)
 
 
-def _create_client(timeout_s: float) -> Any:
+def _create_client(limits: RequestLimits) -> Any:
     import boto3
     from botocore import UNSIGNED
     from botocore.config import Config
 
     session = boto3.Session(region_name=os.environ.get("AWS_REGION") or None)
     config = Config(
-        connect_timeout=_CONNECT_TIMEOUT_S,
-        read_timeout=timeout_s,
-        retries={"mode": "standard", "total_max_attempts": MAX_ATTEMPT_COUNT},
+        connect_timeout=limits.connect_timeout_s,
+        read_timeout=limits.read_timeout_s,
+        retries={"mode": "standard", "total_max_attempts": limits.attempt_count},
         max_pool_connections=_MAX_IDLE_CONNECTION_COUNT,
         signature_version=None if session.get_credentials() else UNSIGNED,  # a public bucket
     )

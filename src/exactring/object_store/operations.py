@@ -7,8 +7,10 @@ from typing import Any, NamedTuple
 
 from exactring.object_store.client import (
     MAX_ATTEMPT_COUNT,
-    WRITE_TIMEOUT_S,
+    READ_LIMITS,
+    WRITE_LIMITS,
     PreconditionError,
+    RequestLimits,
     RequestRefusedError,
     StoreUnavailableError,
     open_client,
@@ -41,10 +43,10 @@ class ObjectVersion(NamedTuple):
         return self.st_mtime_ns
 
 
-def read_version(name: ObjectName) -> ObjectVersion | None:
+def read_version(name: ObjectName, limits: RequestLimits = READ_LIMITS) -> ObjectVersion | None:
     """Return the current version of the object, or None if it does not exist."""
     try:
-        with open_client(str(name)) as client:
+        with open_client(str(name), limits) as client:
             response = client.head_object(Bucket=name.bucket, Key=name.key)
         return _build_version(name, response["ContentLength"], response)
     except FileNotFoundError:
@@ -112,14 +114,14 @@ def upload_file(name: ObjectName, source: Path) -> None:
         preferred_transfer_client="classic",
     )
     with (
-        open_client(str(name), WRITE_TIMEOUT_S) as client,
+        open_client(str(name), WRITE_LIMITS) as client,
         create_transfer_manager(client, config) as manager,
     ):
         manager.upload(str(source), name.bucket, name.key).result()
 
 
 def write_object(name: ObjectName, content: bytes) -> None:
-    with open_client(str(name), WRITE_TIMEOUT_S) as client:
+    with open_client(str(name), WRITE_LIMITS) as client:
         client.put_object(Bucket=name.bucket, Key=name.key, Body=content)
 
 

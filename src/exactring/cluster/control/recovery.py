@@ -279,12 +279,15 @@ class Recovery:
     def _prepare_successor(self, generation: Generation, workers: list[Worker]) -> None:
         """Admit in batches, and only between saves, so that a flapping worker is harmless."""
         is_blocked = bool(self._publisher.missing_machines)  # no save can be published
+        if any(worker.heartbeat.lacks_pages for worker in generation.workers):
+            is_blocked = True  # during an outage of the store, only the absent machines have them
+            self._roster.lift_optional_quarantines()
         may_start = (generation.is_training or is_blocked) and self._timers.is_join_due(generation)
         is_prepared = self._admission.advance_preparation(
             generation, workers, may_start, is_blocked
         )
         has_saved = generation.save_count > 0 or not _saves_at_start(generation)
-        if is_prepared and is_blocked:  # the workers may be waiting for a publication
+        if is_prepared and is_blocked:  # the workers may be waiting for a publication or for pages
             self._end_prepared_generation()
         elif is_prepared and has_saved and not generation.saves.is_saving:
             generation.request_end()

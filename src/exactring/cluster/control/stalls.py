@@ -65,6 +65,8 @@ class StallDetector:
         timeout_s = self._context.timeout_s
         if heartbeat.lacks_descriptors:
             return "it has no free file descriptors"
+        if heartbeat.store_problem:
+            return heartbeat.store_problem
         if heartbeat.blocked_s > STALL_LIMIT * timeout_s:
             return "its training thread is blocked"
         if heartbeat.activity == "working" and heartbeat.step_s:

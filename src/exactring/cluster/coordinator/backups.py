@@ -2,10 +2,8 @@
 
 import asyncio
 import logging
-import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -14,6 +12,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from exactring import failpoints
+from exactring.background import start_daemon_call
 from exactring.cluster import protocol
 from exactring.cluster.backup.shards import ShardIndex, find_missing_shards, list_files
 from exactring.cluster.backup.store import BackupManifest, BackupStore, get_backup_order
@@ -40,7 +39,7 @@ def check_backup_path(run: RunSettings) -> None:
     """Refuse a path that cannot take the job's backups. An outage does not prevent a start."""
     if (path := _get_backup_path(run)) is None:
         return
-    future = _start_thread(lambda: BackupStore(path).claim_directory(run.job))
+    future = start_daemon_call(lambda: BackupStore(path).claim_directory(run.job), "backup")
     try:
         future.result(START_CHECK_TIMEOUT_S)
     except RequestRefusedError:
@@ -239,20 +238,7 @@ def _delete_files(directory: Path, pattern: str) -> None:
         path.unlink(missing_ok=True)
 
 
-def _start_thread(call: Callable[[], Result]) -> Future[Result]:
-    """The thread is a daemon, so that a store that does not answer cannot delay an exit."""
-    future: Future[Result] = Future()
-    future.set_running_or_notify_cancel()
-
-    def run_call() -> None:
-        try:
-            future.set_result(call())
-        except Exception as error:
-            future.set_exception(error)
-
-    threading.Thread(target=run_call, name="backup", daemon=True).start()
-    return future
-
-
 async def _call_in_thread(call: Callable[[], Result]) -> Result:
-    return await asyncio.wait_for(asyncio.wrap_future(_start_thread(call)), OPERATION_TIMEOUT_S)
+    return await asyncio.wait_for(
+        asyncio.wrap_future(start_daemon_call(call, "backup")), OPERATION_TIMEOUT_S
+    )

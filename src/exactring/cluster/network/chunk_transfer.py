@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing
+from typing import Literal
 
 import msgspec
 
@@ -47,13 +48,30 @@ class HistoryRequest(msgspec.Struct, frozen=True, tag=True):
 
 
 class PageRequest(msgspec.Struct, frozen=True, tag=True):
-    """Pages of the dataset, from the shards that the machine caches."""
+    """Pages of the dataset, from the shards that the machine caches.
 
-    page_numbers: list[Natural]
+    The answer is a frame with the shards that it lacks, and one with the other pages. Further
+    requests about the dataset may follow on the connection.
+    """
+
+    page_numbers: bytes  # ascending, little-endian int64
+    loads_shards: bool = False  # verify the pages, and first download a shard that is lacking
+
+
+class DatasetRequest(msgspec.Struct, frozen=True, tag=True):
+    """Answered by one frame: the cached shards, a file, or nothing if the store is reachable."""
+
+    subject: Literal["shards", "manifest", "index", "store"]
 
 
 PeerRequest = (
-    MemoryRequest | DeltaRequest | DiskRequest | PlanRequest | HistoryRequest | PageRequest
+    MemoryRequest
+    | DeltaRequest
+    | DiskRequest
+    | PlanRequest
+    | HistoryRequest
+    | PageRequest
+    | DatasetRequest
 )
 
 

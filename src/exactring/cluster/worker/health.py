@@ -72,6 +72,7 @@ class HealthMeter:
         if activity != "working" or is_computing or self._progressed_at_s == now_s:
             self._unblocked_at_s = now_s
         frames = ring.list_missing_frames() if ring and self._progressed_at_s < now_s else []
+        prefetcher = self._training.page_prefetcher
         return Heartbeat(
             disk_stall_s=watchdog.measure_stall_s(),
             activity=activity,
@@ -80,6 +81,8 @@ class HealthMeter:
             step_s=loop.recent_step_s if loop else 0.0,
             missing_frames=tuple(frames[:_MAX_REPORTED_FRAMES]),
             lacks_descriptors=_lacks_descriptors(),
+            lacks_pages=prefetcher is not None and prefetcher.is_waiting_for_store,
+            store_problem=prefetcher.store_problem if prefetcher else None,
             usage=self._measure_usage(ring, duration_s),
         )
 

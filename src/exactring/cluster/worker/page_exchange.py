@@ -1,31 +1,25 @@
-"""Which machine caches which shard of a dataset, and the requests for pages between machines."""
+"""Which machine caches which shard of a dataset, and fetching pages from wherever they are."""
 
 import hashlib
 import logging
-import threading
-import time
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from concurrent.futures import Executor
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from exactring.cluster.network.chunk_transfer import PageRequest, send_request
 from exactring.cluster.protocol import Member
 from exactring.cluster.worker.cancellation import Cancellation
+from exactring.cluster.worker.page_requests import Address, PageClient
+from exactring.cluster.worker.store_access import StoreAccess
 from exactring.data.dataset import PageTable
 from exactring.data.shard_cache import ShardCache
-from exactring.errors import ExactringError
-from exactring.job.arrays import Int64Array
-from exactring.object_store import StoreUnavailableError
-from exactring.transport.connection import Connection
-from exactring.transport.endpoint import TlsContexts, open_request_connection
+from exactring.job.arrays import Bytes, Int64Array
+from exactring.transport.endpoint import TlsContexts
 
-RETRY_INTERVAL_S = 1.0
-_PEER_TIMEOUT_S = 60.0  # a peer may first have to download a shard
-_REQUEST_THREAD_COUNT = 8
-_DOWNLOAD_THREAD_COUNT = 4
+_NO_SOURCE = -1
+_NO_ROWS = np.empty(0, np.int64)
 
 _logger = logging.getLogger(__name__)
 
@@ -42,17 +36,6 @@ def assign_shards(machines: Sequence[str], shard_count: int) -> Int64Array:
     return np.asarray(np.argmax(scores, axis=0), np.int64)
 
 
-def serve_pages(connection: Connection, request: PageRequest, cache: ShardCache) -> None:
-    """Answer with one frame for each shard. The requester takes a closed connection as refusal."""
-    page_numbers = np.unique(np.array(request.page_numbers, np.int64))
-    if len(page_numbers) and page_numbers[-1] < cache.reader.layout.page_count:
-        shards = page_numbers // cache.shard_page_count
-        for part in np.split(page_numbers, np.flatnonzero(np.diff(shards)) + 1):
-            table = cache.allocate_table(part)
-            cache.fill_table(int(part[0]) // cache.shard_page_count, table)
-            connection.send_frame(table.pages.reshape(-1))
-
-
 class Peers(NamedTuple):
     """One worker's view of a generation."""
 
@@ -61,70 +44,144 @@ class Peers(NamedTuple):
     tls: TlsContexts | None
     cancellation: Cancellation
 
+    def choose_servers(self) -> dict[str, Address]:
+        """Return a worker of each computing machine: first this one, then the following ones.
+
+        Any worker of a machine can read its shards, so requesters spread over them. The order
+        keeps them from all asking the same machine at once.
+        """
+        workers: dict[str, list[Address]] = {}
+        for member in (*self.members[self.rank :], *self.members[: self.rank]):
+            if member.computes:
+                workers.setdefault(member.machine, []).append((member.host, member.port))
+        return {name: group[self.rank % len(group)] for name, group in workers.items()}
+
+    @property
+    def fills_cache(self) -> bool:
+        """Whether this is the first worker of its machine."""
+        machine = self.members[self.rank].machine
+        return all(member.machine != machine for member in self.members[: self.rank])
+
 
 class PageExchange:
-    """Fetches pages for one worker in one generation, and fills its machine's share of cache."""
+    """Fetches pages for one worker in one generation. Machine 0 is its own.
 
-    def __init__(self, cache: ShardCache, peers: Peers) -> None:
-        self._cache, self._peers = cache, peers
-        workers: dict[str, list[Member]] = {}
-        for member in peers.members:
-            if member.computes:
-                workers.setdefault(member.machine, []).append(member)
-        own_member = peers.members[peers.rank]
-        # Any worker of a machine can read its shards, so requesters spread over them.
-        self._servers = [group[peers.rank % len(group)] for group in workers.values()]
-        self._machine_index = list(workers).index(own_member.machine)
-        self._owners = assign_shards(list(workers), cache.shard_count)
-        cache.set_share(np.flatnonzero(self._owners == self._machine_index).tolist())
-        if workers[own_member.machine][0] == own_member:
-            for start in range(_DOWNLOAD_THREAD_COUNT):
-                shards = sorted(cache.share)[start::_DOWNLOAD_THREAD_COUNT]
-                threading.Thread(target=self._download_shards, args=(shards,), daemon=True).start()
+    A shard's pages come from its owner, or until that has the shard, from any machine that does.
+    """
 
-    def fetch_pages(self, page_numbers: Int64Array) -> PageTable:
-        """Return the verified pages with these ascending numbers."""
-        table = self._cache.allocate_table(page_numbers)
-        parts: dict[int, dict[int, PageTable]] = {}
-        for shard, part in self._cache.split_table(table).items():
-            parts.setdefault(int(self._owners[shard]), {})[shard] = part
-        # Each worker starts at its own machine, so that not all ask the same one at once.
-        order = sorted(parts, key=lambda index: (index - self._machine_index) % len(self._servers))
-        with ThreadPoolExecutor(_REQUEST_THREAD_COUNT, "pages") as executor:
-            list(executor.map(self._fill_tables, order, map(parts.get, order)))
-        return table
+    def __init__(
+        self,
+        access: StoreAccess,
+        cache: ShardCache,
+        peers: Peers,
+        client: PageClient,
+        executor: Executor,
+    ) -> None:
+        self.access, self.cache, self.peers, self.client = access, cache, peers, client
+        self._executor = executor
+        servers = peers.choose_servers()
+        self.addresses = list(servers.values())
+        names = sorted(servers)  # ties must break alike on all machines
+        indices = {name: index for index, name in enumerate(servers)}
+        owners = assign_shards(names, cache.shard_count)
+        self.owners = np.array([indices[name] for name in names])[owners]
+        self._sources = self.owners.copy()
+        cache.set_share(np.flatnonzero(self.owners == 0).tolist())
 
-    def _fill_tables(self, machine_index: int, tables: dict[int, PageTable]) -> None:
-        self._peers.cancellation.raise_if_cancelled()
-        if machine_index != self._machine_index:
+    def fill_rows(self, table: PageTable, rows: Int64Array) -> None:
+        """Fill the ascending rows of table with verified pages.
+
+        Raises StoreUnavailableError if no machine has a page and the store does not answer.
+        """
+        for attempt in range(2):
+            if attempt and len(rows):
+                self.locate_shards()
+            shards = table.page_numbers[rows] // self.cache.shard_page_count
+            sources = self._sources[shards]
+            order = np.argsort(sources, kind="stable")
+            starts = np.flatnonzero(np.diff(sources[order], prepend=_NO_SOURCE - 1))
+            groups = np.split(rows[order], starts[1:])
+            results = self._executor.map(
+                partial(self._read_cached_rows, table), sources[order[starts]].tolist(), groups
+            )
+            rows = np.sort(np.concatenate([_NO_ROWS, *results]))
+        groups = [rows[part] for _, part in self.cache.split_pages(table.page_numbers[rows])]
+        list(self._executor.map(partial(self._load_rows, table), groups))
+
+    def locate_shards(self) -> list[set[int]]:
+        """Ask which shards each machine has, and choose their sources again."""
+        inventories = list(self._executor.map(self.list_shards, range(len(self.addresses))))
+        sources = np.full(self.cache.shard_count, _NO_SOURCE)
+        for machine_index, inventory in enumerate(inventories):
+            shards = np.fromiter((s for s in inventory if s < len(sources)), np.int64)
+            is_preferred = (sources[shards] == _NO_SOURCE) | (self.owners[shards] == machine_index)
+            sources[shards[is_preferred]] = machine_index
+        self._sources = np.where(sources == _NO_SOURCE, self.owners, sources)
+        return inventories
+
+    def list_shards(self, machine_index: int) -> set[int]:
+        """Return the shards that the machine has; none if it does not answer."""
+        if machine_index == 0:
+            return self.cache.list_cached_shards()
+        try:
+            return self.client.list_shards(self.addresses[machine_index])
+        except OSError:
+            return set()
+
+    def request_pages(
+        self, machine_index: int, page_numbers: Int64Array, loads_shards: bool
+    ) -> Bytes:
+        """Return all of the pages from another machine, verified. Raises OSError."""
+        address = self.addresses[machine_index]
+        _, pages = self.client.request_pages(address, self.cache, page_numbers, loads_shards)
+        if len(pages) < len(page_numbers):
+            raise ConnectionError(f"{address} no longer has the pages")
+        if (page := self.cache.reader.find_bad_page(PageTable(page_numbers, pages))) is not None:
+            raise ConnectionError(f"page {page} from {address} does not match the dataset hash")
+        return pages
+
+    def _read_cached_rows(self, table: PageTable, source: int, rows: Int64Array) -> Int64Array:
+        """Return the rows that are left, because the source lacks them or has damaged pages."""
+        cache, remaining = self.cache, [_NO_ROWS]
+        for part in self._split_rows(rows):
+            self.peers.cancellation.raise_if_cancelled()
+            page_numbers = table.page_numbers[part]
             try:
-                self._request_tables(self._servers[machine_index], list(tables.values()))
-                return
+                missing_shards, pages = (
+                    self.client.request_pages(self.addresses[source], cache, page_numbers, False)
+                    if source
+                    else cache.read_cached_pages(page_numbers)
+                )
             except OSError as error:
-                machine = self._servers[machine_index].machine
-                _logger.debug("reading the pages of %s from the store: %s", machine, error)
-        for shard, table in tables.items():
-            self._peers.cancellation.raise_if_cancelled()
-            self._cache.fill_table(shard, table)
+                _logger.debug("cannot read pages from %s: %s", self.addresses[source], error)
+                remaining.append(part)
+                continue
+            if missing_shards:
+                is_missing = np.isin(page_numbers // cache.shard_page_count, missing_shards)
+                remaining.append(part[is_missing])
+                part, page_numbers = part[~is_missing], page_numbers[~is_missing]
+            if cache.reader.find_bad_page(PageTable(page_numbers, pages)) is None:
+                table.pages[part] = pages
+            else:
+                remaining.append(part)
+        return np.concatenate(remaining)
 
-    def _request_tables(self, server: Member, tables: list[PageTable]) -> None:
-        request = PageRequest(np.concatenate([table.page_numbers for table in tables]).tolist())
-        arguments = server.host, server.port, self._peers.tls, _PEER_TIMEOUT_S
-        with closing(open_request_connection(*arguments)) as connection:
-            send_request(connection, request)
-            for table in tables:
-                frame = np.frombuffer(connection.receive_frame(table.pages.nbytes), np.uint8)
-                if frame.size == table.pages.size:
-                    table.pages[:] = frame.reshape(table.pages.shape)
-                if (page := self._cache.reader.find_bad_page(table)) is not None:
-                    raise ConnectionError(f"page {page} does not match the dataset hash")
+    def _load_rows(self, table: PageTable, rows: Int64Array) -> None:
+        """Have a machine verify or download the shard of rows; or else read the store."""
+        shard = table.page_numbers[rows[0]] // self.cache.shard_page_count
+        machines = [*filter(None, dict.fromkeys((self._sources[shard], self.owners[shard])))]
+        for part in self._split_rows(rows):
+            self.peers.cancellation.raise_if_cancelled()
+            page_numbers = table.page_numbers[part]
+            for machine_index in machines:
+                try:
+                    table.pages[part] = self.request_pages(machine_index, page_numbers, True)
+                    break
+                except OSError as error:
+                    _logger.debug("cannot load shard %d from its machine: %s", shard, error)
+            else:
+                table.pages[part] = self.cache.load_pages(page_numbers, self.access.check_store)
 
-    def _download_shards(self, shards: list[int]) -> None:
-        while shards and not self._peers.cancellation.is_cancelled:
-            try:
-                self._cache.download_shard(shards[-1])
-                shards.pop()
-            except StoreUnavailableError:
-                time.sleep(RETRY_INTERVAL_S)
-            except (OSError, ExactringError):  # the first read of the shard reports the cause
-                return
+    def _split_rows(self, rows: Int64Array) -> list[Int64Array]:
+        size = self.cache.request_page_count
+        return [rows[start : start + size] for start in range(0, len(rows), size)]

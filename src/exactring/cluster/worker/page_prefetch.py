@@ -1,63 +1,99 @@
-"""Fetching the pages of a worker's coming slices, so that no step waits for another machine's disk.
-
-The samples of all steps are known in advance, but a worker's positions in the batch follow its
-measured speed. So a window holds the pages of many steps at the current positions plus a margin.
-If a slice leaves the margin, the windows start again from that step.
-"""
+"""Fetching the pages of a worker's coming slices, so that no step waits for another machine."""
 
 import copy
 import logging
 import threading
 import time
-from concurrent.futures import Future
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
-import numpy as np
-
-from exactring.cluster.network.chunk_transfer import PageRequest
+from exactring.background import start_daemon_call
+from exactring.cluster.network.chunk_transfer import DatasetRequest, PageRequest
 from exactring.cluster.worker.cancellation import CancelledError
-from exactring.cluster.worker.page_exchange import (
-    RETRY_INTERVAL_S,
-    PageExchange,
-    Peers,
-    serve_pages,
+from exactring.cluster.worker.page_exchange import PageExchange, Peers
+from exactring.cluster.worker.page_requests import Address, PageClient, serve_requests
+from exactring.cluster.worker.page_windows import (
+    Extent,
+    Window,
+    add_margin,
+    allocate_window,
+    copy_known_pages,
+    plan_prefetch,
 )
-from exactring.data.dataset import PageTable
-from exactring.data.shard_cache import ShardCache
+from exactring.cluster.worker.shard_refill import RETRY_INTERVAL_S, refill_cache
+from exactring.cluster.worker.store_access import MAX_WITNESS_COUNT, StoreAccess
 from exactring.errors import ExactringError
-from exactring.job.arrays import Batch, Int64Array
 from exactring.job.spec import Job
-from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import StoreUnavailableError
 from exactring.transport.connection import Connection
+from exactring.transport.endpoint import TlsContexts
 
-# A window costs one connection to each machine, so it should last many steps. Two are in memory.
-MAX_WINDOW_BYTES = 48 << 20
-_MAX_WINDOW_STEP_COUNT = 1024
-_WINDOW_GROWTH = 4  # the first window has one step, because training waits for it
-_SLICE_MARGIN_DIVISOR, _BATCH_MARGIN_DIVISOR = 4, 128
+_REQUEST_THREAD_COUNT = 8
+_CANCELLATION_POLL_INTERVAL_S = 0.1
+_OPEN_TIMEOUT_S = 10.0
+_DIAGNOSIS_LIFETIME_S = 15.0  # it is repeated while the problem lasts
 
+Result = TypeVar("Result")
 _logger = logging.getLogger(__name__)
 
 
-class Window(NamedTuple):
-    """The pages of the records at positions in steps. It is a RecordSource for those."""
+class _Generation:
+    """What a PagePrefetcher keeps until its peers change."""
 
-    steps: range
-    positions: range
-    next_cursor: int  # the data cursor after steps
-    table: PageTable
-    cache: ShardCache
+    def __init__(self, peers: Peers, access: StoreAccess, client: PageClient) -> None:
+        self.peers, self._access, self._client = peers, access, client
+        self._addresses = list(peers.choose_servers().values())[1:]
+        client.retain_peers(self._addresses)
+        self.lacks_store = False  # the last attempt to fetch failed for that reason
+        self.store_problem: str | None = None
+        self.diagnosed_at_s = 0.0
+        self.exchange = start_daemon_call(
+            lambda: self.retry_until_available(self._create_exchange), "pages"
+        )
+        if peers.fills_cache:
+            # An error here is reported by the first read of the shard.
+            start_daemon_call(self._refill_cache, "shards")
 
-    def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
-        records_path = self.cache.dataset.records_path
-        return self.cache.reader.read_batch(self.table, indices, thread_state_address, records_path)
+    def retry_until_available(self, call: Callable[[], Result]) -> Result:
+        while True:
+            self.peers.cancellation.raise_if_cancelled()
+            try:
+                result, self.lacks_store = call(), False
+                return result
+            except StoreUnavailableError as error:
+                _logger.warning("waiting for the object store: %s", error)
+                self.lacks_store = True
+                self._diagnose_store()
+                time.sleep(RETRY_INTERVAL_S)
 
-    def has_slice(self, step: int, positions: range) -> bool:
-        start, stop = self.positions.start, self.positions.stop
-        return step in self.steps and start <= positions.start and positions.stop <= stop
+    def wait_for_result(self, future: Future[Result]) -> Result:
+        while True:
+            try:
+                return future.result(_CANCELLATION_POLL_INTERVAL_S)
+            except TimeoutError:
+                self.peers.cancellation.raise_if_cancelled()
+
+    def _create_exchange(self) -> PageExchange:
+        cache = self._access.open_cache(self._client, self._addresses[:MAX_WITNESS_COUNT])
+        # Its threads end when it is collected. Those of an earlier one may wait for a lost peer.
+        executor = ThreadPoolExecutor(_REQUEST_THREAD_COUNT, "pages")
+        return PageExchange(self._access, cache, self.peers, self._client, executor)
+
+    def _refill_cache(self) -> None:
+        refill_cache(self.exchange.result(), self._diagnose_store)
+
+    def _diagnose_store(self) -> None:
+        self.store_problem = self._access.find_own_problem(self._client, self._addresses)
+        self.diagnosed_at_s = time.monotonic()
+
+
+class _Fetch(NamedTuple):
+    extent: Extent
+    future: Future[Window]
 
 
 class PagePrefetcher:
@@ -76,108 +112,118 @@ class PagePrefetcher:
     ) -> None:
         assert job.data.dataset_hash is not None
         self._job, self._schedule = job, copy.copy(schedule)  # it remembers the last step's phase
-        self._arguments = cache_directory, location, job.data.dataset_hash, max_cache_bytes
-        self._cache: ShardCache | None = None
-        self._exchange: tuple[Peers, PageExchange] | None = None
-        self._open_lock, self._window_lock = threading.RLock(), threading.Lock()
-        self._peers: Peers | None = None
-        self._window: Window | None = None
-        self._next_window: Future[Window] | None = None
+        self._access = StoreAccess(
+            cache_directory, location, job.data.dataset_hash, max_cache_bytes
+        )
+        self._client: PageClient | None = None
+        self._generation: _Generation | None = None
+        self._window_lock = threading.Lock()
+        self._windows: list[Window] = []  # in the order of their steps
+        self._prefetch: _Fetch | None = None
+
+    @property
+    def is_waiting_for_store(self) -> bool:
+        """Whether a step needs pages that no machine of the generation has, during an outage."""
+        generation = self._get_live_generation()
+        return generation is not None and generation.lacks_store and self._window_lock.locked()
+
+    @property
+    def store_problem(self) -> str | None:
+        """Why this worker cannot get a shard that it needs, if that is its own fault."""
+        generation = self._get_live_generation()
+        if generation and time.monotonic() < generation.diagnosed_at_s + _DIAGNOSIS_LIFETIME_S:
+            return generation.store_problem
+        return None
+
+    def open_cache(self, peer_addresses: Sequence[Address], tls: TlsContexts | None) -> None:
+        """A joiner's check. Raises ExactringError if it is new, and alone cannot read the store.
+
+        During an outage it passes, and takes its shards from the peers.
+        """
+        if self._access.open_stored_cache() is None:
+            client = self._get_client(tls)
+            if problem := self._access.find_own_problem(client, peer_addresses):
+                raise ExactringError(problem)
+            self._access.open_cache(client, peer_addresses)
 
     def begin_generation(self, peers: Peers) -> None:
-        """Use peers from now on. The current window stays, since its pages are verified."""
-        self._peers = peers
+        """Use peers from now on. The windows stay, since their pages are verified."""
+        self._generation = _Generation(peers, self._access, self._get_client(peers.tls))
+        self._prefetch = None
 
     def wait_for_slice(self, step: int, cursor: int, positions: range) -> Window:
         """Return a window with the records at positions of step. cursor is that of the step before.
 
         It waits through an outage of the store, and raises CancelledError if the generation ends.
         """
+        assert self._generation is not None
         with self._window_lock:
-            window = self._window
-            if window and self._next_window and step == window.steps.stop:
-                try:
-                    window = self._wait_for_window(self._next_window)
-                except CancelledError:  # it may be of an earlier generation
-                    window = None
-            if not (window and window.has_slice(step, positions)):
-                window = self._wait_for_window(self._start_window(step, cursor, positions, 1))
-            if window is not self._window:
-                self._window, self._next_window = window, None
-                if window.steps.stop <= self._job.steps:
-                    step_count = min(_WINDOW_GROWTH * len(window.steps), _MAX_WINDOW_STEP_COUNT)
-                    self._next_window = self._start_window(
-                        window.steps.stop, window.next_cursor, positions, step_count
-                    )
+            fetch, window = self._prefetch, self._find_window(step, positions)
+            is_needed = fetch and not window and fetch.extent.has_slice(step, positions)
+            if fetch and (is_needed or fetch.future.done()):
+                self._prefetch = None
+                self._add_window(self._generation.wait_for_result(fetch.future))
+                window = window or self._find_window(step, positions)
+            if window is None:
+                widened = add_margin(positions, self._job.global_batch_size, 0.25)
+                window = self._fetch_step(step, cursor, widened)
+            self._windows = [item for item in self._windows if item.extent.steps.stop > step]
+            if not (self._windows and self._windows[0].extent.steps.start <= step + 1):
+                self._windows = [window]
+            if self._prefetch is None:
+                job = self._job
+                extent = plan_prefetch(
+                    self._windows, step, positions, job.global_batch_size, job.steps
+                )
+                self._prefetch = self._start_fetch(extent) if extent else None
             return window
 
     def fetch_slice(self, step: int, cursor: int, positions: range) -> Window:
-        """Like wait_for_slice, but keep the current window and the next one."""
+        """Like wait_for_slice, for positions that the following steps do not need."""
         with self._window_lock:
-            return self._wait_for_window(self._start_window(step, cursor, positions, 1))
+            return self._find_window(step, positions) or self._fetch_step(step, cursor, positions)
 
-    def serve_request(self, connection: Connection, request: PageRequest) -> None:
-        try:
-            self._open_exchange()  # it sets the share that the cache keeps
-            serve_pages(connection, request, self._open_cache())
-        except ExactringError as error:  # the requester then asks the store, and sees the cause
-            raise ConnectionError(str(error)) from error
+    def serve_request(self, connection: Connection, request: PageRequest | DatasetRequest) -> None:
+        if generation := self._get_live_generation():
+            # Until the share is set, a request to load a shard would read only its pages.
+            with suppress(TimeoutError, CancelledError, ExactringError):
+                generation.exchange.result(0 if generation.lacks_store else _OPEN_TIMEOUT_S)
+        if cache := self._access.open_stored_cache():
+            serve_requests(connection, request, cache, self._access.check_store)
 
-    def _wait_for_window(self, future: Future[Window]) -> Window:
-        assert self._peers is not None
-        while True:
-            try:
-                return future.result(RETRY_INTERVAL_S / 10)
-            except TimeoutError:
-                self._peers.cancellation.raise_if_cancelled()
+    def _find_window(self, step: int, positions: range) -> Window | None:
+        return next((w for w in self._windows if w.extent.has_slice(step, positions)), None)
 
-    def _start_window(
-        self, step: int, cursor: int, positions: range, max_step_count: int
-    ) -> Future[Window]:
-        batch_size, peers = self._job.global_batch_size, self._peers
-        margin = max(len(positions) // _SLICE_MARGIN_DIVISOR, batch_size // _BATCH_MARGIN_DIVISOR)
-        widened = range(max(0, positions.start - margin), min(batch_size, positions.stop + margin))
-        steps = range(step, min(step + max_step_count, self._job.steps + 1))
-        future: Future[Window] = Future()
+    def _add_window(self, window: Window) -> None:
+        """Replace the window that it widens, or append it."""
+        steps = window.extent.steps
+        earlier = [item for item in self._windows if item.extent.steps.stop <= steps.start]
+        later = [item for item in self._windows if item.extent.steps.start == steps.stop]
+        self._windows = [*earlier, window, *later]
 
-        def fetch_until_available() -> None:
-            assert peers is not None
-            while not future.done():
-                try:
-                    peers.cancellation.raise_if_cancelled()
-                    future.set_result(self._fetch_window(steps, cursor, widened))
-                except StoreUnavailableError as error:
-                    _logger.warning("waiting for the object store: %s", error)
-                    time.sleep(RETRY_INTERVAL_S)
-                except Exception as error:
-                    future.set_exception(error)
+    def _fetch_step(self, step: int, cursor: int, positions: range) -> Window:
+        assert self._generation is not None
+        fetch = self._start_fetch(Extent(range(step, step + 1), cursor, positions))
+        return self._generation.wait_for_result(fetch.future)
 
-        threading.Thread(target=fetch_until_available, name="prefetch", daemon=True).start()
-        return future
+    def _start_fetch(self, extent: Extent) -> _Fetch:
+        generation, steps = self._generation, extent.steps
+        assert generation is not None
+        known = [window for window in self._windows if steps.start in window.extent.steps]
 
-    def _fetch_window(self, steps: range, cursor: int, positions: range) -> Window:
-        """Fetch as many of steps as fit MAX_WINDOW_BYTES, and at least one."""
-        cache = self._open_cache()
-        layout, page_lists, page_count = cache.reader.layout, [], 0
-        for step in steps:
-            samples = self._schedule.select_samples(step, cursor)
-            pages = samples.get_indices(positions.start, positions.stop) >> layout.page_shift
-            page_lists.append(pages[np.diff(pages, prepend=-1) != 0])
-            cursor, page_count = samples.next_cursor, page_count + len(page_lists[-1])
-            if page_count * layout.stored_page_bytes >= MAX_WINDOW_BYTES:
-                break
-        table = self._open_exchange().fetch_pages(np.unique(np.concatenate(page_lists)))
-        return Window(steps[: len(page_lists)], positions, cursor, table, cache)
+        def fetch_window() -> Window:
+            exchange = generation.exchange.result()
+            window = allocate_window(self._schedule, exchange.cache, extent)
+            rows = copy_known_pages(window.table, known)
+            generation.retry_until_available(lambda: exchange.fill_rows(window.table, rows))
+            return window
 
-    def _open_cache(self) -> ShardCache:
-        with self._open_lock:
-            self._cache = self._cache or ShardCache(*self._arguments)
-            return self._cache
+        return _Fetch(extent, start_daemon_call(fetch_window, "pages"))
 
-    def _open_exchange(self) -> PageExchange:
-        with self._open_lock:
-            if (peers := self._peers) is None:
-                raise ConnectionError("this worker has not been in a generation yet")
-            if self._exchange is None or self._exchange[0] is not peers:
-                self._exchange = peers, PageExchange(self._open_cache(), peers)
-            return self._exchange[1]
+    def _get_client(self, tls: TlsContexts | None) -> PageClient:
+        self._client = self._client or PageClient(tls)
+        return self._client
+
+    def _get_live_generation(self) -> _Generation | None:
+        generation = self._generation
+        return generation if generation and not generation.peers.cancellation.is_cancelled else None

@@ -34,7 +34,8 @@ class WorkerPreparation:
         if self.prefetch.cancellation.is_cancelled:
             return False
         try:
-            run_probation(self._resources, probation, self._retained_state, get_engine)
+            addresses = self._request.probed_addresses
+            run_probation(self._resources, probation, addresses, self._retained_state, get_engine)
         except ProbationError as error:
             self._retained_state.drop_state()
             self._report_problem(str(error))

@@ -34,6 +34,7 @@ class ProbationError(Exception):
 def run_probation(
     resources: Resources,
     probation: Probation,
+    peer_addresses: list[tuple[str, int]],
     retained_state: RetainedTrainingState,
     get_engine: Callable[[Plan, Layout], Engine],
 ) -> None:
@@ -53,10 +54,12 @@ def run_probation(
         _check_disk(resources, state_bytes)
     with _name_check("data"), resources.watchdog.watch_operation():
         source = get_engine(probation.plan, layout).source
-        # Pages of an object store also come from peers, so its outage is not the joiner's fault.
         if source and not isinstance(source, PagePrefetcher):
             last_index = job.data.record_count - 1
             source.read_batch(np.linspace(0, last_index, _SAMPLED_RECORD_COUNT, dtype=np.int64))
+    if isinstance(source, PagePrefetcher):
+        with _name_check("data"), resources.watchdog.declare_wait("pages"):
+            source.open_cache(peer_addresses, resources.tls)
     with _name_check("memory"):
         np.empty(state_bytes + _STEP_MEMORY_BYTES, np.uint8)  # a save copies the state
 

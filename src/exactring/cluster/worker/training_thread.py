@@ -3,6 +3,7 @@
 from exactring import failpoints
 from exactring.cluster import protocol
 from exactring.cluster.network.chunk_transfer import (
+    DatasetRequest,
     DeltaRequest,
     HistoryRequest,
     MemoryRequest,
@@ -45,6 +46,11 @@ class TrainingThread:
     @property
     def is_busy(self) -> bool:
         return self._thread.is_busy
+
+    @property
+    def page_prefetcher(self) -> PagePrefetcher | None:
+        source = engine.source if (engine := self._engine) else None
+        return source if isinstance(source, PagePrefetcher) else None
 
     def survey(self, number: int, send: Send) -> None:
         def report_memory() -> None:
@@ -115,9 +121,9 @@ class TrainingThread:
             self.plan_relay.serve_plan(connection, request)
         elif isinstance(request, HistoryRequest):
             serve_history(resources, connection, request)
-        elif isinstance(request, PageRequest):
-            if (engine := self._engine) and isinstance(engine.source, PagePrefetcher):
-                engine.source.serve_request(connection, request)
+        elif isinstance(request, PageRequest | DatasetRequest):
+            if prefetcher := self.page_prefetcher:
+                prefetcher.serve_request(connection, request)
         elif isinstance(request, MemoryRequest):
             chunks, timeout_s = request.chunk_indices, resources.failure_timeout_s
             arrays = self._retained_state.export_chunks(request.generation, chunks, timeout_s)
