@@ -30,8 +30,10 @@ def list_copy_sets(layout: Layout, machine_count: int, options: RunOptions) -> n
     for chunk, row in enumerate(rows):
         for machine in row:
             present[names[machine]].append(chunk)
-    spare_count = count_spare_copies(options, layout, machine_count)
-    missing = place_copies(layout, present, zones, replica_count, spare_count, zones)
+    copy_count = replica_count + count_spare_copies(options, layout, machine_count)
+    missing = place_copies(
+        layout, present, zones, replica_count, copy_count=copy_count, spare_machines=zones
+    )
     for machine, name in enumerate(names):
         for chunk in missing.get(name, ()):
             rows[chunk].append(machine)

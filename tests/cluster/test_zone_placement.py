@@ -96,7 +96,9 @@ def test_spare_copies_are_balanced_and_form_one_set_per_machine(has_zones, spare
     members = build_zones(10, 10, 10) if has_zones else build_members([1] * 30)
     zones = {member.machine: member.zone for member in members}
     present = dict(zip(zones, list_held(place_fresh(members), 30), strict=True))
-    missing = place_copies(LAYOUT, present, zones, 3, spare_count, zones)
+    missing = place_copies(
+        LAYOUT, present, zones, 3, copy_count=3 + spare_count, spare_machines=zones
+    )
     assert max(map(len, missing.values())) <= 1.3 * spare_count * LAYOUT.chunk_count / 30
     present = {name: chunks | set(missing[name]) for name, chunks in present.items()}
     sets = {
@@ -105,4 +107,7 @@ def test_spare_copies_are_balanced_and_form_one_set_per_machine(has_zones, spare
     }
     assert {len(item) for item in sets} == {3 + spare_count}
     assert len(sets) <= 30
-    assert place_copies(LAYOUT, present, zones, 3, spare_count, zones) == {}
+    assert (
+        place_copies(LAYOUT, present, zones, 3, copy_count=3 + spare_count, spare_machines=zones)
+        == {}
+    )

@@ -29,6 +29,7 @@ class Cluster(Scenario):
         workers_per_machine=1,
         thread_count=1,
         holder_only_machines=(),
+        zones=None,
         coordinator_count=1,
         min_workers=1,
         options=(),
@@ -48,7 +49,7 @@ class Cluster(Scenario):
         self.worker_counts = {}  # of the machines that do not have workers_per_machine
         self._thread_count = thread_count
         self._holder_only_machines = set(holder_only_machines)
-        self._options = options
+        self._options, self._zones = options, zones or {}
         self._mounts_disks = mounts_disks
         self.credentials = directory / "credentials" if is_isolated or uses_tls else None
         if self.credentials:
@@ -141,6 +142,7 @@ class Cluster(Scenario):
         command += ["--data-dir", directory, "--listen", f"{address}:{WORKER_PORT}"]
         command += ["--workers", self._get_worker_count(host), "--threads", self._thread_count]
         command += ["--holder-only"] * (host in self._holder_only_machines)
+        command += ["--zone", self._zones[host]] if host in self._zones else []
         return command + self.credential_options
 
     def _build_etcd_command(self, host, address, directory):

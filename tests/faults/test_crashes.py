@@ -80,7 +80,8 @@ def test_every_machine_is_replaced_one_by_one(start_cluster):
 @pytest.mark.slow
 @pytest.mark.parametrize("replica_count", [3, 2], ids=["one-copy-left", "no-copy-left"])
 def test_two_holders_of_a_chunk_are_lost_at_once(start_cluster, replica_count):
-    cluster = start_cluster(machine_count=6, options=("--replicas", replica_count))
+    options = "--replicas", replica_count, "--spare-copies", 0
+    cluster = start_cluster(machine_count=6, options=options)
     holders = faults.find_holders(cluster)[0]
     assert len(holders) == replica_count
     cluster.kill_hosts(*holders[:2])

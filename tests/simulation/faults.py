@@ -33,6 +33,8 @@ class Faults:
             self.restart_everything,
             world.add_machine,
         ]
+        if world.scenario.has_notices:
+            self._faults += [self.terminate_machines] * 4
         if world.scenario.zones:
             self._faults += [self.restart_zone] * 2
         if world.scenario.has_joint_rollback:
@@ -74,6 +76,16 @@ class Faults:
             worker.kill()
         self._undo_later(self._world.start_workers, name)
         return name
+
+    def terminate_machines(self):
+        world, notice_s = self._world, self._random.choice([0.2, 3])
+        names = {self._draw_machine() for _ in range(self._random.randint(1, 3))}
+        for name in sorted(names):
+            for worker in world.workers[name]:
+                worker.run(worker.terminate, notice_s)
+            for delay_s in (0.1, 4.1):  # a paused worker gets the signal later
+                world.clock.call_later(notice_s + delay_s, world.start_workers, name)
+        return sorted(names)
 
     def restart_zone(self):
         world = self._world

@@ -182,3 +182,26 @@ def test_archive_waits_for_a_slow_holder_only_until_a_timeout():
     world.write_delays_s[list_holders(world)[0]] = 20
     run_for(world, saves.SLOW_HOLDER_TIMEOUT + 4)
     assert world.published.record.step > 25
+
+
+@pytest.mark.parametrize(("replicas", "is_blamed"), [(3, True), (2, False)])
+def test_only_two_agreeing_holders_outvote_a_third(replicas, is_blamed):
+    world = create_world(5, replicas=replicas)
+    run_until_step(world, 10)
+    name = list_holders(world)[0]
+    world.wrong_holders.add(name)
+    for _ in range(2):
+        run_until_event(world, "check_failed")
+    assert get_leader(world).get_status(True).quarantined_machines == (name,) * is_blamed
+    world.wrong_holders.clear()
+    run_until_step(world, 40)
+
+
+def test_machine_that_copies_slowly_holds_up_no_spare_save():
+    world = create_world(10)
+    run_until_step(world, 10)
+    world.copy_delays_s[min(world.workers)] = 1000
+    run_until_step(world, 290)
+    steps = [item.step for item in world.published.record.spare_saves]
+    assert min(steps) > 150
+    assert count_fewest_copies(world, min(steps)) >= 6

@@ -15,6 +15,8 @@ SCENARIOS = {
     "outdated_half": Scenario(has_outdated_half=True, min_machine_count=4),
     "three_zones": Scenario(zones="abc", min_machine_count=6),
     "unequal_zones": Scenario(zones="aab-", min_machine_count=4, has_stop=True),
+    "notices": Scenario(has_notices=True, min_machine_count=5),
+    "notices_in_zones": Scenario(has_notices=True, zones="ab", min_machine_count=5),
     "non_voters": Scenario(min_machine_count=18),
 }
 

@@ -49,12 +49,19 @@ class Worker(Process):
         self.step_generation, self.chunks = -1, set()
         self.start = self.plan = self.reporter = self.ending_generation = None
         self._relayed_start = self.plan_content = None
-        self.is_loaded = self.is_saving = self.is_halting = False
+        self.is_loaded = self.is_saving = self.is_halting = self.is_leaving = False
         self.call_later(self.clock.draw_delay_s(), self._beat)
 
     def kill(self):
         self._disconnect()
         self.is_alive = False
+
+    def terminate(self, notice_s):
+        """SIGTERM, and SIGKILL after notice_s."""
+        self.is_leaving = True
+        if self._connection:
+            self._connection.send(protocol.Leaving())
+        self.clock.call_later(notice_s, self.kill)
 
     def _disconnect(self):
         if self._connection:
@@ -92,6 +99,8 @@ class Worker(Process):
                 running=self._describe_generation(),
             )
             self._connection.send(hello)
+            if self.is_leaving:
+                self._connection.send(protocol.Leaving())
 
     def _describe_generation(self):
         is_ending = self.start and self.start.generation == self.ending_generation
@@ -149,7 +158,13 @@ class Worker(Process):
                 self._has_published = True
                 self.disk.delete_checkpoints(message.retention)
             case protocol.CopyChunks(fetches):
-                self._use_disk(self._copy_chunks, connection, fetches)
+                arguments = self._copy_chunks, connection, fetches
+                if delay_s := self._world.copy_delays_s.get(self.host):
+                    self.call_later(delay_s, self._use_disk, *arguments)
+                else:
+                    self._use_disk(*arguments)
+            case protocol.Release():
+                self.kill()
             case protocol.Refusal(reason):
                 self._world.record_refusal(self.host, reason)
             case _ if isinstance(message, protocol.MachineRequest):
@@ -242,7 +257,11 @@ class Worker(Process):
             self.step = self.first_entry_step = self.plan.step
             self.chunks, self.step_generation = set(), -1
         assert self.step == self.plan.step, "a step would be skipped or applied twice"
-        self.pending_generation = None
+        self.pending_generation, last_step = None, start.last_recorded_step
+        if last_step is not None and self.disk.state.promised_epoch == start.generation >> 32:
+            for step in [step for step in self.disk.chunks if last_step < step != self.plan.step]:
+                self._world.record_deletion(self.disk, step)
+                del self.disk.chunks[step]
         self._world.join_ring(self)
 
     def list_held_chunks(self):
@@ -286,10 +305,11 @@ class Worker(Process):
 
     def start_save(self, is_last, overflow):
         self.is_saving, chunks = True, self.list_held_chunks()
+        is_wrong = self.host in self._world.wrong_holders
         self._saved = saved = protocol.Saved(
             generation=self.start.generation,
             step=self.step,
-            state_hashes=self._world.hash_chunks(self.step, chunks),
+            state_hashes=self._world.hash_chunks(self.step + is_wrong, chunks),
             is_last=is_last,
             overflow=overflow,
         )

@@ -39,6 +39,7 @@ class Scenario(NamedTuple):
     has_separate_stores: bool = False  # two coordinators, each with an exclusive store
     worker_count: int | None = None  # of each machine; None: drawn at random
     timeout_s: float = 1.0
+    has_notices: bool = False  # some machines receive SIGTERM, and return with their disks
     zones: str = ""  # new machines take turns in these, one for each character; "-" is no zone
     replicas: int | None = None  # None: drawn at random
     spare_copies: int | None = None
@@ -71,6 +72,8 @@ class World:
         self.create_heartbeat = None  # from a machine name; replaces the workers' own heartbeats
         self.is_ring_stalled = False  # no step is made, although all links work
         self.link_delays_s = {}  # by (sender's host, receiver's host)
+        self.wrong_holders = set()  # the names of machines that report a wrong hash for each chunk
+        self.copy_delays_s = {}  # of a repair's copies, by machine name
         self.write_delays_s = {}  # of chunk writes, by machine name
         self.corrupted_steps = []  # each entry fails that step's checksum once, on all workers
         self.disks, self.workers, self.ports, self.coordinators = {}, {}, {}, {}
@@ -170,8 +173,16 @@ class World:
             self._written_disks[step, chunk].add(worker.disk.disk_id)
             self._written_zones[step, chunk].add(self.zones[worker.host] or worker.host)
 
+    def record_deletion(self, disk, step):
+        """No later publication may count the copies of an abandoned save."""
+        for chunk in disk.chunks[step]:
+            self._written_disks[step, chunk].discard(disk.disk_id)
+
     def record_save(self, plan, step):
-        if self.scenario.zones and len({member.zone for member in plan.members}) == 1:
+        if not self.scenario.zones:
+            return
+        staying = [member for member in plan.members if not self.ports[member.port].is_leaving]
+        if 1 in (len({member.zone for member in members}) for members in (plan.members, staying)):
             self._one_zone_steps.add(step)
 
     def record_refusal(self, name, reason):

@@ -81,6 +81,18 @@ class CheckpointStore:
             if not is_retained(step):
                 shutil.rmtree(self._get_step_directory(step), ignore_errors=True)
 
+    def count_other_bytes(self, steps: Collection[int]) -> int:
+        """Return the size of the chunk files of all steps except steps."""
+        directories = (self._get_step_directory(s) for s in self._list_steps() if s not in steps)
+        return sum(path.stat().st_size for item in directories for path in item.glob("*.chunks"))
+
+    def list_later_steps(self, last_step: int, omitted_step: int) -> list[int]:
+        return [step for step in self._list_steps() if last_step < step != omitted_step]
+
+    def delete_later_steps(self, last_step: int, retained_step: int) -> None:
+        for step in self.list_later_steps(last_step, retained_step):
+            shutil.rmtree(self._get_step_directory(step), ignore_errors=True)
+
     def delete_lone_manifest(self, step: int, manifest_hash: str) -> None:
         """Delete the step's directory if that manifest is its only file."""
         directory = self._get_step_directory(step)

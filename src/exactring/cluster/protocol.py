@@ -211,6 +211,9 @@ class Start(Message, frozen=True):
     rank: int
     memory_action: Literal["keep", "commit", "discard"]  # "commit" adopts the pending update
     fetches: list[Fetch]
+    # No record will ever name an existing save of a later step. None if the leader is not sure.
+    last_recorded_step: Natural | None = None
+    retention: Retention | None = None  # of the published record
 
 
 class RelayedStart(Message, frozen=True):
@@ -241,6 +244,7 @@ class Probation(Struct, frozen=True):
     plan: Plan  # of the running generation, without members and holders
     chunk_indices: list[Natural]  # all that the joiner will hold
     member_count: Positive
+    retention: Retention | None = None  # the room of other checkpoints counts as free
 
 
 class Prepare(Message, frozen=True, kw_only=True):
@@ -302,6 +306,12 @@ class UploadChunks(Message, frozen=True):
 
 class EndUpload(Message, frozen=True):
     """Abandon what is left of the last UploadChunks."""
+
+
+class Release(Message, frozen=True):
+    """The answer to Leaving. Without a handover, the worker still waits for a save."""
+
+    is_handed_over: bool
 
 
 class Done(Message, frozen=True):
@@ -475,6 +485,10 @@ class HistoryCopied(Message, frozen=True):
     order: tuple[int, int]  # of the machine's published record; (0, 0) if the copy failed
 
 
+class Leaving(Message, frozen=True):
+    """The worker has received SIGTERM. Answered by Release."""
+
+
 class RequestPlan(Message, frozen=True):
     """The source of a RelayedStart has failed. Answered by PlanContent."""
 
@@ -505,6 +519,7 @@ CoordinatorMessage = (
     | CopyChunks
     | UploadChunks
     | EndUpload
+    | Release
     | Done
 )
 WorkerMessage = (
@@ -519,6 +534,7 @@ WorkerMessage = (
     | ChunksCopied
     | ChunksUploaded
     | HistoryCopied
+    | Leaving
     | RequestPlan
 )
 

@@ -21,6 +21,7 @@ from exactring.cluster.control.restore import FetchPlanner, RestorePoint, Source
 from exactring.cluster.control.roster import Worker
 from exactring.cluster.control.saves import SaveCollector
 from exactring.cluster.protocol import Member, Saved
+from exactring.cluster.record import Retention
 from exactring.collective.routes import NO_PEER
 from exactring.job.arrays import Int32Array
 from exactring.job.spec import Job
@@ -54,6 +55,7 @@ class Generation:
         self._is_ending = False
         self.is_complete = False  # its last save is published
         self.uses_memory = False
+        self.recomputed_head_step = -1  # the published step, if the generation starts before it
         self.save_count = 0
         self.held_chunks: list[list[int]] = []  # by rank
         self.saves = SaveCollector(
@@ -79,6 +81,11 @@ class Generation:
         self.saves.checked_step = min(point.step, len(self._ledger.entries) - 1)
         self.plan = self._build_plan(point.step, last_step, first_save, holders, point.slice_sizes)
         plan = protocol.encode_message(self.plan)
+        latest, last_recorded_step = self._publisher.latest, None
+        if latest and point.step < latest.record.head_step:
+            self.recomputed_head_step = latest.record.head_step
+        if latest and self._publisher.published:  # which outranks the records of earlier leaders
+            last_recorded_step = latest.record.head_step
         planner, starts = self._create_fetch_planner(point), []
         for rank, worker in enumerate(self.workers):
             missing = [
@@ -86,7 +93,11 @@ class Generation:
             ]
             fetches = planner.plan_fetches(worker.hello.machine.name, missing)
             action = point.memory_actions[rank]
-            starts.append(protocol.Start(self.number, plan, rank, action, fetches))
+            starts.append(
+                protocol.Start(
+                    self.number, plan, rank, action, fetches, last_recorded_step, self.retention
+                )
+            )
         send_starts(self._context, self.workers, starts)
 
     def adopt(self, published_step: int, last_step: int) -> bool:
@@ -122,6 +133,11 @@ class Generation:
         self._broadcast(protocol.Adopt(self.number, published_step))
         return True
 
+    @property
+    def retention(self) -> Retention | None:
+        published = self._publisher.published
+        return published.record.retention if published else None
+
     def request_end(self) -> None:
         """Let the workers finish their step, so that no work is lost and no weights need repair."""
         if not self._is_ending:
@@ -154,7 +170,9 @@ class Generation:
             pairs = list(zip(self.workers, point.in_memory, strict=True))
             preferred = [frozenset(prepared_chunks.get(worker, held)) for worker, held in pairs]
             available = [held.union(prepared_chunks.get(worker, ())) for worker, held in pairs]
-        target = place_on_workers(layout, members, preferred, point.on_disk, options)
+        target = place_on_workers(
+            layout, members, preferred, point.on_disk, options, context.leaving_machines
+        )
         if options.replicas == "all":
             return target
         max_byte_count = BLOCKING_BYTES_PER_TIMEOUT_S * context.timeout_s

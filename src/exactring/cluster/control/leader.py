@@ -12,6 +12,7 @@ from exactring.cluster.control import events, reporting
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Action, Event, Term
 from exactring.cluster.control.findings import Finding
+from exactring.cluster.control.handover import Handover
 from exactring.cluster.control.history_copies import HistoryCopies
 from exactring.cluster.control.publisher import Publisher
 from exactring.cluster.control.reads import ReadConfirmer
@@ -43,6 +44,7 @@ class Leader:
         self._discovery = self._state.discovery
         self._reads = ReadConfirmer(context, self._roster)
         self._repair = Repair(context, self._roster)
+        self._handover = Handover(context, self._roster)
         self._history_copies = HistoryCopies(context, self._roster)
         self._statuses: dict[bool, Status] = {}  # by is_confirmed; valid until the next pass
         self._ticked_at_s = self._connected_at_s = self._pass_due_at_s = now_s
@@ -181,6 +183,8 @@ class Leader:
                 self._history_copies.finish_copy(machine, order)
             case protocol.RequestPlan() if self._context.relayed_plan:
                 self._context.send(worker.connection_id, self._context.relayed_plan)
+            case protocol.Leaving():
+                self._handover.receive_notice(worker)
             case protocol.ChunksCopied():
                 self._repair.finish_copy(worker)
             case _ if isinstance(message, protocol.GenerationMessage) and self._state.recovery:
@@ -241,11 +245,21 @@ class Leader:
             if self._reads.has_failed:
                 self._reads.has_failed = False
                 state.publisher.replace_absent_members()
+        self._advance_handover()
         if state.publisher or context.failure is None:
             self._discovery.request_promises()
         context.is_pass_due = False
         self._announce_state()
         self._resign_if_isolated()
+
+    def _advance_handover(self) -> None:
+        state = self._state
+        is_active = state.published and not (state.failure or state.is_handing_over)
+        if state.publisher and state.recovery and is_active:
+            is_copied = self._repair.has_replaced_leaving_machines
+            self._handover.advance_handover(state.publisher, state.recovery, is_copied)
+        elif state.publisher is None or state.publisher.is_idle:
+            self._handover.release_workers()
 
     def _resign_if_isolated(self) -> None:
         """Yield to a coordinator that may have the machines or the ledger that this one lacks."""
@@ -301,6 +315,7 @@ class Leader:
             self._roster.lift_optional_quarantines()
         generation = recovery.generation
         is_quiet = generation.save_count > 0 if generation else recovery.is_paused_for_long
+        is_quiet |= bool(recovery.pause_reason and self._context.leaving_machines)
         is_final = recovery.is_complete or self._state.failure is not None
         if (published := publisher.published) is None:
             return

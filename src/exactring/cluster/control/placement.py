@@ -78,21 +78,25 @@ def place_copies(
     present: Mapping[str, Collection[int]],
     zones: Zones,
     replica_count: int,
-    spare_count: int = 0,
+    *,
+    copy_count: int,
     spare_machines: Collection[str] = (),
+    other_chunks: Collection[int] = (),
 ) -> dict[str, list[int]]:
     """Return the chunks of a checkpoint that each machine must copy; present has those on disks.
 
-    A chunk needs replica_count copies in two failure domains, and spare_count more on
-    spare_machines. Those depend only on its owner, so M machines still form at most M sets.
+    A chunk needs copy_count copies, in two failure domains. Those beyond replica_count go to
+    spare_machines that depend only on its owner, so M machines still form at most M sets.
+    other_chunks can be copied from machines outside present.
     """
     names, domains = list(present), list(map(map_failure_domains(zones).__getitem__, present))
     holders = _list_holders(layout, present.values())
-    copy_count, is_zoned = replica_count + spare_count, has_shared_domain(domains)
+    is_zoned = has_shared_domain(domains)
     incomplete = [
         chunk
         for chunk, machines in enumerate(holders)
-        if 0 < len(machines) < copy_count or (is_zoned and len({domains[m] for m in machines}) == 1)
+        if (len(machines) < copy_count and (machines or chunk in other_chunks))
+        or (is_zoned and len({domains[m] for m in machines}) == 1)
     ]
     if not incomplete:
         return {}
@@ -111,8 +115,8 @@ def place_copies(
         successors = spare_order[starts[group[0]] : starts[group[0]] + copy_count]
         candidates = [m for m in dict.fromkeys(group + successors) if m not in machines]
         added = candidates[: max(0, copy_count - len(machines))]
-        if len({domains[m] for m in machines + added}) == 1:
-            added.append(next(m for m in group if domains[m] != domains[machines[0]]))
+        if len(used_domains := {domains[m] for m in machines + added}) == 1:
+            added.append(next(m for m in group if domains[m] not in used_domains))
         for machine in added:
             missing.setdefault(names[machine], []).append(chunk)
     return missing
@@ -124,10 +128,12 @@ def place_on_workers(
     in_memory: Sequence[Collection[int]],
     on_disk: Mapping[str, Collection[int]],
     options: RunOptions,
+    leaving_machines: Collection[str] = (),
 ) -> Int32Array:
     """Return each chunk's holder ranks, owner first.
 
-    in_memory has the chunks of each rank, and on_disk those of each machine name.
+    in_memory has the chunks of each rank, and on_disk those of each machine name. The
+    leaving_machines hold nothing, unless fewer than two others would remain.
     """
     if options.replicas == "all":
         ranks = np.add.outer(np.arange(layout.chunk_count), np.arange(len(members)))
@@ -135,13 +141,16 @@ def place_on_workers(
     ranks_by_name: dict[str, list[int]] = {}
     for rank, member in enumerate(members):
         ranks_by_name.setdefault(member.machine, []).append(rank)
+    staying = {name: ranks for name, ranks in ranks_by_name.items() if name not in leaving_machines}
+    ranks_by_name = staying if len(staying) >= MIN_HOLDER_COUNT else ranks_by_name
     machines = [_rotate_ranks(ranks, index) for index, ranks in enumerate(ranks_by_name.values())]
     present = {
         name: set(on_disk.get(name, ())).union(*(in_memory[rank] for rank in ranks))
         for name, ranks in ranks_by_name.items()
     }
     replica_count = options.count_replicas(len(machines), len(members))
-    groups = place_on_machines(layout, present, {m.machine: m.zone for m in members}, replica_count)
+    zones = {name: members[ranks[0]].zone for name, ranks in ranks_by_name.items()}
+    groups = place_on_machines(layout, present, zones, replica_count)
     # An owner that computes saves sending the sums to a holder-only machine and back.
     is_holder_only = [not any(members[rank].computes for rank in ranks) for ranks in machines]
     groups = [sorted(group, key=is_holder_only.__getitem__) for group in groups]
@@ -235,8 +244,11 @@ def _choose_interim_holders(
             ranks_by_machine.setdefault(members[rank].machine, rank)
     ranks = list(ranks_by_machine.values())
     if len({domains[rank] for rank in ranks}) < MIN_HOLDER_COUNT:
-        other_rank = next(rank for rank in target_ranks if domains[rank] != domains[ranks[0]])
-        ranks = [*ranks[: len(target_ranks) - 1], other_rank]
+        # Only while a whole zone leaves can the targets be in one domain.
+        others = [rank for rank in target_ranks if members[rank].machine not in ranks_by_machine]
+        others.sort(key=lambda rank: domains[rank] == domains[ranks[0]])
+        if others and (len(ranks) == 1 or domains[others[0]] != domains[ranks[0]]):
+            ranks = [*ranks[: len(target_ranks) - 1], others[0]]
     return sorted(ranks, key=lambda rank: not members[rank].computes)
 
 

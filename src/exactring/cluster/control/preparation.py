@@ -45,7 +45,9 @@ class Preparation:
         current_chunks = dict(zip(generation.workers, generation.held_chunks, strict=True))
         in_memory = [frozenset(current_chunks.get(worker, ())) for worker in workers]
         members = describe_members(workers)
-        holders = place_on_workers(context.layout, members, in_memory, {}, context.run.options)
+        holders = place_on_workers(
+            context.layout, members, in_memory, {}, context.run.options, context.leaving_machines
+        )
         # Those of the next generation, for each of its workers.
         self.held_chunks = dict(zip(workers, list_held_chunks(holders, len(workers)), strict=True))
         self._probed_members = _choose_probed_members(generation.workers, joiners)
@@ -120,7 +122,9 @@ class Preparation:
                 continue
             probation = None
             if worker not in generation.ranks:
-                probation = protocol.Probation(plan, chunks, len(self.held_chunks))
+                probation = protocol.Probation(
+                    plan, chunks, len(self.held_chunks), generation.retention
+                )
             request = protocol.Prepare(
                 generation=generation.number,
                 number=self._number,

@@ -177,7 +177,9 @@ class Publisher:
             fast = [machine for machine in present if _has_stored(machine, self._proposal.record)]
             # Successors join with a later record, so that this one waits for nobody new.
             return fast if self._slow_voters.exclude_overdue(present, fast) else []
-        candidates = self._slow_voters.list_candidates(usable)
+        leaving = self._context.leaving_machines
+        staying = [machine for machine in usable if machine.id.name not in leaving]
+        candidates = self._slow_voters.list_candidates(staying if len(staying) >= 2 else usable)
         voters = choose_voters(candidates, members, move_count=int(self._is_dirty))
         if self._proposal or self._is_dirty or self.published is None:
             return voters

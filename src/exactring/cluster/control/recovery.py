@@ -64,11 +64,14 @@ class Recovery:
 
     def get_recomputed_step(self) -> int | None:
         """Return the step that the generation has reached, if that is before the published head."""
-        generation, latest = self.generation, self._publisher.latest
-        if generation is None or generation.plan is None or latest is None:
+        generation = self.generation
+        if generation is None or generation.plan is None:
             return None
-        step = max(generation.plan.step, generation.saves.submitted_step)
-        return step if step < latest.record.head_step else None
+        step = max(generation.plan.step, generation.saves.published_step)
+        return step if step < generation.recomputed_head_step else None
+
+    def cancel_preparation(self) -> None:
+        self._admission.cancel_preparation()
 
     def receive(self, worker: Worker, message: protocol.GenerationMessage) -> None:
         generation = self.generation
@@ -87,6 +90,7 @@ class Recovery:
             except StateDivergedError as error:
                 failure = Failure(MismatchError.exit_code, str(error))
                 self._discard_memory(worker, failure, generation)
+                self._failed_checks.blame_machines(generation.number, error.suspects)
 
     def advance_recovery(self) -> None:
         self._check_health()
@@ -109,7 +113,11 @@ class Recovery:
     def record_disconnection(self, worker: Worker, silence_s: float = 0.0) -> None:
         """worker is lost, after silence_s. Its peers may have ended the generation already."""
         generation = self.generation or self._previous
-        if generation and worker in generation.ranks and not self.is_complete:
+        if (
+            generation
+            and worker in generation.ranks
+            and not (self.is_complete or worker.is_leaving)
+        ):
             self._losses.record_loss(worker, generation, silence_s)
             self._context.is_pass_due |= generation is self.generation
         self._survey.stop_waiting(worker)
@@ -283,6 +291,7 @@ class Recovery:
             is_blocked = True  # during an outage of the store, only the absent machines have them
             self._roster.lift_optional_quarantines()
         may_start = (generation.is_training or is_blocked) and self._timers.is_join_due(generation)
+        workers = [worker for worker in workers if not worker.is_leaving]
         is_prepared = self._admission.advance_preparation(
             generation, workers, may_start, is_blocked
         )
@@ -294,7 +303,8 @@ class Recovery:
 
     def _end_prepared_generation(self) -> None:
         has_joiners = bool(self._admission.list_admitted_joiners())
-        self.end_generation("workers joined" if has_joiners else "chunks were moved")
+        reason = "machines are leaving" if self._context.leaving_machines else "chunks were moved"
+        self.end_generation("workers joined" if has_joiners else reason)
 
     def _start_generation(self, usable: list[Machine], workers: list[Worker]) -> None:
         survey = self._survey
@@ -397,7 +407,8 @@ class Recovery:
             if len(frozenset().union(*point.in_memory)) == context.layout.chunk_count:
                 point.on_disk = {}
                 return True
-            return all(machine.is_current for machine in usable)
+            # Only after this leader's first publication may the workers delete abandoned saves.
+            return self._publisher.is_idle and all(machine.is_current for machine in usable)
         # Publishing deletes old steps, which must not race with the first save of a recomputation.
         if not (self._publisher.is_idle and all(machine.is_current for machine in usable)):
             return False
@@ -454,6 +465,7 @@ class Recovery:
         if self._abandoned_save_count >= MAX_ABANDONED_SAVES:
             return "blocking"
         previous, latest = self._previous, self._publisher.latest
+        is_prepared = is_prepared and not self._context.leaving_machines
         if not (is_prepared and previous and previous.save_count and latest):
             return "background"
         is_archive = self._context.archives.includes_step(point.step)

@@ -1,11 +1,12 @@
 """Copying the chunks of retained checkpoints up to the replica count, and to their spare disks."""
 
+from collections import Counter
 from collections.abc import Collection, Sequence
 
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.generation import Generation
-from exactring.cluster.control.placement import place_copies
+from exactring.cluster.control.placement import MIN_HOLDER_COUNT, place_copies
 from exactring.cluster.control.publisher import Publisher
 from exactring.cluster.control.restore import (
     FetchPlanner,
@@ -19,6 +20,13 @@ from exactring.cluster.record import CheckpointId, CommitRecord, History
 
 PROMPT_ROUND_COUNT = 3  # after a change of machines; later rounds follow at RETRY_INTERVAL
 RETRY_INTERVAL = 12  # failure timeouts
+# A round takes no further checkpoint once a machine copies this many chunks, so that a long repair
+# of archives delays neither a spare save nor a handover.
+ROUND_CHUNK_COUNT = 128
+# The next round goes on without a few machines that need longer than these two allow together.
+ROUND_TIMEOUT = 2  # failure timeouts
+MIN_COPIED_CHUNKS_PER_S = 20
+MAX_OVERDUE_SHARE = 0.25
 
 
 class Repair:
@@ -26,10 +34,14 @@ class Repair:
         self._context, self._roster = context, roster
         self._spares = SpareSaves(context)
         self._copying: set[Worker] = set()
+        self._overdue: set[Worker] = set()  # they still copy, and get no more until they finish
+        self._round_deadline_s = context.now_s
         self._has_finished_copies = False
         self._machines: list[Machine] = []
         self._generation: Generation | None = None
         self._archives: tuple[CheckpointId, ...] = ()
+        self._leaving_machines: frozenset[str] = frozenset()
+        self._fetches: dict[Machine, list[tuple[int, protocol.Fetch]]] = {}  # of the last round
         self._prompt_round_count = PROMPT_ROUND_COUNT
         self._next_round_at_s = context.now_s
 
@@ -37,28 +49,29 @@ class Repair:
     def is_idle(self) -> bool:
         return not self._copying and self._prompt_round_count == 0
 
+    @property
+    def has_replaced_leaving_machines(self) -> bool:
+        return self.is_idle and self._leaving_machines == self._context.leaving_machines
+
     def finish_copy(self, worker: Worker) -> None:
         self._copying.discard(worker)
+        self._overdue.discard(worker)
         self._has_finished_copies = True
 
     def advance_repair(self, publisher: Publisher, generation: Generation | None) -> None:
         """generation is the one that still trains, if there is one."""
-        context, roster, machines = self._context, self._roster, self._roster.list_usable()
+        context, machines = self._context, self._roster.list_usable()
         published = publisher.published
         assert published is not None
         record = published.record
-        connected = filter(roster.is_connected, self._copying)
-        self._copying = {w for w in connected if roster.is_usable(roster.get_machine(w))}
-        if self._has_finished_copies and not self._copying:
-            self._has_finished_copies = False
-            for machine in machines:
-                machine.is_stale = True  # a source may have found its copy damaged
-        inputs = machines, generation, record.archives
-        if inputs != (self._machines, self._generation, self._archives):
-            self._machines, self._generation, self._archives = inputs
+        self._end_round(machines)
+        inputs = machines, generation, record.archives, context.leaving_machines
+        if inputs != (self._machines, self._generation, self._archives, self._leaving_machines):
+            self._machines, self._generation, self._archives, self._leaving_machines = inputs
             self._prompt_round_count = PROMPT_ROUND_COUNT
-        step = generation.saves.submitted_step if generation else record.step
-        if publisher.is_caught_up and self._spares.choose_save(
+        step = generation.saves.published_step if generation else record.step
+        may_choose = publisher.is_caught_up and not context.leaving_machines
+        if may_choose and self._spares.choose_save(
             publisher, machines, step, is_last=generation is None
         ):
             self._prompt_round_count = PROMPT_ROUND_COUNT
@@ -77,40 +90,75 @@ class Repair:
         if publisher.is_caught_up and self._is_older_spare_save_obsolete(published):
             publisher.amend(spare_saves=record.spare_saves[1:])
 
+    def _end_round(self, machines: list[Machine]) -> None:
+        """Stop waiting for the workers that are lost or overdue."""
+        context, roster = self._context, self._roster
+        connected = filter(roster.is_connected, self._copying)
+        self._copying = {w for w in connected if roster.is_usable(roster.get_machine(w))}
+        self._overdue = set(filter(roster.is_connected, self._overdue))
+        are_few = len(self._copying | self._overdue) <= MAX_OVERDUE_SHARE * len(machines)
+        is_overdue = context.now_s > self._round_deadline_s and not context.leaving_machines
+        if self._copying and are_few and is_overdue:
+            self._overdue |= self._copying
+            self._copying, self._has_finished_copies = set(), True
+        if self._has_finished_copies and not self._copying:
+            self._has_finished_copies = False
+            for machine in machines:
+                machine.is_stale = True  # a source may have found its copy damaged
+
     def _start_round(self, published: History, checkpoints: Sequence[CheckpointId]) -> None:
         context, record, machines = self._context, published.record, self._machines
         receivers: dict[CheckpointId, Collection[Machine]] = {}
+        busy = set(map(self._roster.get_machine, self._overdue))
         for items, is_archive in ((record.archives, True), (record.spare_saves[-1:], False)):
             if items:  # an archive that is also the spare save needs only the room for that
                 spare_machines = self._spares.list_receivers(machines, record, is_archive)
-                receivers |= dict.fromkeys(items, spare_machines)
+                receivers |= dict.fromkeys(items, spare_machines - busy)
         fetches: dict[Machine, list[tuple[int, protocol.Fetch]]] = {}
-        for checkpoint in reversed(checkpoints) if len(machines) >= 2 else ():
+        chunk_counts: Counter[Machine] = Counter()
+        is_partial = False
+        for checkpoint in reversed(checkpoints):
+            if is_partial := max(chunk_counts.values(), default=0) >= ROUND_CHUNK_COUNT:
+                break
             if manifest := published.manifests.get(checkpoint.manifest_hash):
                 copies = self._plan_copies(checkpoint, manifest, receivers.get(checkpoint, ()))
-                for machine, fetch in copies:
+                for machine, fetch in (item for item in copies if item[0] not in busy):
                     fetches.setdefault(machine, []).append((checkpoint.step, fetch))
+                    chunk_counts[machine] += len(fetch.chunk_indices)
         for machine, machine_fetches in fetches.items():
             worker = machine.choose_worker()
             self._copying.add(worker)
             context.send(worker.connection_id, protocol.CopyChunks(machine_fetches))
         if fetches:
             context.log("repair_started", machine_count=len(fetches))
-        self._prompt_round_count = max(0, self._prompt_round_count - 1) if fetches else 0
+        if not is_partial or fetches == self._fetches:
+            self._prompt_round_count = max(0, self._prompt_round_count - 1) if fetches else 0
+        self._fetches, copy_s = (
+            fetches,
+            max(chunk_counts.values(), default=0) / MIN_COPIED_CHUNKS_PER_S,
+        )
+        self._round_deadline_s = context.now_s + ROUND_TIMEOUT * context.timeout_s + copy_s
         self._next_round_at_s = context.now_s + RETRY_INTERVAL * context.timeout_s
 
     def _plan_copies(
         self, checkpoint: CheckpointId, manifest: bytes, spare_machines: Collection[Machine]
     ) -> list[tuple[Machine, protocol.Fetch]]:
-        machines = self._machines
+        context, machines, leaving = self._context, self._machines, self._leaving_machines
         on_disk = list_disk_chunks(machines, checkpoint, manifest)
+        zones = {m.id.name: m.zone for m in machines if m.id.name not in leaving}
+        if len(zones) < MIN_HOLDER_COUNT:
+            return []
+        replica_count = context.run.options.count_replicas(len(zones), len(zones))
+        spare_count = self._spares.count_copies(len(machines)) if spare_machines else 0
         missing = place_copies(
-            self._context.layout,
-            on_disk,
-            {machine.id.name: machine.zone for machine in machines},
-            self._context.run.options.count_replicas(len(machines), len(machines)),
-            self._spares.count_copies(len(machines)) if spare_machines else 0,
-            {machine.id.name for machine in spare_machines},
+            context.layout,
+            {name: on_disk[name] for name in zones},
+            zones,
+            replica_count,
+            # A notice is short, so only the copies that cannot wait are made within it.
+            copy_count=MIN_HOLDER_COUNT if leaving else replica_count + spare_count,
+            spare_machines={machine.id.name for machine in spare_machines},
+            other_chunks=set().union(*(on_disk.get(name, ()) for name in leaving)),
         )
         planner = FetchPlanner(manifest)
         for machine in machines if missing else ():

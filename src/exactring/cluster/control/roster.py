@@ -40,6 +40,7 @@ class Worker:
         default_factory=lambda: deque(maxlen=MAX_KEPT_USAGE_COUNT)
     )
     pages: list[LedgerEntry] = field(default_factory=list)
+    is_leaving: bool = False  # it has received SIGTERM
 
     @property
     def address(self) -> tuple[str, int]:
@@ -75,6 +76,10 @@ class Machine:
     @property
     def zone(self) -> str | None:
         return next((worker.hello.zone for worker in self.workers.values()), None)
+
+    @property
+    def is_leaving(self) -> bool:
+        return all(worker.is_leaving for worker in self.workers.values())
 
     @property
     def is_current(self) -> bool:

@@ -5,8 +5,9 @@ is submitted once all hashes agree and each chunk is durable in two failure doma
 two machines if the generation has only one zone.
 """
 
-from collections import defaultdict
-from collections.abc import Sequence
+import functools
+from collections import Counter, defaultdict
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -19,9 +20,9 @@ from exactring.cluster.control.known_ledger import KnownLedger
 from exactring.cluster.control.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.publisher import Publisher
 from exactring.cluster.control.roster import Worker
-from exactring.cluster.control.zones import Domain, map_failure_domains
+from exactring.cluster.control.zones import Domain, has_shared_domain, map_failure_domains
 from exactring.cluster.protocol import Saved
-from exactring.cluster.record import Failure, History
+from exactring.cluster.record import Failure, History, MachineId
 from exactring.errors import MismatchError, OverflowRefusal
 
 # Durations, as multiples of the failure timeout, from when each chunk is in two failure domains.
@@ -33,6 +34,10 @@ SAVE_INTERVAL_PER_WORKER_S = 0.01
 
 class StateDivergedError(Exception):
     """Workers report state that cannot all be right."""
+
+    def __init__(self, message: str, suspects: Collection[MachineId] = ()) -> None:
+        super().__init__(message)
+        self.suspects = suspects  # the machines that a majority of holders contradicts
 
 
 @dataclass
@@ -60,11 +65,11 @@ class SaveCollector:
         self._context, self._publisher, self._ledger = context, publisher, ledger
         self._number = number
         self._workers, self._held_chunks = workers, held_chunks
-        self._domains = map_failure_domains({w.hello.machine.name: w.hello.zone for w in workers})
         self.checked_step = -1  # the ledger entries up to it need not be requested
         self._save = _Save()
         self._submitted: _Save | None = None  # until it is published
         self._submitted_order = (-1, False)
+        self.published_step = -1  # of this generation's newest published save
         self._unwritten_ranks: dict[int, set[int]] = {}  # by step, of the recent saves
         self._repair_at_s: dict[int, float] = {}  # likewise
         self._retained_steps = self._list_retained_steps()
@@ -72,16 +77,12 @@ class SaveCollector:
     def adopt(self, published_step: int) -> None:
         """Ignore the saves up to published_step, which an earlier leader has published."""
         self.checked_step, self._submitted_order = published_step, (published_step, False)
+        self.published_step = published_step
 
     @property
     def is_saving(self) -> bool:
         """Some worker has reported a save that is not published yet."""
         return bool(self._save.reports) or self._submitted is not None
-
-    @property
-    def submitted_step(self) -> int:
-        """The step of the newest save that the publisher has; -1 before the first."""
-        return self._submitted_order[0]
 
     def is_written(self, step: int) -> bool:
         """Return False while a slow holder has not written the submitted save of step."""
@@ -132,6 +133,7 @@ class SaveCollector:
         if save is None or published is None or not self._publisher.is_caught_up:
             return None
         self._submitted, first = None, save.reports[0]
+        self.published_step = first.step
         interval_s = SAVE_INTERVAL_PER_WORKER_S * len(self._workers)
         message = protocol.Published(
             self._number, first.step, published.record.retention, interval_s
@@ -145,6 +147,19 @@ class SaveCollector:
             sent_byte_count=sum(saved.sent_byte_count for saved in save.reports.values()),
         )
         return first
+
+    @functools.cached_property
+    def _domains(self) -> dict[str, Domain]:
+        """By machine. While one of two zones leaves, the holders of a chunk may share the other."""
+        domains = map_failure_domains({w.hello.machine.name: w.hello.zone for w in self._workers})
+        chunk_domains: defaultdict[int, set[Domain]] = defaultdict(set)
+        if has_shared_domain(domains.values()):
+            for worker, chunks in zip(self._workers, self._held_chunks, strict=True):
+                for chunk in chunks:
+                    chunk_domains[chunk].add(domains[worker.hello.machine.name])
+        if all(len(item) >= MIN_HOLDER_COUNT for item in chunk_domains.values()):
+            return domains
+        return map_failure_domains(dict.fromkeys(domains))
 
     def _count_copies(self, rank: int) -> None:
         save, domain = self._save, self._domains[self._workers[rank].hello.machine.name]
@@ -197,8 +212,23 @@ class SaveCollector:
         manifest = np.zeros((self._context.layout.chunk_count, HASH_SIZE), np.uint8)
         manifest[chunks] = hashes
         if not np.array_equal(manifest[chunks], hashes):
-            raise StateDivergedError("the holders of a chunk disagree about its state")
+            message = "the holders of a chunk disagree about its state"
+            raise StateDivergedError(message, self._find_outvoted_machines())
         return manifest.tobytes()
+
+    def _find_outvoted_machines(self) -> set[MachineId]:
+        """Return the machines with a hash that differs from that of most holders of its chunk."""
+        hashes: defaultdict[int, dict[int, bytes]] = defaultdict(dict)  # by chunk and rank
+        for rank, saved in self._save.reports.items():
+            pairs = zip(self._held_chunks[rank], split_hashes(saved.state_hashes), strict=True)
+            for chunk, state_hash in pairs:
+                hashes[chunk][rank] = state_hash
+        outvoted = set()
+        for by_rank in hashes.values():
+            [(common_hash, count)] = Counter(by_rank.values()).most_common(1)
+            if 2 * count > len(by_rank):
+                outvoted |= {rank for rank, item in by_rank.items() if item != common_hash}
+        return {self._workers[rank].hello.machine for rank in outvoted}
 
 
 def _contradicts_checkpoint(history: History, step: int, manifest: bytes) -> bool:

@@ -258,6 +258,12 @@ class HistoryStore:
         latest_steps = self.checkpoints.find_latest_writes(max(retention.steps))
         self.checkpoints.delete_steps(retention.first_step, {*retention.steps, *latest_steps})
 
+    def delete_abandoned_saves(self, epoch: int, last_step: int, retained_step: int) -> None:
+        """Delete the saves after last_step, unless a leader after that of epoch may need them."""
+        with wait_for_lock(self._lock_path):
+            if self._read_state().promised_epoch == epoch:
+                self.checkpoints.delete_later_steps(last_step, retained_step)
+
     def store_published(self, history: History) -> None:
         """Store a published history in one step, as a coordinator does for its own copy."""
         with wait_for_lock(self._lock_path):

@@ -127,7 +127,7 @@ class _Connection:
         self._loop = asyncio.get_running_loop()
         self._outbox: asyncio.Queue[bytes] = asyncio.Queue()
         self._outbox.put_nowait(protocol.encode_message(hello))
-        self._is_open = True
+        self._is_open = resources.is_connected = True
         self._heard_at_s = self._loop.time()
         self._search: asyncio.Task[tuple[str, Socket]] | None = None
         self._reader = asyncio.create_task(self._read_messages(open_session(self._send)))
@@ -157,7 +157,7 @@ class _Connection:
         return None
 
     async def close(self) -> None:
-        self._is_open = False
+        self._is_open = self._resources.is_connected = False
         self._reader.cancel()
         self._writer.cancel()
         await self._close_socket(self._socket)

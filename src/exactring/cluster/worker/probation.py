@@ -10,6 +10,7 @@ import numpy as np
 
 from exactring import failpoints
 from exactring.cluster.protocol import Plan, Probation
+from exactring.cluster.record import Retention
 from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.resources import Resources
@@ -51,7 +52,7 @@ def run_probation(
         layout.chunk_value_counts[probation.chunk_indices].sum()
     )
     with _name_check("disk"), resources.watchdog.watch_operation():
-        _check_disk(resources, state_bytes)
+        _check_disk(resources, state_bytes, probation.retention)
     with _name_check("data"), resources.watchdog.watch_operation():
         source = get_engine(probation.plan, layout).source
         if source and not isinstance(source, PagePrefetcher):
@@ -99,13 +100,16 @@ def _check_descriptors(member_count: int) -> None:
             stack.callback(os.close, os.open(os.devnull, os.O_RDONLY))
 
 
-def _check_disk(resources: Resources, byte_count: int) -> None:
+def _check_disk(resources: Resources, byte_count: int, retention: Retention | None) -> None:
     """Write a file durably, and require room for a save of byte_count bytes."""
     directory = resources.settings.data_directory
     path = directory / f"probation-{resources.settings.worker_index}"
     write_durably(path, b"probation")
     path.unlink()
-    if (free_byte_count := shutil.disk_usage(directory).free) < byte_count:
+    free_byte_count = shutil.disk_usage(directory).free
+    if retention and free_byte_count < byte_count:  # its generation first deletes the other saves
+        free_byte_count += resources.history.checkpoints.count_other_bytes(retention.steps)
+    if free_byte_count < byte_count:
         raise ExactringError(
             f"{directory} has {free_byte_count} free bytes, and a save needs {byte_count}"
         )

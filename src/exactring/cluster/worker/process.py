@@ -19,6 +19,7 @@ from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.allocator import configure_allocator
 from exactring.cluster.worker.backup_upload import BackupUploader
 from exactring.cluster.worker.connection import Receive, maintain_connection
+from exactring.cluster.worker.departure import Departure
 from exactring.cluster.worker.engine import SHARD_DIRECTORY
 from exactring.cluster.worker.health import HealthMeter
 from exactring.cluster.worker.history_copy import copy_history
@@ -39,8 +40,6 @@ from exactring.data.bitmap_cache import BITMAP_DIRECTORY
 from exactring.errors import InputError
 from exactring.kernels.threads import ThreadPool
 
-LEAVE_TIMEOUT = 4  # failure timeouts that a worker waits for its save after SIGTERM
-_LEAVE_POLL_INTERVAL_S = 0.02
 BLOCKED_RESTART_TIMEOUT = 60  # failure timeouts; only a new process ends a deadlock
 LOOP_ALARM_INTERVAL = 2  # failure timeouts
 MAX_LOOP_ALARM_COUNT = 3  # in a row. A suspension of any length causes only one.
@@ -66,6 +65,7 @@ class _WorkerProcess:
         self._training = TrainingThread(self._resources)
         self._health = HealthMeter(self._resources, self._training)
         self._link_reports = LinkReportFilter(self._training)
+        self._departure = Departure(self._resources, self._training)
         self._history_thread = SerialThread("history")
         self._promise_thread = SerialThread("promise")  # reads while the other waits for an fsync
         self._repair_thread = SerialThread("repair")
@@ -94,16 +94,8 @@ class _WorkerProcess:
     async def _wait_for_exit(self) -> None:
         await self._exit_requested.wait()
         if self._refusal is None:
-            await self._wait_for_save()
-
-    async def _wait_for_save(self) -> None:
-        generation, requested_at_s = self._training.generation, time.monotonic()
-        deadline_s = requested_at_s + LEAVE_TIMEOUT * self._resources.failure_timeout_s
-        while generation and not generation.has_ended and time.monotonic() < deadline_s:
-            generation.extra_vote |= Vote.OVERDUE
-            if generation.saver.published_started_at_s > requested_at_s:
-                return
-            await asyncio.sleep(_LEAVE_POLL_INTERVAL_S)
+            self._departure.announce(self._send)
+            await self._departure.wait_until_released()
 
     async def _send_heartbeats(self) -> None:
         resources = self._resources
@@ -160,6 +152,8 @@ class _WorkerProcess:
         plan_relay.observe_message(None)
         self._training.cancel_preparation()
         self._uploader.end_upload()
+        if self._departure.is_announced:
+            send(protocol.Leaving())
 
         def receive(message: protocol.CoordinatorMessage) -> None:
             nonlocal entries
@@ -219,6 +213,8 @@ class _WorkerProcess:
                 self._uploader.upload_chunks(message, send)
             case protocol.EndUpload():
                 self._uploader.end_upload()
+            case protocol.Release():
+                self._departure.receive_release(message)
             case protocol.Refusal(refusal):
                 self._refusal = refusal
                 self._exit_requested.set()
@@ -228,6 +224,7 @@ class _WorkerProcess:
             case protocol.Done():
                 self._history_thread.submit(lambda: record_job_end(resources))
                 if resources.settings.exit_when_done:
+                    self._departure.receive_release(protocol.Release(is_handed_over=False))
                     loop, request_exit = asyncio.get_running_loop(), self._exit_requested.set
                     self._history_thread.submit(lambda: loop.call_soon_threadsafe(request_exit))
                     loop.call_later(resources.failure_timeout_s, request_exit)  # a disk may hang

@@ -25,6 +25,7 @@ class Resources:
     pool: ThreadPool
     failure_timeout_s: float = DEFAULT_FAILURE_TIMEOUT_S  # the coordinator's, once it has said it
     heartbeat_interval_s: float = HEARTBEAT_INTERVAL * DEFAULT_FAILURE_TIMEOUT_S  # likewise
+    is_connected: bool = False  # to a leader
     watchdog: Watchdog = field(default_factory=Watchdog)
     hash_thread: SerialThread = field(default_factory=lambda: SerialThread("hash"))
     save_thread: SerialThread = field(default_factory=lambda: SerialThread("save"))

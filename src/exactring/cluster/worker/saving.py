@@ -167,8 +167,9 @@ class Saver:
         except CancelledError:
             return
         except OSError as error:
-            # Another worker of this machine may have deleted the step, after two newer saves.
-            if not (snapshot.is_published and isinstance(error, FileNotFoundError)):
+            # The step may have been deleted, after two newer saves or as an abandoned one.
+            is_obsolete = snapshot.is_published or self._cancellation.is_cancelled
+            if not (is_obsolete and isinstance(error, FileNotFoundError)):
                 self._send(DiskFailed(error.strerror or repr(error), is_reply=False))
             return
         finally:

@@ -1,0 +1,48 @@
+# Spare copies
+
+## Problem
+
+Killing 51 of 512 machines at step 1,199 restarted the weekly job from step 0, although an archive existed: all checkpoints of a chunk were on the
+same three disks. The target is that a random tenth of 1,000 machines costs at most a minute, 99.9% of the time, for 3% of the goodput.
+
+## Options
+
+| Option | Some chunk lost with 100 of 1,000 machines | Cost |
+|---|---|---|
+| Three replicas | 62%, computed | |
+| Six replicas | 0.087% | Twice the memory, updates and totals, in every step |
+| Three copies of a recent save on independent machines for each chunk | About 0.4%, computed: 4,593 sets of six | As below |
+| Three copies on machines that depend only on the owner (chosen) | At most 0.087%: 1,000 sets | 7 MB for each machine in 45 s |
+
+Few sets matter more than scattered ones. The margin at 1,000 machines is thin; `--spare-copies 4` divides the risk by ten.
+
+## How many, how often
+
+A step of the weekly job sends about 5.6 MB per machine in 150 to 300 ms, 19 to 37 MB/s. One copy of the 2.4 GB every 45 s is:
+
+| Machines | Copies | MB for each machine | Share of the steps' bytes, computed |
+|---|---|---|---|
+| 1,000 | 3 | 7 | 0.4 to 0.8% |
+| 512 | 3 | 14 | 0.8 to 1.6% |
+| 64 | 1 | 38 | 2.2 to 4.4% |
+| 64, with three copies | 3 | 113 | 7 to 13% |
+
+So the count follows a budget of bytes. Small clusters need only one copy: it covers the loss of any three machines, and a tenth of 64
+defeats it in 0.15% of the cases. The copies go in one burst instead of being paced. A step waits for its slowest machine, so pacing would
+disturb every step of the period, whereas a burst on all machines at once costs at most its own duration: 0.7 s at 55 MB/s, 1.5%.
+That is an argument, not a measurement.
+
+## Mechanism
+
+The repair already copied chunks between disks, so spare copies are a higher copy count for some checkpoints. The record pins the spare save,
+since ordinary saves are deleted within seconds. It pins two at most: the older one goes only when the newer one is complete.
+A repair round now stops at 128 chunks for each machine, or a long repair of archives would hold up the next spare save.
+
+## What went wrong
+
+- With zones, "the machines after the owner in hash order" often includes the owner's own group, and the skipped copies piled up on the next machine:
+  2.1 times the mean. The spare machines are now those of the next group.
+- The recomputation first counted as over when its last save was submitted. An `export` that had waited for it then read the old head, and failed.
+  It now ends with the publication.
+- `/v1/checkpoint` lists spare copies like any other. A test that destroys "all holders of an archive's chunk" by that list destroys six machines
+  of seven, and the job recomputes from step 0, which rewrites every archive.

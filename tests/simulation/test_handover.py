@@ -1,0 +1,75 @@
+"""Machines that receive SIGTERM, and are destroyed with their disks when their notice ends."""
+
+import pytest
+
+from tests.simulation.scaling import count_events
+from tests.simulation.test_correlated_faults import (
+    count_fewest_copies,
+    create_world,
+    destroy_machines,
+    run_until_step,
+)
+from tests.simulation.test_large_clusters import get_leader, list_voters, restart_coordinator
+from tests.simulation.world import run_for
+
+NOTICE_S = 6  # failure timeouts, as 30 s are by default
+
+
+def terminate_machines(world, names):
+    """Return how long their workers took to exit."""
+    workers = [worker for name in names for worker in world.workers[name]]
+    started_at_s = world.clock.now_s
+    for worker in workers:
+        worker.terminate(NOTICE_S)
+    world.clock.run_until(started_at_s + NOTICE_S, lambda: not any(w.is_alive for w in workers))
+    destroy_machines(world, names)
+    return world.clock.now_s - started_at_s
+
+
+def count_disk_restores(world):
+    return sum("generation_started" in line and "'memory'" not in line for line in world.trace) - 1
+
+
+@pytest.mark.parametrize(
+    ("machine_count", "zones", "min_workers"),
+    [(3, "", 1), (6, "", 6), (9, "abc", 1), (12, "aab", 1), (30, "", 1)],
+)
+def test_every_machine_is_replaced_a_third_at_a_time(machine_count, zones, min_workers):
+    world = create_world(machine_count, zones=zones, min_workers=min_workers, archive_interval=20)
+    run_until_step(world, 25)
+    names = list(world.workers)
+    for third in (names[index::3] for index in range(3)):
+        assert terminate_machines(world, third) < NOTICE_S - 1
+        assert not set(third) & set(list_voters(world))
+        for name in third:
+            world.add_machine(world.zones[name])
+        run_until_step(world, world.published.record.step + 10)
+    assert count_disk_restores(world) == 0
+    assert get_leader(world).get_status(True).missing_machines == ()
+    assert min(count_fewest_copies(world, c.step) for c in world.published.record.archives) >= 2
+
+
+def test_all_voters_and_most_machines_leave_at_once_during_a_failover():
+    world = create_world(20, archive_interval=20)
+    run_until_step(world, 25)
+    world.clock.call_later(0.3, restart_coordinator, world)
+    assert terminate_machines(world, list_voters(world)) < NOTICE_S - 1
+    run_until_step(world, world.published.record.step + 10)
+    assert count_disk_restores(world) == 0
+    assert count_fewest_copies(world, 20) >= 2
+
+
+def test_finished_job_keeps_its_checkpoints_when_their_holders_leave():
+    world = create_world(8, 40, spare_copies=0, archive_interval=20)
+    run_until_step(world, 40)
+    run_for(world, 1)
+    assert terminate_machines(world, world.list_copies(40, 0)) < 2
+    assert min(count_fewest_copies(world, step) for step in (20, 40)) >= 2
+    assert count_events(world, "generation_started") == 1
+
+
+def test_shutdown_of_all_machines_hands_nothing_over():
+    world = create_world(8)
+    run_until_step(world, 10)
+    assert terminate_machines(world, list(world.workers)) < 1
+    assert count_events(world, "handover_started") == 0
