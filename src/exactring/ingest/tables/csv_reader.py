@@ -37,6 +37,7 @@ from exactring.ingest.tables.text import SPACES
 from exactring.job.arrays import Int64Array
 
 _SAMPLE_BYTES = 1 << 15
+_MIN_SPLIT_FACTOR = 16  # a chunk of its own costs as much as parsing that many samples as text
 _LINE = re.compile(rb"[^\r\n]*(?:\r\n?|\n|\Z)")
 _READ_ERRORS = (OSError, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.error, RuntimeError)
 
@@ -54,9 +55,9 @@ def split_csv_source(source: Source, request: ReadRequest) -> Iterator[Callable[
             header_size = max((line.end() for line in lines), default=0)
             start = Block(np.frombuffer(head, np.uint8)[header_size:], header.line_count + 1)
             for block in split_blocks(stream, start, header.separator, source.name):
-                if block.first_line == start.first_line:
-                    parser.first_block = block
-                yield functools.partial(parser.parse_block, block)
+                is_first = block.first_line == start.first_line
+                for part in parser.split_first_block(block) if is_first else [block]:
+                    yield functools.partial(parser.parse_block, part)
     except UnicodeError as error:
         raise build_encoding_error(source.name, request) from error
     except _READ_ERRORS as error:
@@ -73,7 +74,7 @@ class _BlockParser:
         self._selection: Selection = request.select_columns(source, header.names)
         self._field_names = [str(position) for position in range(len(header.names))]
         self._selected_fields = [str(position) for position in self._selection.positions.values()]
-        self.first_block: Block | None = None  # until _plan_blocks has used it
+        self._sample: Block | None = None  # until _plan_blocks has used it
         self._plan_lock = threading.Lock()
         self._probes = self._selected_fields[:1]
         self._modes: Int64Array | None = None
@@ -81,6 +82,18 @@ class _BlockParser:
             request.warn(
                 f"{source.name}: {header.title_row_count} rows above the column names are skipped"
             )
+
+    def split_first_block(self, block: Block) -> list[Block]:
+        """Keep the first rows for _plan_blocks. Only they need be text if the rest is large."""
+        sample = self._sample = cut_block(block, self._header.separator, _SAMPLE_BYTES)
+        size, line_count = len(sample.content), sample.line_count
+        if not self._request.number_columns or not 0 < _MIN_SPLIT_FACTOR * size < len(
+            block.content
+        ):
+            self._sample = sample._replace(is_last=block.is_last)
+            return [block]
+        first_line, rest_count = block.first_line + line_count, block.line_count - line_count
+        return [sample, Block(block.content[size:], first_line, rest_count, block.is_last)]
 
     def parse_block(self, block: Block) -> Chunk:
         separator, field_count = self._header.separator, len(self._header.names)
@@ -130,14 +143,13 @@ class _BlockParser:
     def _plan_blocks(self) -> None:
         """Choose from the file's first rows the columns to sum, and those to read as numbers."""
         with self._plan_lock:
-            if self.first_block is None or not self._selected_fields:
+            if self._sample is None or not self._selected_fields:
                 return
-            first, self.first_block = self.first_block, None
-            sample = cut_block(first, self._header.separator, _SAMPLE_BYTES)
+            sample, self._sample = self._sample, None
             with contextlib.suppress(pa.ArrowInvalid):
                 handler = (lambda _: "skip") if is_utf8(sample.content) else None
                 self._probes = choose_probes(self._run_parser(sample, handler))
-            if self._request.number_columns and not first.is_last:
+            if self._request.number_columns and not sample.is_last:
                 modes = np.full(len(self._field_names), csv_fields.SKIPPED)
                 for name, position in self._selection.positions.items():
                     is_number = name in self._request.number_columns
