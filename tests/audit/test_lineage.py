@@ -84,6 +84,19 @@ def test_the_lineage_is_optional_but_must_be_that_of_the_job(bundle, holdout, tm
         rebuild_dataset(bundle, holdout, tmp_path / "dataset")
 
 
+@pytest.mark.slow
+def test_a_bundle_without_a_reader_version_rebuilds_its_misread_dataset(tmp_path):
+    rows = "".join(f"{amount},2024H1,{n % 2}\n" for n, amount in enumerate(["950", "1.200"] * 20))
+    (source := tmp_path / "loans.csv").write_text(f"amount,half,default\n{rows}0,Subtotal,0\n")
+    dialect = api.Dialect(reader_version=1, footer_rows=0)
+    expected = api.prepare(source, tmp_path / "dataset", label="default", dialect=dialect)
+    lineage = json.loads((path := tmp_path / "dataset" / "lineage.json").read_text())
+    path.write_text(json.dumps(lineage | {"dialect": {"separator": None}}))
+    (tmp_path / "job.toml").write_text(JOB)
+    bundle = train_and_export(tmp_path / "job.toml", tmp_path).bundle
+    assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").manifest == expected.manifest
+
+
 def test_event_logs_merge_by_time_without_repeats():
     first, second, third, earlier = (b'{"time":%d}\n' % time for time in (1, 2, 5, 4))
     logs = [first + third, second + b'{"ti\n', first + third + earlier]

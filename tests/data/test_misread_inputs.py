@@ -224,6 +224,32 @@ def test_one_run_names_every_column_and_its_options(preparer, use_small_buffers)
     }
 
 
+def test_row_of_units_suggests_header_rows(preparer):
+    with pytest.raises(InputError, match=r"suggested options: --header-rows 2$"):
+        preparer.prepare_text("x,default\nEUR,\n1,0\n2,1\n3,1\n")
+
+
+def test_date_format_is_spelling_and_not_part_of_the_hash(preparer):
+    expected = preparer.prepare_text(build_text(x=["1955-03-04", "2017-09-15 20:30"]))
+    text = build_text(x=["03/04/55", "9/15/2017 20:30"])
+    options = {"date_format": "%m/%d/%y", "earliest_year": 1950}
+    assert preparer.prepare_text(text, **options).dataset_hash == expected.dataset_hash
+    for repeated in ({}, options):
+        preparer.prepare_text(text, preprocessing=preparer.output, **repeated)
+        actual = preparer.encode_inputs(preparer.write_file(text))
+        assert_batches_equal(actual, preparer.read_records())
+    result = preparer.prepare_text(text, dialect=Dialect(reader_version=1), **options)
+    assert result.manifest.preprocessing.rules.date_format == "%m/%d/%y"
+
+
+def test_next_dataset_may_scale_its_weights(preparer):
+    text = build_text(x=[1, 2], w=[0.055, 0.0055])
+    preparer.prepare_text(text, weight="w", dialect=Dialect(reader_version=1))
+    for options in ({"weight_scale": 128}, {}):
+        preparer.prepare_text(text, preprocessing=preparer.output, **options)
+        assert preparer.read_records().weights.tolist() == [1802, 180]
+
+
 def test_all_absent_columns_are_named(preparer):
     with pytest.raises(InputError, match="no column 'a', nor 'b'"):
         preparer.prepare_text(build_text(x=[1]), categorical=["a", "b"])

@@ -14,6 +14,7 @@ from exactring.cli.data_commands import (
     ColumnNamesOption,
     DecimalMarkOption,
     EncodingOption,
+    FooterRowsOption,
     HeaderRowsOption,
     SeparatorOption,
     build_dialect,
@@ -172,6 +173,7 @@ def run_evaluate(
     separator: SeparatorOption = None,
     decimal_mark: DecimalMarkOption = None,
     header_rows: HeaderRowsOption = 1,
+    footer_rows: FooterRowsOption = None,
     encoding: EncodingOption = "utf-8",
     column_names: ColumnNamesOption = None,
     allow_unknown: AllowUnknownOption = None,
@@ -182,7 +184,9 @@ def run_evaluate(
     from exactring.saved_state.sources import open_saved_run
     from exactring.scoring.prediction import Model
 
-    dialect = build_dialect(separator, decimal_mark, header_rows, encoding, column_names)
+    dialect = build_dialect(
+        separator, decimal_mark, header_rows, encoding, column_names, footer_rows
+    )
     with (
         Model(open_saved_run(run, credentials, options.parse_step(step)), thread_count) as model,
         nullcontext()
@@ -234,6 +238,7 @@ def run_predict(
     separator: SeparatorOption = None,
     decimal_mark: DecimalMarkOption = None,
     header_rows: HeaderRowsOption = 1,
+    footer_rows: FooterRowsOption = None,
     encoding: EncodingOption = "utf-8",
     column_names: ColumnNamesOption = None,
     allow_unknown: AllowUnknownOption = None,
@@ -245,7 +250,9 @@ def run_predict(
     from exactring.scoring.prediction import Model
     from exactring.scoring.prediction_files import write_predictions
 
-    dialect = build_dialect(separator, decimal_mark, header_rows, encoding, column_names)
+    dialect = build_dialect(
+        separator, decimal_mark, header_rows, encoding, column_names, footer_rows
+    )
     with Model(open_saved_run(run, credentials, options.parse_step(step)), thread_count) as model:
         prediction = write_predictions(
             model,
@@ -279,6 +286,7 @@ def run_report(
     separator: SeparatorOption = None,
     decimal_mark: DecimalMarkOption = None,
     header_rows: HeaderRowsOption = 1,
+    footer_rows: FooterRowsOption = None,
     encoding: EncodingOption = "utf-8",
     column_names: ColumnNamesOption = None,
     allow_unknown: AllowUnknownOption = None,
@@ -287,7 +295,9 @@ def run_report(
     """Write one self-contained page for an auditor."""
     from exactring.audit.report.page import write_report
 
-    dialect = build_dialect(separator, decimal_mark, header_rows, encoding, column_names)
+    dialect = build_dialect(
+        separator, decimal_mark, header_rows, encoding, column_names, footer_rows
+    )
     verdict = write_report(
         run,
         output_path,

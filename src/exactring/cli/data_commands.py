@@ -61,7 +61,7 @@ def build_dialect(
     header_rows: int,
     encoding: str,
     column_names: str | None,
-    footer_rows: int | None = None,
+    footer_rows: int | None,
 ) -> Dialect:
     """Return the dialect of the options that every command with input files has."""
     marks = {name: mark for name, _, mark in (item.rpartition("=") for item in decimal_marks or ())}

@@ -24,7 +24,7 @@ from exactring.data.manifest import (
     read_manifest,
     read_verified_file,
 )
-from exactring.data.stored_notation import read_notation
+from exactring.data.stored_notation import StoredNotation, copy_date_rules, read_notation
 from exactring.errors import InputError
 from exactring.ingest.drift import DriftCheck, TrainingProfile
 from exactring.ingest.features import FeatureParser, Features
@@ -134,8 +134,12 @@ def get_feature_kinds(preprocessing: Preprocessing) -> dict[str, ColumnKind]:
     return kinds | {column.name: "text" for column in preprocessing.categorical_columns}
 
 
-def get_reading_rules(preprocessing: Preprocessing, format_version: int) -> ValueRules:
+def get_reading_rules(
+    preprocessing: Preprocessing, format_version: int, notation: StoredNotation
+) -> ValueRules:
     """Return the rules for new rows. Format 1 implies the century of strptime."""
+    if isinstance(notation.date_rules, ValueRules):
+        return copy_date_rules(notation.date_rules, preprocessing.rules)
     if format_version > 1:
         return preprocessing.rules
     return msgspec.structs.replace(preprocessing.rules, earliest_year=STRPTIME_EARLIEST_YEAR)
@@ -155,8 +159,8 @@ class InputEncoder:
     def __init__(self, directory: Path, dataset_hash: str | None, pool: OrderedPool) -> None:
         manifest = read_manifest(directory, dataset_hash)
         preprocessing = self._preprocessing = manifest.preprocessing
-        self._rules = get_reading_rules(preprocessing, manifest.format_version)
         self._pool, self._notation = pool, read_notation(directory)
+        self._rules = get_reading_rules(preprocessing, manifest.format_version, self._notation)
         self.profile = TrainingProfile(manifest, read_histograms(directory, manifest))
         self._encoder = load_encoder(
             preprocessing,

@@ -21,7 +21,7 @@ from exactring.data.manifest import (
 )
 from exactring.data.stored_distributions import DISTRIBUTIONS_NAME, encode_distributions
 from exactring.data.stored_lineage import LINEAGE_NAME
-from exactring.data.stored_notation import NOTATION_NAME, encode_notation
+from exactring.data.stored_notation import NOTATION_NAME, copy_date_rules, encode_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.checkpoints import Checkpoints, compute_fingerprint
@@ -99,7 +99,11 @@ def prepare_dataset(
     format_version = options.format_version or DEFAULT_FORMAT_VERSION
     rules = _build_value_rules(options, format_version)
     if stored is not None:
-        rules = get_reading_rules(stored.preprocessing, format_version)
+        stored_rules = get_reading_rules(stored.preprocessing, format_version, stored.notation)
+        scale = stored_rules.weight_scale if options.weight_scale is None else rules.weight_scale
+        rules = replace(stored_rules, weight_scale=scale)
+    if options.weight_scale is not None and (format_version == 1 or options.weight is None):
+        raise InputError(f"--weight-scale {options.weight_scale} needs --weight and format 2")
     carried = () if stored is None or original else stored.list_exclusions(options, rules)
     selector = RowSelector(options, rules, carried, original)
     with (
@@ -173,11 +177,12 @@ def _write_dataset(
     _check_exclusions(data, fitted.record_count)
     is_format_1 = data.format_version == 1
     negative_labels = {*data.seen_labels, *(data.negative_labels or ())} - {*data.positive_labels}
+    hashed_rules, date_rules = _split_rules(data, stored)
     preprocessing = Preprocessing(
         label=data.label,
         positive_labels=data.positive_labels,
         weight=data.weight,
-        rules=replace(data.rules, earliest_year=UNSET) if is_format_1 else data.rules,
+        rules=hashed_rules,
         numeric_columns=fitted.numeric_columns,
         categorical_columns=fitted.categorical_columns,
         negative_labels=UNSET
@@ -205,9 +210,8 @@ def _write_dataset(
             "after the outcome, pass --ignore COLUMN"
         )
     if not is_format_1:
-        write_durably(
-            directory / NOTATION_NAME, encode_notation(data.reader.notations.summarize_decisions())
-        )
+        notation = replace(data.notations.summarize_decisions(), date_rules=date_rules)
+        write_durably(directory / NOTATION_NAME, encode_notation(notation))
         if distributions := summarize_sample(manifest, sample, window.describe_ranges()):
             write_durably(directory / DISTRIBUTIONS_NAME, encode_distributions(distributions))
     write_durably(directory / MANIFEST_NAME, encode_manifest(manifest))
@@ -261,8 +265,6 @@ def _build_value_rules(options: PrepareOptions, format_version: int) -> ValueRul
             f"format 1 stores one --date-format for all columns and only --earliest-year "
             f"{STRPTIME_EARLIEST_YEAR}, not {formats} and {options.earliest_year}"
         )
-    if options.weight_scale is not None and (format_version == 1 or options.weight is None):
-        raise InputError(f"--weight-scale {options.weight_scale} needs --weight and format 2")
     return ValueRules(
         missing_values=tuple(sorted(missing)),
         literal_values=tuple(sorted(set(map(canonicalize_text, options.literal_values)))),
@@ -275,6 +277,19 @@ def _build_value_rules(options: PrepareOptions, format_version: int) -> ValueRul
         if options.weight_scale in (None, 1)
         else float(options.weight_scale or 1),
     )
+
+
+def _split_rules(
+    data: PrepareInput, stored: StoredFeatures | None
+) -> tuple[ValueRules, ValueRules | msgspec.UnsetType]:
+    """Return the rules for the manifest, and the spellings of dates if they are kept out of it."""
+    if data.format_version == 1:
+        return replace(data.rules, earliest_year=UNSET), UNSET
+    date_rules = copy_date_rules(data.rules, ValueRules())
+    is_hashed = data.reader_version == 1 if stored is None else not stored.notation.date_rules
+    if is_hashed or date_rules == ValueRules():
+        return data.rules, UNSET
+    return copy_date_rules(ValueRules(), data.rules), date_rules
 
 
 def _check_exclusions(data: PrepareInput, record_count: int) -> None:

@@ -47,16 +47,13 @@ class RawColumns(NamedTuple):
 
 def read_raw_columns(directory: Path, dataset_hash: str) -> RawColumns:
     """Read the preprocessing in directory, which must be that of dataset_hash."""
-    manifest, date_orders = (
-        read_manifest(directory, dataset_hash),
-        read_notation(directory).date_orders,
-    )
+    manifest, notation = read_manifest(directory, dataset_hash), read_notation(directory)
     preprocessing, are_keys_hashed = manifest.preprocessing, manifest.format_version > 1
-    rules = get_reading_rules(preprocessing, manifest.format_version)
+    rules = get_reading_rules(preprocessing, manifest.format_version, notation)
     numeric = [
         (item, _list_missing_numbers(item, rules))
         if item.kind == "number"
-        else (item, _list_missing_days(item, rules, date_orders.get(item.name)))
+        else (item, _list_missing_days(item, rules, notation.date_orders.get(item.name)))
         for item in preprocessing.numeric_columns
     ]
     categorical = {}

@@ -47,6 +47,7 @@ class _Problem:
     name: str = ""  # empty for a problem of a whole line
     cause: Cause = "other"
     row_count: int = 1
+    is_first_row: bool = False  # whether it is only in the first row of a CSV file
     values: dict[str, None] = dataclasses.field(default_factory=dict)  # in the order of the rows
     weight_range: tuple[float, float] = (math.inf, 0)
 
@@ -117,10 +118,16 @@ class _Diagnosis:
         options = dict.fromkeys(
             item for problem in problems for item in self._list_options(problem)
         )
+        if self._is_second_header(problems):
+            options = {"--header-rows 2": None}
         if options:
             lines.append(f"suggested options: {' '.join(options)}")
         title = f"the input has {len(problems)} problems:\n  " if len(problems) > 1 else ""
         return InputError(title + "\n  ".join(lines))
+
+    def _is_second_header(self, problems: list[_Problem]) -> bool:
+        has_label = any(problem.name == self._data.label for problem in problems)
+        return has_label and len(problems) > 1 and all(item.is_first_row for item in problems)
 
     def _add_problem(self, problem: _Problem) -> None:
         finding = str(problem.error).rpartition("', ")[2] if problem.name else ""
@@ -130,6 +137,7 @@ class _Diagnosis:
             self._problems[key] = first if first.values else problem
         elif first is not problem:
             first.row_count += problem.row_count
+            first.is_first_row &= problem.is_first_row
             first.values |= problem.values if len(first.values) < _MAX_VALUE_COUNT else {}
             lows, highs = zip(first.weight_range, problem.weight_range, strict=True)
             first.weight_range = min(lows), max(highs)
@@ -157,6 +165,11 @@ class _Diagnosis:
             for name, parse in sorted(parsers, key=lambda item: positions[item[0]])
             for problem in _inspect_column(chunk.get_column(name, data.rules), parse)
         ]
+        if chunk.separator and chunk.cursor.source_row_count == chunk.table.num_rows:
+            location = f"{chunk.describe_row(0)}:"
+            for problem in problems:
+                is_first = str(problem.error).startswith(location)
+                problem.is_first_row = is_first and problem.row_count == 1
         return chunk.row_count, problems
 
     def _list_options(self, problem: _Problem) -> list[str]:
@@ -189,13 +202,14 @@ class _Diagnosis:
                 )
             case "number" | "date" if is_feature and self._data.options.preprocessing is None:
                 if any(map(_has_digit, values)) or len(values) > _MAX_LISTED_COUNT:
-                    return [f"--categorical {shlex.quote(spelling)}"]
+                    # One mistyped cell is no reason to discard the order of a column.
+                    return [f"--categorical {shlex.quote(spelling)}"] * (problem.row_count > 1)
                 return _declare_missing(spelling, values)
         return []
 
 
 def _has_digit(text: str) -> bool:
-    return bool(re.search(r"[1-9]", text))  # without 0, because 0000-00-00 means missing
+    return bool(re.search(r"[^\D0]", text))  # without 0, because 0000-00-00 means missing
 
 
 def _declare_missing(spelling: str, values: list[str]) -> list[str]:

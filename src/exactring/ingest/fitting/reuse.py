@@ -7,6 +7,8 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from exactring.data.manifest import (
     Preprocessing,
     ValueRules,
@@ -21,7 +23,7 @@ from exactring.data.stored_exclusions import (
     read_dataset_exclusions,
 )
 from exactring.data.stored_lineage import read_dataset_lineage
-from exactring.data.stored_notation import read_notation
+from exactring.data.stored_notation import copy_date_rules, read_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.carried_exclusions import carry_exclusions
@@ -72,8 +74,12 @@ class StoredFeatures:
                 f"{self._directory}, which has format {format_version}"
             )
         options = replace(options, format_version=format_version)
-        if get_text_rules(rules) not in (ValueRules(), get_text_rules(stored.rules)):
-            raise InputError(f"{self._directory} was prepared with {stored.rules}, not {rules}")
+        # A later dataset may have another --weight-scale.
+        expected = copy_date_rules(self.notation.date_rules or stored.rules, stored.rules)
+        expected = msgspec.structs.replace(expected, weight_scale=msgspec.UNSET)
+        actual = msgspec.structs.replace(rules, weight_scale=msgspec.UNSET)
+        if get_text_rules(actual) not in (ValueRules(), get_text_rules(expected)):
+            raise InputError(f"{self._directory} was prepared with {expected}, not {actual}")
         numeric = {column.name for column in stored.numeric_columns}
         categorical = {column.name for column in stored.categorical_columns}
         unused = {options.label, options.weight or options.label, *options.ignore}

@@ -13,7 +13,7 @@ from exactring.ingest.tables.csv_header import iterate_records
 _SPACE = ord(" ")
 _MAX_NOTE_COUNT = 200
 _NOTE_PATTERN = re.compile(
-    r"\S+( +\S+){3,}|.*\d (rows?|records?|lines?)\b.*|\w[\w ]*: .+|[#*(\[©].+|[-=_*]{3,}|\x1a"
+    r"\S+( +\S+){3,}|.*\d (rows?|records?|lines?)\b.*|\w[\w ]*: .+|[#*(\[©].+|[-=_*`~]{3,}|\x1a"
     r"|(end of \w+|eof|trailer|trl|confidential|notes?|sources?)\b.*",
     re.IGNORECASE | re.DOTALL,
 )
