@@ -1,6 +1,7 @@
 """Tune LightGBM on the training rows of a table, then fit it to all of them and score the rest."""
 
 import time
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import lightgbm
@@ -57,9 +58,16 @@ def build_fixed_parameters(thread_count: int) -> dict[str, Any]:
 
 
 def tune_parameters(
-    features: pd.DataFrame, labels: NDArray, trial_count: int, thread_count: int
+    features: pd.DataFrame,
+    labels: NDArray,
+    trial_count: int,
+    thread_count: int,
+    constraints: Sequence[int] = (),
 ) -> Tuning:
-    """Return the best of trial_count trials by validation AUC, with its early-stopped rounds."""
+    """Return the best of trial_count trials by validation AUC, with its early-stopped rounds.
+
+    constraints has 1, -1 or 0 for each column: increasing, decreasing or free.
+    """
     features, labels = features[:MAX_TUNING_ROW_COUNT], labels[:MAX_TUNING_ROW_COUNT]
     fixed = build_fixed_parameters(thread_count)
     dataset = lightgbm.Dataset(features, labels, params=fixed, free_raw_data=False)
@@ -73,6 +81,8 @@ def tune_parameters(
 
     def run_trial(trial: optuna.Trial) -> float:
         parameters = suggest_parameters(trial, len(labels))
+        if constraints:
+            parameters["monotone_constraints"] = list(constraints)
         stopping = lightgbm.early_stopping(EARLY_STOPPING_ROUND_COUNT, verbose=False)
         history = lightgbm.cv(
             fixed | parameters, dataset, MAX_ROUND_COUNT, folds=folds, callbacks=[stopping]

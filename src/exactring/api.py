@@ -79,19 +79,21 @@ def init(
     trials: int | None = None,
     warm_start: PathName | None = None,
     target_workers: int = 1,
+    increasing: Sequence[str] = (),
+    decreasing: Sequence[str] = (),
 ) -> InitResult:
     """Create the job file output_path, with every setting chosen for dataset.
 
     trials is the most settings to cross-validate; None means 20, or 0 from 500,000 records on.
     warm_start is a bundle, whose model and settings the job continues without trials.
     target_workers chooses the batch and the rates that reach equal quality soonest on that many.
+    increasing and decreasing name the numeric columns in which the probability is monotonic.
     """
+    settings = target_workers, increasing, decreasing
     if warm_start is not None:
         paths = parse_path(dataset), parse_path(warm_start), parse_path(output_path)
-        return write_next_job_file(*paths, trials, target_workers)
-    return write_job_file(
-        parse_path(dataset), parse_path(output_path), trials, None, target_workers
-    )
+        return write_next_job_file(*paths, trials, *settings)
+    return write_job_file(parse_path(dataset), parse_path(output_path), trials, None, *settings)
 
 
 def train(

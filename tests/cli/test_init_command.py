@@ -37,7 +37,7 @@ def test_the_file_spells_out_every_setting_and_has_the_reported_hash(tmp_path):
     table = tomllib.loads(path.read_text())
     assert set(table["optimizer"]) == set(OptimizerSection.__struct_fields__)
     omitted_keys = set(ModelSection.__struct_fields__) - set(table["model"])
-    assert omitted_keys == {"embedding_sizes", "monotonic", "warm_start"}
+    assert omitted_keys == {"embedding_sizes", "warm_start"}
 
 
 def test_an_existing_file_and_the_dataset_are_left_alone(tmp_path):

@@ -26,15 +26,23 @@ def run_init(
         Option("--warm-start", metavar="BUNDLE", help="Continue this model, with its settings."),
     ] = None,
     target_worker_count: options.TargetWorkersOption = None,
+    increasing: Annotated[
+        list[str] | None,
+        Option("--increasing", metavar="COLUMN", help="Risk never falls as it rises; repeatable."),
+    ] = None,
+    decreasing: Annotated[
+        list[str] | None,
+        Option("--decreasing", metavar="COLUMN", help="Risk never rises as it rises; repeatable."),
+    ] = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Write a job file with every setting, chosen for the dataset."""
-    worker_count = target_worker_count or 1
+    settings = target_worker_count or 1, increasing or (), decreasing or ()
     if warm_start is not None:
         from exactring.tuning.next_job import write_next_job_file
 
         paths = dataset, warm_start, output_path
-        print_result(write_next_job_file(*paths, trial_count, worker_count), as_json)
+        print_result(write_next_job_file(*paths, trial_count, *settings), as_json)
         return
     from exactring.tuning.job_writer import write_job_file
     from exactring.tuning.trials import Score
@@ -45,7 +53,7 @@ def run_init(
         )
 
     print_result(
-        write_job_file(dataset, output_path, trial_count, report_trial, worker_count), as_json
+        write_job_file(dataset, output_path, trial_count, report_trial, *settings), as_json
     )
 
 

@@ -13,7 +13,7 @@ from exactring.ingest.encoding import EncodedRows, InputEncoder
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import Column
-from exactring.ingest.tables.sources import Inputs
+from exactring.ingest.tables.sources import Inputs, list_sources
 from exactring.job.spec import Job
 from exactring.saved_state.sources import Source
 from exactring.scoring.attribution import NO_REASON, Explainer, select_reasons
@@ -141,6 +141,8 @@ class Model:
         if weighted and not self._saved.job.data.has_weights:
             raise InputError("weighted metrics need a run whose dataset was prepared with --weight")
         evaluator = Evaluator(by)
+        if against is not None:  # both models read the same versions of the files
+            inputs = list_sources(inputs, _logger.warning)
         streams = [against._stream_scores(inputs, dialect, allow_unknown)] if against else []
         for (batch, columns), probabilities in self.score_rows(
             inputs,

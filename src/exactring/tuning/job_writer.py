@@ -2,19 +2,22 @@
 
 import json
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from decimal import Decimal
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from exactring.data.bitmaps import open_bitmaps
-from exactring.data.manifest import read_data_summary
+from exactring.data.manifest import read_data_summary, read_manifest
 from exactring.data.source import open_source
 from exactring.errors import InputError
+from exactring.ingest.options import normalize_name
 from exactring.job.arrays import Batch
+from exactring.job.constraints import describe_constraints, resolve_constraints
 from exactring.job.layout import Layout
-from exactring.job.spec import Job, JobPaths, hash_job
+from exactring.job.spec import Constraint, Direction, Job, JobPaths, hash_job
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
 from exactring.object_store import S3Path
 from exactring.saved_state.outputs import write_output_file
@@ -45,15 +48,19 @@ def write_job_file(
     trial_count: int | None = None,
     report_trial: Callable[[int, Score], None] | None = None,
     target_worker_count: int = 1,
+    increasing: Sequence[str] = (),
+    decreasing: Sequence[str] = (),
 ) -> InitResult:
     """Create the job file output_path for dataset. Equal datasets give equal settings.
 
     trial_count bounds the settings that are cross-validated; None chooses it by the dataset's size.
     report_trial receives each trial's number and score. The batch suits target_worker_count.
+    increasing and decreasing name the columns of model.monotonic, which every trial has too.
     """
     check_output_path(output_path, dataset, "dataset")
     data = read_data_summary(dataset)
-    settings = choose_settings(data)
+    constraints = read_constraints(dataset, increasing, decreasing)
+    settings = choose_settings(data)._replace(monotonic=constraints)
     job, scores = build_job(settings, data), dict[Settings, Score]()
 
     choose_batch_factor(job, target_worker_count)  # refuses a bad count before the trials
@@ -80,6 +87,33 @@ def write_job_file(
         validation_log_loss=scores[settings].log_loss if scores else None,
         validation_auc=scores[settings].auc if scores else None,
     )
+
+
+def read_constraints(
+    dataset: Path, increasing: Sequence[str], decreasing: Sequence[str]
+) -> tuple[Constraint, ...]:
+    """Return the constraints on the columns of dataset that the options name."""
+    options: dict[Direction, Sequence[str]] = {"increasing": increasing, "decreasing": decreasing}
+    for direction, names in options.items():
+        if isinstance(names, str):
+            raise InputError(f"{direction} = {names!r} must not be a single string")
+    directions = [(normalize_name(name), item) for item, names in options.items() for name in names]
+    if not directions:
+        return ()
+    return resolve_constraints(
+        directions, read_manifest(dataset).preprocessing.index_numeric_columns()
+    )
+
+
+def format_toml_value(value: object) -> str:
+    if isinstance(value, dict):
+        pairs = (" = ".join(map(format_toml_value, pair)) for pair in value.items())
+        return f"{{{', '.join(pairs)}}}"
+    if isinstance(value, list | tuple):
+        return f"[{', '.join(map(format_toml_value, value))}]"
+    if isinstance(value, Decimal):
+        return f"{value:f}"
+    return json.dumps(value, ensure_ascii=False).replace("\x7f", "\\u007f")
 
 
 def check_output_path(output_path: Path, input_directory: Path, input_kind: str) -> None:
@@ -142,6 +176,7 @@ level_table_width = {model.level_table_width}
 residual = {json.dumps(model.residual)}
 dropout = {model.dropout:f}
 column_dropout = {model.column_dropout:f}
+monotonic = {format_toml_value(describe_constraints(settings.monotonic))}
 
 [optimizer]
 learning_rate = {optimizer.learning_rate:f}

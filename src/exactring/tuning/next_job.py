@@ -1,9 +1,8 @@
 """The job file of `init --warm-start`: a bundle's settings, for a later dataset."""
 
-import json
 import math
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from decimal import Decimal
 from fractions import Fraction
 from pathlib import Path
@@ -14,6 +13,7 @@ from msgspec.structs import replace
 from exactring.audit.run_settings import load_job_or_bundle
 from exactring.data.manifest import read_data_summary
 from exactring.errors import InputError
+from exactring.job.constraints import describe_constraints
 from exactring.job.job_file import (
     MAX_DECIMAL_PLACES,
     MAX_STEPS,
@@ -24,7 +24,13 @@ from exactring.job.layout import Layout
 from exactring.job.spec import Job, hash_job
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.outputs import write_output_file
-from exactring.tuning.job_writer import InitResult, check_output_path, format_relative_path
+from exactring.tuning.job_writer import (
+    InitResult,
+    check_output_path,
+    format_relative_path,
+    format_toml_value,
+    read_constraints,
+)
 from exactring.tuning.large_batch import scale_job
 
 _RATE_FACTOR = Decimal("0.25")
@@ -36,6 +42,8 @@ def write_next_job_file(
     output_path: Path,
     trial_count: int | None = None,
     target_worker_count: int = 1,
+    increasing: Sequence[str] = (),
+    decreasing: Sequence[str] = (),
 ) -> InitResult:
     """Create the job file output_path, which continues the bundle's model on dataset."""
     if trial_count:
@@ -47,6 +55,8 @@ def write_next_job_file(
     check_output_path(output_path, bundle_directory, "bundle")
     parent = Bundle(bundle_directory).job
     table = _choose_table(parent, read_data_summary(dataset).included_count, target_worker_count)
+    if constraints := read_constraints(dataset, increasing, decreasing):
+        table["model"]["monotonic"] = describe_constraints(constraints)  # must be the bundle's
     table["data"]["path"] = str(dataset.resolve())
     table["model"]["warm_start"] = str(bundle_directory.resolve())
     with tempfile.TemporaryDirectory(prefix="exactring-") as name:  # refuses what `train` would
@@ -90,17 +100,6 @@ def _format_table(table: dict[str, Any]) -> Iterator[str]:
     for name, value in sorted(table.items(), key=lambda item: isinstance(item[1], dict)):
         if isinstance(value, dict):
             yield f"\n[{name}]\n"
-            yield from (f"{key} = {_format_value(item)}\n" for key, item in value.items())
+            yield from (f"{key} = {format_toml_value(item)}\n" for key, item in value.items())
         else:
-            yield f"{name} = {_format_value(value)}\n"
-
-
-def _format_value(value: object) -> str:
-    if isinstance(value, dict):
-        pairs = (" = ".join(map(_format_value, pair)) for pair in value.items())
-        return f"{{{', '.join(pairs)}}}"
-    if isinstance(value, list | tuple):
-        return f"[{', '.join(map(_format_value, value))}]"
-    if isinstance(value, Decimal):
-        return f"{value:f}"
-    return json.dumps(value, ensure_ascii=False).replace("\x7f", "\\u007f")
+            yield f"{name} = {format_toml_value(value)}\n"

@@ -5,6 +5,7 @@ from decimal import Decimal
 from fractions import Fraction
 from typing import NamedTuple
 
+from exactring.job.constraints import describe_constraints, index_constraints
 from exactring.job.job_file import (
     MAX_STEPS,
     DataSection,
@@ -14,7 +15,7 @@ from exactring.job.job_file import (
     choose_embedding_rate,
     resolve_job,
 )
-from exactring.job.spec import DataSummary, Job
+from exactring.job.spec import Constraint, DataSummary, Job
 
 LARGE_RECORD_COUNT = 500_000
 
@@ -37,6 +38,7 @@ class Settings(NamedTuple):
     input_epsilon: Decimal = Decimal(0)
     backward_sampling: bool = False
     block_size: int = 1
+    monotonic: tuple[Constraint, ...] = ()
 
 
 def choose_settings(data: DataSummary) -> Settings:
@@ -91,6 +93,7 @@ def build_job(settings: Settings, data: DataSummary) -> Job:
             level_table_width=settings.level_table_width,
             dropout=settings.dropout,
             column_dropout=settings.column_dropout,
+            monotonic=describe_constraints(settings.monotonic),
         ),
         optimizer=OptimizerSection(
             learning_rate=settings.learning_rate,
@@ -102,4 +105,4 @@ def build_job(settings: Settings, data: DataSummary) -> Job:
             input_epsilon=settings.input_epsilon,
         ),
     )
-    return resolve_job(job_file, data, ())
+    return resolve_job(job_file, data, (), None, index_constraints(settings.monotonic))
