@@ -116,6 +116,13 @@ def test_exclusions_accumulate_and_are_lifted_one_by_one(preparer):
         preparer.prepare_inputs(table, preprocessing=preparer.output, lifted_exclusions=["loan=L8"])
 
 
+def test_carried_range_without_a_maximum_is_named(preparer):
+    table, filters = build_table(1), [ColumnFilter(column="opened", minimum="2023-11")]
+    preparer.prepare_inputs(table, excluded_filters=filters)
+    warnings = preparer.prepare_inputs(table, preprocessing=preparer.output).warnings
+    assert any("opened=2023-11.. of --preprocessing still applies" in text for text in warnings)
+
+
 def test_exclusion_that_an_earlier_release_did_not_store_must_be_repeated(preparer):
     table, filters = build_table(1), [exclude_values("Loan", "L7")]
     first = preparer.prepare_inputs(table, excluded_filters=filters)

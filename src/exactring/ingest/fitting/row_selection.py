@@ -94,8 +94,18 @@ class RowSelector:
         return IncludedRows(chunk, is_included)
 
     def describe_misses(self) -> list[str]:
-        """Describe the exclusions that have values, or a range, without a matching record."""
-        return [message for item in self._filter_matchers if (message := item.describe_misses())]
+        """Describe the exclusions that have values, or a range, without a matching record.
+
+        Also name each carried range without a maximum, which may cover all the newest records.
+        """
+        return [
+            message for item in self._filter_matchers if (message := item.describe_misses())
+        ] + [
+            f"the exclusion {item.column}={item.minimum}.. of --preprocessing still applies; pass "
+            "it to --lift-exclusion if it only held out records for validation"
+            for item in self._carried
+            if item.kind == "range" and item.maximum is None
+        ]
 
     def finish_dataset(self, dataset_hash: str, directory: Path) -> None:
         """Check the hash against the original's, and write the exclusions to directory."""
