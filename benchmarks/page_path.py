@@ -24,7 +24,9 @@ from exactring.cluster.protocol import Member
 from exactring.cluster.worker.cancellation import Cancellation
 from exactring.cluster.worker.page_exchange import Peers
 from exactring.cluster.worker.page_prefetch import PagePrefetcher
-from exactring.data.manifest import read_data_summary
+from exactring.data.dataset import PageReader, PageTable
+from exactring.data.manifest import RECORDS_NAME, read_data_summary
+from exactring.data.source import open_source
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import parse_path
 from exactring.step.work_split import WorkSplit
@@ -90,6 +92,18 @@ def run_worker(arguments, directory, rank, slices, ports, barrier, results) -> N
     barrier.wait()
 
 
+def load_kernels(arguments: argparse.Namespace) -> None:
+    """Call them once before the fork, so that the workers do not all compile them."""
+    job = build_job(read_data_summary(arguments.dataset), None, arguments.batch)
+    indices = Schedule(job).select_samples(1, 0).get_indices(0, 1)
+    open_source(job, arguments.dataset).read_batch(indices)
+    reader = PageReader(arguments.dataset, None)
+    table = PageTable(np.zeros(1, np.int64), reader.allocate_pages(1))
+    with (arguments.dataset / RECORDS_NAME).open("rb") as file:
+        reader.load_pages(file.fileno(), 0, table)
+    reader.find_bad_page(table)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("dataset", type=Path, help="of 1 GB or more, so that pages rarely repeat")
@@ -100,6 +114,7 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=200)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
+    load_kernels(arguments)
     slices, count = list_slices(arguments), arguments.machines * arguments.workers
     with tempfile.TemporaryDirectory() as name, S3Server(Path(name) / "s3") as server:
         os.environ |= server.environment | {"AWS_ENDPOINT_URL": server.client.meta.endpoint_url}

@@ -76,8 +76,15 @@ def test_a_new_run_resumes_from_a_backup_with_the_same_ledger(directory, backup,
     expected = open_run(directory / "run").read_status()
     assert status["chain_hash"] == expected.chain_hash and status["run_id"] != expected.run_id
     assert list_events(tmp_path / "run/coordinator", "saved")[0]["step"] == 30
-    assert api.export(backup, tmp_path / "bundle").checkpoint_steps == [8, 16, 24, 30, 40]
+    for index, run in enumerate((backup, tmp_path / "run")):
+        assert api.export(run, tmp_path / str(index)).checkpoint_steps == [8, 16, 24, 30, 40]
     assert run_json_command("status", backup)["chain_hash"] == expected.chain_hash
+
+
+def test_a_run_that_resumes_a_bundle_keeps_its_archives(backup, tmp_path):
+    api.export(backup, tmp_path / "first")
+    train(tmp_path / "first", tmp_path / "run")
+    assert api.export(tmp_path / "run", tmp_path / "last").checkpoint_steps == [8, 16, 24, 30, 40]
 
 
 @pytest.mark.parametrize(

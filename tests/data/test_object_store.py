@@ -1,10 +1,11 @@
 """Datasets, bundles and outputs in a real S3 server, and the shard caches of the machines."""
 
 import json
+import random
 import subprocess
 import sys
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import numpy as np
 import pyarrow as pa
@@ -13,15 +14,23 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring import api
+from exactring.audit.run_settings import load_job_or_bundle
 from exactring.cli.run_options import parse_size
 from exactring.cluster.control.roster import STALL_LIMIT
 from exactring.cluster.disk.run_directory import read_event_log
+from exactring.cluster.network.chunk_transfer import receive_request
+from exactring.cluster.protocol import Member
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S
-from exactring.cluster.worker.page_exchange import assign_shards
+from exactring.cluster.worker.cancellation import Cancellation
+from exactring.cluster.worker.page_exchange import Peers, assign_shards
+from exactring.cluster.worker.page_prefetch import PagePrefetcher
+from exactring.data.source import open_source
 from exactring.errors import InputError
 from exactring.ingest.synthetic_files import write_synthetic_loans
 from exactring.job.spec import SyntheticSpec
+from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import S3Path, join_path, parse_path
+from exactring.transport.endpoint import Endpoint
 from tests.support.commands import (
     run_command,
     run_json_command,
@@ -31,7 +40,7 @@ from tests.support.commands import (
     wait_for_status,
 )
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
-from tests.support.tables import build_loan_columns
+from tests.support.tables import assert_batches_equal, build_loan_columns
 from tests.support.waiting import wait_until
 
 DATASET_URL = f"s3://{BUCKET}/week 1/dataset"
@@ -72,9 +81,9 @@ def list_shards(data_directory):
     return sorted((data_directory / "shards").glob("*.shard"))
 
 
-def start_cluster(stack, tmp_path, *worker_options):
+def start_cluster(stack, tmp_path, *worker_options, min_workers=MACHINE_COUNT):
     job = write_job(tmp_path / "job.toml", DATASET_URL, 1_000_000)
-    options = "--min-workers", MACHINE_COUNT, "--save-interval", 0.2
+    options = "--min-workers", min_workers, "--save-interval", 0.2
     _, url = start_coordinator(stack, job, tmp_path / "coordinator", *options)
     directories = [tmp_path / f"machine-{index}" for index in range(MACHINE_COUNT)]
     return url, directories, [start_machine(stack, url, d, *worker_options) for d in directories]
@@ -210,6 +219,101 @@ def test_machines_cache_their_share_and_survive_damage_and_outages(server, direc
         wait_for_progress(url)
         run_command("stop", url)
         check_ledger(url, directory, tmp_path)
+
+
+def list_quarantined(tmp_path):
+    events = map(json.loads, read_event_log(tmp_path / "coordinator").splitlines())
+    return {event["machine"] for event in events if event["event"] == "quarantined"}
+
+
+@requires_s3
+@pytest.mark.slow
+def test_machines_restart_and_join_during_an_outage(server, directory, tmp_path):
+    record_bytes = (directory / "dataset" / "records.bin").stat().st_size
+    with ExitStack() as stack:
+        url, directories, machines = start_cluster(stack, tmp_path, min_workers=2)
+        wait_for_status(url, lambda status: status.worker_count == MACHINE_COUNT)
+
+        def has_each_shard_once():
+            paths = [list_shards(data_directory) for data_directory in directories]
+            with suppress(FileNotFoundError):
+                sizes = (path.stat().st_size for group in paths for path in group)
+                return all(paths) and sum(sizes) == record_bytes
+
+        wait_until(has_each_shard_once)
+        server.is_down = True
+        machines[1].kill()
+        machines[1].wait()
+        wait_for_status(url, lambda status: "dataset pages" in (status.reason or ""))
+        start_machine(stack, url, directories[1])
+        wait_for_progress(url)
+        directories.append(tmp_path / "machine-new")
+        start_machine(stack, url, directories[-1])
+        wait_until(has_each_shard_once)
+        assert wait_for_progress(url).worker_count == MACHINE_COUNT + 1
+        run_command("stop", url)
+        assert not list_quarantined(tmp_path)
+        check_ledger(url, directory, tmp_path)
+
+
+@requires_s3
+@pytest.mark.slow
+@pytest.mark.parametrize("is_joiner", [False, True])
+def test_a_machine_that_alone_cannot_read_the_store_is_blamed(
+    server, directory, tmp_path, monkeypatch, is_joiner
+):
+    job = write_job(tmp_path / "job.toml", DATASET_URL, 1_000_000)
+    with ExitStack() as stack:
+        _, url = start_coordinator(stack, job, tmp_path / "coordinator", "--min-workers", 3)
+        for index in range(2 + is_joiner):
+            start_machine(stack, url, tmp_path / f"machine-{index}")
+        if is_joiner:
+            wait_for_progress(url)
+        with monkeypatch.context() as patch:
+            patch.setenv("AWS_SECRET_ACCESS_KEY", "expired")
+            start_machine(stack, url, tmp_path / "sick")
+        wait_until(lambda: list_quarantined(tmp_path))
+        assert b"cannot read the object store" in read_event_log(tmp_path / "coordinator")
+        start_machine(stack, url, tmp_path / "machine-3")
+        wait_for_progress(url)
+        run_command("stop", url)
+        assert list_quarantined(tmp_path) == {"sick"}
+        check_ledger(url, directory, tmp_path)
+
+
+@requires_s3
+@pytest.mark.parametrize("seed", range(3))
+def test_windows_follow_any_slices_and_steps(server, directory, tmp_path, seed):
+    job = load_job_or_bundle(write_job(tmp_path / "job.toml", directory / "dataset", 300))[0]
+    schedule, source = Schedule(job), open_source(job, directory / "dataset")
+    generator, endpoints, prefetchers = random.Random(seed), [], []
+    for index in range(3):
+        arguments = job, schedule, parse_path(DATASET_URL), tmp_path / str(index), None
+        prefetchers.append(prefetcher := PagePrefetcher(*arguments))
+        endpoints.append(
+            Endpoint(
+                "127.0.0.1", 0, None, lambda c, p=prefetcher: p.serve_request(c, receive_request(c))
+            )
+        )
+    step, start = 1, 200
+    for _ in range(4):
+        indices, cancellation = (
+            [0, *generator.sample([1, 2], generator.randint(0, 2))],
+            Cancellation(),
+        )
+        members = [Member(f"m{i}", "127.0.0.1", endpoints[i].port, 1, True) for i in indices]
+        for rank, index in enumerate(indices):
+            prefetchers[index].begin_generation(Peers(members, rank, None, cancellation))
+        for _ in range(60):
+            step = generator.randint(1, 300) if generator.random() < 0.05 else step % 300 + 1
+            start = min(400, max(0, start + round(generator.gauss(0, 10))))
+            positions, cursor = range(start, start + 100), schedule.find_cursor(step - 1)
+            records = schedule.select_samples(step, cursor).get_indices(start, positions.stop)
+            window = prefetchers[0].wait_for_slice(step, cursor, positions)
+            assert_batches_equal(window.read_batch(records), source.read_batch(records))
+        cancellation.cancel()
+    for endpoint in endpoints:
+        endpoint.close()
 
 
 @requires_s3

@@ -82,7 +82,7 @@ def load_run_settings(
         options=options,
         expected_ledger=tuple(bundle.read_entries()),
         lineage=bundle.read_lineage(),
-        origin=_find_origin(bundle, from_step),
+        origin=_find_origin(bundle, from_step, keeps_archives=replay_from_step is None),
         replay_id=None
         if replay_from_step is None
         else format_replay_id(bundle.summary.chain_hash, from_step),
@@ -103,6 +103,8 @@ def _load_backup_settings(path: Path, options: RunOptions, dataset: Path | None)
         dataset = dataset or (parse_path(recorded_path) if recorded_path else None)
         manifest = msgspec.json.decode(reader.read_preprocessing_file(dataset_hash), type=Manifest)
         _check_dataset(manifest, dataset, head.step)
+    manifests = {c.step: history.manifests[c.manifest_hash] for c in history.record.checkpoints}
+    origin = Origin(head.step, manifests.pop(head.step), path / CHECKPOINTS_NAME, manifests)
     if options.backup_path is None:
         _logger.warning("the resumed run has no backups; pass --backup %s to continue them", path)
     return RunSettings(
@@ -111,11 +113,7 @@ def _load_backup_settings(path: Path, options: RunOptions, dataset: Path | None)
         options=options,
         expected_ledger=tuple(history.entries),
         lineage=reader.read_lineage(hash_job(job)) or reader.read_lineage(hash_job_settings(job)),
-        origin=Origin(
-            head.step, history.manifests[head.manifest_hash], reader.store.checkpoints.directory
-        )
-        if head.step or job.model.warm_start_hash
-        else None,
+        origin=origin if head.step or job.model.warm_start_hash else None,
     )
 
 
@@ -134,10 +132,12 @@ def _limit_to_ledger(options: RunOptions, bundle: Bundle, from_step: int) -> Run
     return dataclasses.replace(options, until_step=until_step)
 
 
-def _find_origin(bundle: Bundle, step: int) -> Origin | None:
+def _find_origin(bundle: Bundle, step: int, keeps_archives: bool) -> Origin | None:
     if step == 0 and bundle.job.model.warm_start_hash is None:
         return None
-    return Origin(step, bundle.read_manifest(step), bundle.directory / CHECKPOINTS_NAME)
+    earlier = bundle.summary.checkpoints[:-1] if keeps_archives else ()
+    archives = {item.step: bundle.read_manifest(item.step) for item in earlier}
+    return Origin(step, bundle.read_manifest(step), bundle.directory / CHECKPOINTS_NAME, archives)
 
 
 def _check_dataset(expected: Manifest, dataset: Path | None, from_step: int) -> None:

@@ -290,6 +290,7 @@ class CopyChunks(Message, frozen=True):
     """Repair a checkpoint by copying chunks to this machine's disk. Answered by ChunksCopied."""
 
     fetches: list[tuple[int, Fetch]]  # by step
+    origin_path: str | None = None  # as in Plan
 
 
 class UploadChunks(Message, frozen=True):

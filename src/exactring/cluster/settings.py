@@ -55,6 +55,8 @@ class Origin:
     step: int
     manifest: bytes
     checkpoint_directory: Path  # every worker can read it, with open_checkpoints
+    # The manifests of its earlier archives by step. A resumed run copies them to its machines.
+    archives: dict[int, bytes] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -233,7 +233,8 @@ class Publisher:
         return not any(find_missing_writers(m, stored_on, retired) for m in record.predecessors)
 
     def _create_history(self, checkpoint: CheckpointId, entry: LedgerEntry) -> History:
-        job = self._context.run.job
+        job, origin = self._context.run.job, self._context.run.origin
+        earlier = sorted(origin.archives.items()) if origin else []
         record = CommitRecord(
             run_id=self.run_id,
             epoch=0,
@@ -246,8 +247,9 @@ class Publisher:
             data_cursor=entry.data_cursor,
             chain_hash=entry.chain_hash,
             recent_saves=(checkpoint,),
+            archives=tuple(CheckpointId(step, hash_manifest(item)) for step, item in earlier),
         )
-        return History(record, job, [], {})
+        return History(record, job, [], {hash_manifest(item): item for _, item in earlier})
 
     def _revise_job(self, stored: History) -> None:
         """Adopt added exclusions. The stored revision wins over a file of an earlier one."""

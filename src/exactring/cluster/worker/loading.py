@@ -23,7 +23,7 @@ from exactring.cluster.protocol import CopyChunks, Fetch, Plan, Start
 from exactring.cluster.worker.cancellation import Cancellation
 from exactring.cluster.worker.prefetch import MAX_PARALLEL_FETCHES, ChunkStream, Prefetch
 from exactring.cluster.worker.resources import Resources
-from exactring.errors import InputError
+from exactring.errors import ExactringError, InputError
 from exactring.job.layout import Layout
 from exactring.numerics.held_state import HeldState
 from exactring.object_store import parse_path
@@ -147,16 +147,22 @@ class ChunkLoader:
 def copy_chunks(resources: Resources, request: CopyChunks) -> None:
     """Copy what can be copied. The coordinator sees what is still missing, and asks again."""
     for step, fetch in request.fetches:
-        with contextlib.suppress(OSError):
-            resources.history.checkpoints.write_chunks(step, _fetch_copies(resources, step, fetch))
+        with contextlib.suppress(OSError, ExactringError):
+            copies = _fetch_copies(resources, step, fetch, request.origin_path)
+            resources.history.checkpoints.write_chunks(step, copies)
 
 
-def _fetch_copies(resources: Resources, step: int, fetch: Fetch) -> Iterator[ChunkState]:
-    assert fetch.address is not None
+def _fetch_copies(
+    resources: Resources, step: int, fetch: Fetch, origin_path: str | None
+) -> Iterator[ChunkState]:
     expected = _pair_hashes(fetch)
-    states = fetch_disk_chunks(
-        fetch.address, resources.tls, step, expected, resources.failure_timeout_s
-    )
+    if fetch.address is None:
+        assert origin_path is not None
+        states = open_checkpoints(parse_path(origin_path)).read_chunks(step, expected)
+    else:
+        states = fetch_disk_chunks(
+            fetch.address, resources.tls, step, expected, resources.failure_timeout_s
+        )
     for (chunk, state_hash), state in zip(expected, states, strict=True):
         if state is not None:
             yield ChunkState(chunk, state_hash, state)
