@@ -78,11 +78,15 @@ def start_command(arguments: Sequence[object], log_path: Path) -> Iterator[subpr
 
 @contextlib.contextmanager
 def start_training(
-    job_path: Path, run_directory: Path, options: Sequence[object]
+    job_path: Path, run_directory: Path, options: Sequence[object], source: str | None = None
 ) -> Iterator[tuple[CoordinatorClient, subprocess.Popen]]:
-    """Run `train` with TLS and options, and otherwise with default settings."""
+    """Run `train` with TLS and options, and otherwise with default settings.
+
+    source is a backup or bundle from which the job of job_path resumes.
+    """
     credentials, log_path = create_credentials(job_path.parent), run_directory.with_suffix(".log")
-    arguments = ["train", job_path, "--run-dir", run_directory, "--credentials", credentials]
+    arguments = ["train", source or job_path, "--run-dir", run_directory]
+    arguments += ["--credentials", credentials]
     with start_command([*arguments, *options], log_path) as process:
 
         def check_process() -> None:

@@ -1,6 +1,6 @@
 """Time the path of a dataset's pages between machines, at a fixed pace and without arithmetic.
 
-    PYTHONPATH=. python benchmarks/page_path.py DATASET [--machines 64] [--workers 1]
+    python -m benchmarks.page_path DATASET [--machines 64] [--workers 1]
 
 It starts SeaweedFS and one process for each worker, with TLS. Slices follow the real work split,
 for machines whose speeds differ, drift and jitter. Every step waits for the slowest worker's pages.
