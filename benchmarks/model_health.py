@@ -19,7 +19,7 @@ from exactring.kernels.buffers import allocate_arrays
 from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.formats import NO_DROPOUT
-from exactring.numerics.model.forward import run_forward_block
+from exactring.numerics.model.forward import ALL_UNITS, run_forward_units
 from exactring.numerics.model.level_tables import build_entries
 from exactring.numerics.model.network import describe_network
 from exactring.numerics.model.statistics import get_statistic_count
@@ -50,7 +50,8 @@ def measure_active_shares(job: Job, weights: ComputeWeights, source: RecordSourc
     shape = BLOCK_COUNT, BLOCK_ROWS
     for indices in np.random.default_rng(0).integers(job.data.record_count, size=shape):
         inputs = *source.read_batch(indices)[:2], np.uint64(0), indices
-        run_forward_block(NO_THREAD_STATE, network, *inputs, activations, logits, counts)
+        outputs = activations, logits, counts
+        run_forward_units(NO_THREAD_STATE, network, *inputs, *outputs, 0, ALL_UNITS)
         is_active |= activations.any(axis=1)
     sizes = enumerate(job.model.hidden_sizes, 1)
     return [float(is_active[index, :size].mean()) for index, size in sizes]

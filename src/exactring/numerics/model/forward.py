@@ -49,17 +49,6 @@ UNIT_INCREMENT = 0x9E3779B9  # consecutive units add this to a sample's 32 rando
 _HASH_MULTIPLIERS = (0x21F0AAAD, 0x735A2D97)
 _PREFETCH_ROW_DISTANCE = 4
 ALL_UNITS = 1 << 62  # as a stop_unit, it includes the output layer
-_BLOCK_TYPES = (
-    types.int64,
-    NETWORK_TYPE,
-    describe_input(types.int8, 2),
-    describe_input(types.int32, 2),
-    types.uint64,
-    types.int64[::1],
-    types.uint8[:, :, ::1],
-    types.int32[::1],
-    types.int64[::1],
-)
 
 
 @inline_kernel
@@ -213,7 +202,21 @@ def _run_output_layer(
         logits[row] = (total + (1 << shift - 1)) >> shift
 
 
-@compile_kernel(types.boolean(*_BLOCK_TYPES, types.int64, types.int64))
+@compile_kernel(
+    types.boolean(
+        types.int64,
+        NETWORK_TYPE,
+        describe_input(types.int8, 2),
+        describe_input(types.int32, 2),
+        types.uint64,
+        types.int64[::1],
+        types.uint8[:, :, ::1],
+        types.int32[::1],
+        types.int64[::1],
+        types.int64,
+        types.int64,
+    )
+)
 def run_forward_units(
     thread_state_address: int,
     network: Network,
@@ -227,10 +230,14 @@ def run_forward_units(
     first_unit: int,
     stop_unit: int,
 ) -> bool:
-    """Run the part of run_forward_block from first_unit up to stop_unit, and read no other weights.
+    """Run a block of rows from first_unit up to stop_unit, and read no other units' weights.
 
-    Units are numbered as by Layer.first_unit. Both bounds are multiples of PANEL_WIDTH, and
-    neither is inside layer 0. activations must have the results of all earlier units.
+    It fills activations[i] with the input of layer i, fills logits if stop_unit is ALL_UNITS, and
+    adds to statistics. It returns false for a category out of range.
+
+    Units are numbered as by Layer.first_unit. Both bounds are multiples of PANEL_WIDTH, and neither
+    is inside layer 0. activations has whole tiles of rows of network.row_stride bytes, with the
+    results of all earlier units. Only dropout reads positions, the rows' indices in the batch.
     """
     input_sums = np.zeros(len(logits), np.int32)
     if first_unit == 0:
@@ -265,28 +272,6 @@ def run_forward_units(
         weights, bias = network.output_weights, network.output_bias[0]
         _run_output_layer(activations[-1], weights, bias, network.output_fraction, logits)
     return True
-
-
-@compile_kernel(types.boolean(*_BLOCK_TYPES))
-def run_forward_block(
-    thread_state_address: int,
-    network: Network,
-    levels: Int8Array,
-    categories: Int32Array,
-    dropout_key: np.uint64,
-    positions: Int64Array,
-    activations: Bytes,
-    logits: Int32Array,
-    statistics: Int64Array,
-) -> bool:
-    """Fill logits, fill activations[i] with the input of layer i, and add to statistics.
-
-    positions are those of the rows in the step's batch; only dropout reads them. activations has
-    whole tiles of rows, each of network.row_stride bytes. Return false for a category out of range.
-    """
-    samples = levels, categories, dropout_key, positions
-    outputs = activations, logits, statistics
-    return run_forward_units(thread_state_address, network, *samples, *outputs, 0, ALL_UNITS)
 
 
 def check_batch_shapes(network: Network, batch: Batch, row_count: int) -> None:

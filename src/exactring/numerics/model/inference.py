@@ -12,9 +12,10 @@ from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.formats import NO_DROPOUT
 from exactring.numerics.model.forward import (
+    ALL_UNITS,
     build_category_error,
     check_batch_shapes,
-    run_forward_block,
+    run_forward_units,
 )
 from exactring.numerics.model.level_tables import build_entries
 from exactring.numerics.model.loss import compute_probabilities
@@ -56,7 +57,7 @@ class Predictor:
                 block = slice(rows.start, rows.stop)
                 inputs = batch.levels[block], batch.categories[block], np.uint64(0), _NO_POSITIONS
                 outputs = activations, logits[block], counts
-                if not run_forward_block(NO_THREAD_STATE, network, *inputs, *outputs):
+                if not run_forward_units(NO_THREAD_STATE, network, *inputs, *outputs, 0, ALL_UNITS):
                     raise build_category_error(network)
 
         if pool is None or len(blocks) == 1:

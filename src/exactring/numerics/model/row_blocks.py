@@ -26,7 +26,7 @@ from exactring.numerics.model.backward import Block, Workspace, run_backward_blo
 from exactring.numerics.model.block_checksums import sum_samples
 from exactring.numerics.model.deltas import compute_errors
 from exactring.numerics.model.embedding_gradients import EmbeddingDeltas
-from exactring.numerics.model.forward import run_forward_block
+from exactring.numerics.model.forward import ALL_UNITS, run_forward_units
 from exactring.numerics.model.keep_probability import sample_error
 from exactring.numerics.model.level_tables import store_level_gradients
 from exactring.numerics.model.network import NETWORK_TYPE, Network
@@ -113,7 +113,7 @@ def _run_thread(
         if run.top_layer == len(network.layers) and not is_sampled:
             logits, key = np.empty(stop - start, np.int32), np.uint64(run.dropout_key)
             activations, statistics = workspace.activations, workspace.statistics
-            if not run_forward_block(
+            if not run_forward_units(
                 thread_state_address,
                 network,
                 *inputs,
@@ -122,6 +122,8 @@ def _run_thread(
                 activations,
                 logits,
                 statistics,
+                0,
+                ALL_UNITS,
             ):
                 fetch_and_add(counters, _FAILURE_COUNT, 1)
                 return
