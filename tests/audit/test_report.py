@@ -135,10 +135,15 @@ def test_the_verdict_counts_the_replayed_intervals(bundle, tmp_path):
     replay_bundle(bundle, second, from_step=8)
     assert "only 4 of 12" in write_report(bundle, output, replay_directories=[second, second])
     assert "all 12 steps" in write_report(bundle, output, replay_directories=[first, second])
-    replay_bundle(bundle, tmp_path / "short", until_step=9)
+    # One replay from start to end keeps no checkpoint of step 8; intervals compare each one.
+    replay_bundle(bundle, tmp_path / "short", until_step=9, parallel_interval_count=1)
     replay_bundle(bundle, tmp_path / "short", until_step=10)
     directories = [tmp_path / "short", second]
     assert "do not join" in write_report(bundle, output, replay_directories=directories)
+
+    replay_bundle(bundle, tmp_path / "intervals", until_step=10, parallel_interval_count=3)
+    directories = [tmp_path / "intervals", second]
+    assert "all 12 steps" in write_report(bundle, output, replay_directories=directories)
 
     forge_ledger(bundle, 2, loss=0.125)
     with pytest.raises(InputError, match="another ledger"):

@@ -14,6 +14,7 @@ DEFAULT_BACKUP_INTERVAL_S = 300.0
 # Every step recomputes a few rows. Whole slices also find rare errors, but cost their share of the
 # steps again, without overlap. Raise it on hardware that you distrust (journal/row-checks.md).
 DEFAULT_RECOMPUTE_FRACTION = 0.0
+DEFAULT_ARCHIVE_COUNT = 16  # as many intervals of a replay can run at once
 MIN_DEFAULT_ARCHIVE_INTERVAL = 1000
 
 
@@ -30,7 +31,7 @@ class RunOptions:
     spare_copies: int | None = None
     failure_timeout_s: float = DEFAULT_FAILURE_TIMEOUT_S  # every other timeout derives from it
     save_interval_s: float | None = None  # None: as often as is cheap, and at least every 30 s
-    archive_interval: int | None = None  # None: a tenth of the job, and at least 1,000 steps
+    archive_interval: int | None = None  # None: see build_archive_schedule and control.archives
     # Bounds what the loss of every machine costs. It is off because only the user knows a
     # directory or object store that outlives the cluster (journal/backups.md).
     backup_path: Path | None = None
@@ -108,7 +109,7 @@ def build_archive_schedule(run: RunSettings) -> ArchiveSchedule:
         steps.add(0)
     if run.origin and run.origin.step:
         steps.add(run.origin.step)
-    default_interval = max(MIN_DEFAULT_ARCHIVE_INTERVAL, job.steps // 10)
+    default_interval = max(MIN_DEFAULT_ARCHIVE_INTERVAL, -(-job.steps // DEFAULT_ARCHIVE_COUNT))
     return ArchiveSchedule(run.options.archive_interval or default_interval, tuple(sorted(steps)))
 
 

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from exactring.cluster import protocol
+from exactring.cluster.control.archives import list_archive_schedules
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.heartbeats import LARGE_CLUSTER_MACHINE_COUNT
 from exactring.cluster.control.known_ledger import KnownLedger
@@ -115,6 +116,8 @@ class Generation:
         except (msgspec.DecodeError, ValueError):
             return False
         self.detours = plan.detours
+        if plan.archives in list_archive_schedules(self._context.run):
+            self._context.archives = plan.archives
         self._context.recomputed_steps = set(plan.recomputed_steps)
         self._context.failed_check_count = plan.failed_check_count
         expected = self._build_plan(

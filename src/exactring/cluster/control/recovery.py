@@ -4,6 +4,7 @@ import dataclasses
 
 from exactring.cluster import protocol
 from exactring.cluster.control.admission import Admission
+from exactring.cluster.control.archives import choose_archive_schedule
 from exactring.cluster.control.broken_links import BrokenLinks
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.failed_checks import FailedChecks
@@ -435,6 +436,8 @@ class Recovery:
         self._survey.request_missing_entries(self._number, point.step, workers, memories)
         if self._survey.is_loading_entries:
             return
+        machines = set(map(self._roster.get_machine, workers))
+        self._context.archives = choose_archive_schedule(self._context, machines, point.step)
         generation = Generation(self._context, self._publisher, self._ledger, self._number, workers)
         last_step = self._get_stop_step() if self.is_stop_requested else self._get_last_step()
         last_step = max(point.step, last_step)
