@@ -1,5 +1,7 @@
 """The default archives: sixteen, or fewer on small disks."""
 
+from dataclasses import replace
+
 import pytest
 
 from exactring.cluster import settings
@@ -23,7 +25,10 @@ def test_small_disks_get_fewer_default_archives(
     monkeypatch, free_save_count, requested_interval, interval
 ):
     monkeypatch.setattr(settings, "MIN_DEFAULT_ARCHIVE_INTERVAL", 1)
-    world = create_world(4, step_count=160, archive_interval=requested_interval)
+    world = create_world(4, step_count=160, archive_interval=interval)
+    options = replace(world.run.options, archive_interval=requested_interval)
+    world.run = replace(world.run, options=options)
+    restart_coordinator(world)
     save_byte_count = 3 * STATE_BYTES_PER_VALUE * Layout(world.run.job).parameter_count // 4
     world.free_byte_counts = dict.fromkeys(world.workers, free_save_count * save_byte_count)
     run_until_step(world, 50)
