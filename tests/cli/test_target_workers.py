@@ -39,6 +39,7 @@ def test_the_advised_keys_give_the_scaled_job_which_needs_no_further_change(tmp_
         "optimizer.weight_decay": 0.0625,
         "optimizer.warmup_steps": 250,
     }
+    assert [scale_job(job, count).steps for count in (8, 10, 16)] == [40_000, 40_000, 2500]
     path.write_text(WEEKLY_JOB + "".join(f"{name} = {value}\n" for name, value in keys.items()))
     assert hash_job(load_job(path)[0]) == hash_job(scale_job(job, 512))
     assert "keep the batch" in run_command("plan", path, "--target-workers", 512).stdout

@@ -21,7 +21,7 @@ MIN_STEP_COUNT = 2500
 MAX_BATCH_FACTOR = 16
 
 _MAX_ONE_MACHINE_WORKER_COUNT = 8  # their steps have no such floor
-_ACCEPTED_SLOWDOWN = 1.1  # against the largest batch; a smaller one is closer to the original job
+_MIN_SPEEDUP = 1.2  # less is not worth another job
 # Each rate grows by the batch factor to this power. A higher rate above the first layer turns
 # units off, because their inputs are never negative.
 _RATE_EXPONENT, _INPUT_RATE_EXPONENT = Decimal("0.125"), Decimal("0.75")
@@ -39,13 +39,9 @@ def choose_batch_factor(job: Job, worker_count: int) -> int:
     if max_factor <= 1 or worker_count <= _MAX_ONE_MACHINE_WORKER_COUNT:
         return 1
     compute_s = estimate_step_ns(job) / 1e9 / worker_count
-
-    def estimate_seconds(factor: int) -> float:
-        return compute_s + RING_STEP_FLOOR_S / factor
-
-    limit_s = _ACCEPTED_SLOWDOWN * estimate_seconds(max_factor)
-    factors = [1 << shift for shift in range(max_factor.bit_length())]
-    return next((item for item in factors if estimate_seconds(item) <= limit_s), max_factor)
+    speedup = (compute_s + RING_STEP_FLOOR_S) / (compute_s + RING_STEP_FLOOR_S / max_factor)
+    # Not a factor in between: its steps would be slower, and so many that more units turn off.
+    return max_factor if speedup >= _MIN_SPEEDUP else 1
 
 
 def scale_job(job: Job, worker_count: int) -> Job:
