@@ -75,17 +75,19 @@ def kill_at_each_hop(run, options, failpoint):
 @pytest.mark.parametrize("action", ["kill", "pause"])
 def test_worker_fails_at_each_phase_of_a_save(start_cluster, action):
     cluster = start_cluster(machine_count=3, workers_per_machine=2)
-    for failpoint, skip_count in [
+    phases = [
         ("step.before_commit", 0),
         ("save.write_chunk", 1),
         ("disk.fsync", 0),
         ("save.before_report", 0),
         ("commit.before_store", 0),
         ("commit.after_store", 0),
-    ]:
-        trigger_failpoint(cluster, f"{failpoint}@machine-1", f"{action} {skip_count}")
+    ]
+    # One machine that failed six times in a row would be quarantined for minutes.
+    for (failpoint, skip_count), machine in zip(phases, 2 * cluster.machines, strict=True):
+        trigger_failpoint(cluster, f"{failpoint}@{machine}", f"{action} {skip_count}")
         cluster.wait_for_progress()
-        cluster.signal_hosts(signal.SIGCONT, ["machine-1"])
+        cluster.signal_hosts(signal.SIGCONT, [machine])
         cluster.wait_for_all_machines()
     cluster.finish()
 

@@ -179,4 +179,5 @@ def test_machine_with_a_capped_link_is_evicted_for_twice_as_long_each_time(start
         wait_for_quarantine(cluster, "its links delay the job", count=2)
         first, second = (event["duration_s"] for event in list_events(cluster, "quarantined"))
         assert second >= 2 * first >= 20 * FAILURE_TIMEOUT_S
+    cluster.kill_hosts(SICK)
     finish_and_check_blame(cluster)

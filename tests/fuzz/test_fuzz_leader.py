@@ -112,7 +112,7 @@ def test_entries_that_were_not_requested_are_ignored():
 
     def edit_frames(message):
         messages = [message]
-        if isinstance(message, protocol.Ready):
+        if isinstance(message, protocol.FirstStepCompleted):
             messages += [protocol.LedgerPage(ledger[:1]), protocol.EntriesSent(message.generation)]
         return map(protocol.encode_message, messages)
 

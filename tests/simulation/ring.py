@@ -108,7 +108,7 @@ class Ring:
             worker.step, worker.step_generation = self._step, self._number
             worker.pending_generation = None
         if self._step == self._plan.step + 1:
-            workers[0].reporter.send(protocol.Ready(self._number))
+            workers[0].reporter.send(protocol.FirstStepCompleted(self._number))
 
     def _save(self, is_last, overflow=None):
         self._is_last = is_last

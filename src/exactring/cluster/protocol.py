@@ -405,7 +405,7 @@ class EntriesSent(Message, frozen=True):
     generation: Natural
 
 
-class Ready(Message, frozen=True):
+class FirstStepCompleted(Message, frozen=True):
     """Rank 0 has finished the generation's first step."""
 
     generation: Natural
@@ -496,7 +496,13 @@ class RequestPlan(Message, frozen=True):
 
 MachineRequest = Probe | Promise | Commit | MarkPublished | ReadHistory
 GenerationMessage = (
-    MemoryReport | EntriesSent | Ready | Prepared | GenerationEnded | Saved | GenerationFailed
+    MemoryReport
+    | EntriesSent
+    | FirstStepCompleted
+    | Prepared
+    | GenerationEnded
+    | Saved
+    | GenerationFailed
 )
 CoordinatorMessage = (
     MachineRequest

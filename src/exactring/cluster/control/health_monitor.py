@@ -32,12 +32,12 @@ class HealthMonitor:
         has_transfers says that workers are copying chunks beside the steps.
         """
         context, roster = self._context, self._roster
+        if generation:
+            self._time_save(generation)
         if context.now_s < self._due_at_s:
             return False
         self._due_at_s = context.now_s + roster.heartbeats.interval_s
         self._report_findings(self._stalls.find_hung_machines() + find_suspended_evictees(roster))
-        if generation:
-            self._time_save(generation)
         workers = generation.workers if generation else list(roster.workers.values())
         self.idle_s = self._stalls.measure_idle_s(workers)
         self.wait_reason = self._stalls.describe_wait(workers) if generation else None

@@ -215,7 +215,7 @@ class Recovery:
             generation.receive_entries(worker)
         elif isinstance(message, protocol.GenerationEnded):
             self._end_prepared_generation()
-        elif isinstance(message, protocol.Ready):
+        elif isinstance(message, protocol.FirstStepCompleted):
             generation.is_training = True
             self._losses.record_first_step(generation)
             self._context.log("training_resumed")

@@ -2,7 +2,7 @@
 
 import threading
 
-from exactring.cluster.protocol import Ready, Saved, WorkerMessage
+from exactring.cluster.protocol import FirstStepCompleted, Saved, WorkerMessage
 from exactring.cluster.worker.resources import Send
 
 
@@ -22,7 +22,9 @@ class Reporter:
                 and isinstance(message, Saved)
                 and message.order < last.order
             )
-            if isinstance(last, Saved | None) and not (is_older or isinstance(message, Ready)):
+            if isinstance(last, Saved | None) and not (
+                is_older or isinstance(message, FirstStepCompleted)
+            ):
                 self._last_message = message
             self._send(message)
 

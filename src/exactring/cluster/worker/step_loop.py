@@ -8,7 +8,14 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from exactring import failpoints
-from exactring.cluster.protocol import GenerationEnded, Plan, Ready, Saved, Start, Timings
+from exactring.cluster.protocol import (
+    FirstStepCompleted,
+    GenerationEnded,
+    Plan,
+    Saved,
+    Start,
+    Timings,
+)
 from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.retained_state import RetainedTrainingState
@@ -90,7 +97,7 @@ class StepLoop:
             step += 1
             overflow, votes = self._run_step(step)
             if step == plan.step + 1 and self._start.rank == 0:
-                self._send(Ready(self._start.generation))
+                self._send(FirstStepCompleted(self._start.generation))
             previous_s, started_at_s = started_at_s, time.monotonic()
             self.recent_step_s = max(
                 _STEP_TIME_DECAY * self.recent_step_s, started_at_s - previous_s
