@@ -1,6 +1,6 @@
 # The speed of `prepare`
 
-The sections up to "Memory" describe release 0.1.0. "Second design" describes today's code.
+The sections up to "Memory" describe release 0.1.0. "Second design" and "Past the row cache" describe today's code.
 
 ## Problem
 
@@ -148,6 +148,46 @@ Live data is bounded by design: two windows of `workers + 1` chunks, the samples
 thread and the vocabularies. Arrow's live peak was 432 MiB at 2M rows and 485 MiB at 12M. The resident
 peak is three to four times that, because of the allocator, and is **not quite flat**: ten times the
 rows add 4 to 10% for CSV and 12 to 18% for Parquet, against 21 to 28% and 24 to 32% in 0.1.0.
+
+## Past the row cache
+
+### Problem
+
+Two billion rows do not fit the cache, so they are parsed twice, for twenty minutes or more; a kill lost all of that. The target is 1.5M rows/s on 16
+cores, which allows 10.7 us of CPU a row. CSV took 11 to 12 us, and so could not reach it with any scheduling.
+
+### What changed
+
+- **One pass over a CSV block** splits it and converts its plain numbers: up to 15 digits over a power of ten round once, as Arrow's do. The first 32 KiB of a
+  file are still read as text, with every check, and decide which columns qualify. An unusual cell makes its column text in that block; an unusual line leaves
+  the block to Arrow. Splitting costs 0.96 us a row. Copying the texts column by column cost 0.54 us, so it now goes by tiles of 64 rows; that was not timed alone.
+- **Workers decode Parquet row groups** of up to three chunks, and write the records at their offsets. The reading thread's CPU time for 8M rows fell from 2.1 to 0.8 s.
+- **Checkpoints.** The pool drains, and each accumulator is written with the reader's cursor. Files only grow, so their sizes restore them.
+
+| Other design | Why not |
+|---|---|
+| The row cache as the checkpoint | 220 bytes a row is 440 GB |
+| Skip only the last pass's writes, and parse everything again | Saves a tenth of the work |
+| A checkpoint for each input file | One file may be the whole input |
+| Parse only the sampled numbers in the first pass | A bad cell or a late code would show only in the last pass |
+
+A test that interrupts every second checkpoint never finished at first: a late code restarts the first pass, and that deleted the checkpoint with the
+survey's result. The restart is now a checkpoint itself.
+
+### Result
+
+`python -m benchmarks.prepare --no-row-cache`, 16 workers, three alternating runs, start-up included. The host's 32 cores had a load of 66 to 108, so **the wall
+times say nothing about the target**; the last column is the bound that the CPU time gives on 16 cores. All hashes are equal.
+
+| Input | CPU s, 38c67b3 | CPU s, now | Wall s, 38c67b3 | Wall s, now | Peak MiB, now | Bound, rows/s |
+|---|---|---|---|---|---|---|
+| CSV, 6M rows | 68.0, 65.3, 72.2 | 44.1, 50.4, 46.7 | 18.4, 18.0, 23.4 | 20.7, 19.2, 23.0 | 1,571-1,723 | 1.4M, now 2.1M |
+| Parquet, 8M rows | 42.7, 51.0, 51.7 | 46.8, 58.5, 46.0 | 13.1, 12.2, 21.3 | 12.0, 14.7, 13.6 | 2,473-2,761 | 2.5M, now 2.7M |
+
+So Parquet gained no CPU time, and needs up to 14% more memory. 50 CSV files of 10,000 rows took 4.8 to 5.6 s of CPU against 4.4 to 5.7, and **20 to 45% more wall time**, with 4
+workers on that host: each file now also pays for its sample and for the search for summary rows.
+
+`benchmarks.prepare_stream` with its six columns ran at 1.7M rows/s on the same busy host, with 0.92 us of CPU a row, and peaked at 1,191 MiB for 20M rows and 1,375 MiB for 100M.
 
 ## Next
 

@@ -12,10 +12,10 @@ def preparer(tmp_path):
 def use_small_buffers(monkeypatch):
     """Make small tables take the paths of large ones: many chunks, thinning, spills, deep trees."""
     for name, value in {
-        "ingest.tables.csv_blocks.BLOCK_BYTES": 3000,
-        "ingest.tables.csv_reader.HEAD_BYTES": 500,
-        "ingest.tables.csv_reader._SAMPLE_BYTES": 800,
-        "ingest.tables.csv_reader._MIN_SPLIT_FACTOR": 3,
+        "ingest.tables.csv.blocks.BLOCK_BYTES": 3000,
+        "ingest.tables.csv.reader.HEAD_BYTES": 500,
+        "ingest.tables.csv.reader._SAMPLE_BYTES": 800,
+        "ingest.tables.csv.reader._MIN_SPLIT_FACTOR": 3,
         "ingest.tables.arrow_reader.CHUNK_ROW_COUNT": 97,
         "ingest.fitting.quantiles.MAX_SAMPLE_SIZE": 100,
         "ingest.fitting.key_counts.MAX_PENDING_KEY_COUNT": 150,

@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 
 from exactring.errors import InputError
-from exactring.ingest.tables import csv_fields
-from exactring.ingest.tables.csv_blocks import Block
-from exactring.ingest.tables.csv_fields import FRACTION, INTEGER, SKIPPED, TEXT
+from exactring.ingest.tables.csv import fields as csv_fields
+from exactring.ingest.tables.csv.blocks import Block
+from exactring.ingest.tables.csv.fields import FRACTION, INTEGER, SKIPPED, TEXT
 
 ODD_CELLS = [
     *("-", "007", "1.", ".5", "-.5", "1e5", " 1", "NA", "+1", "1.2.3", "1234567890123456", "é"),

@@ -211,9 +211,9 @@ def test_bad_files_are_refused(preparer, tmp_path):
 @pytest.mark.parametrize("seed", range(60))
 def test_blocks_give_the_records_of_the_standard_parser(preparer, monkeypatch, seed):
     generator = random.Random(seed)
-    monkeypatch.setattr("exactring.ingest.tables.csv_blocks.BLOCK_BYTES", generator.randint(30, 60))
-    monkeypatch.setattr("exactring.ingest.tables.csv_blocks._TAIL_BYTES", generator.randint(1, 40))
-    monkeypatch.setattr("exactring.ingest.tables.csv_reader.HEAD_BYTES", generator.randint(5, 20))
+    monkeypatch.setattr("exactring.ingest.tables.csv.blocks.BLOCK_BYTES", generator.randint(30, 60))
+    monkeypatch.setattr("exactring.ingest.tables.csv.blocks._TAIL_BYTES", generator.randint(1, 40))
+    monkeypatch.setattr("exactring.ingest.tables.csv.reader.HEAD_BYTES", generator.randint(5, 20))
     fields = [
         "x",
         '5"',

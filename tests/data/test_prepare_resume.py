@@ -16,6 +16,8 @@ from exactring.ingest.checkpoints import Checkpoints
 from exactring.ingest.options import ColumnFilter, PrepareOptions
 from exactring.ingest.prepare import prepare_dataset
 from exactring.locks import DirectoryLock
+from exactring.object_store import parse_path
+from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.tables import build_loan_columns, format_csv
 
 ROW_COUNT = 900
@@ -103,6 +105,27 @@ def test_checkpoint_is_used_only_if_nothing_changed(tmp_path, inputs, monkeypatc
     assert (prepare_dataset(inputs, output, options).resumed_at is None) == (change != "none")
     prepare_dataset(inputs, tmp_path / "expected", options)
     assert read_files(output) == read_files(tmp_path / "expected")
+
+
+@requires_s3
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_command_resumes_between_object_stores(tmp_path, inputs, monkeypatch, is_replaced):
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    (tmp_path / "s3").mkdir()
+    with S3Server(tmp_path / "s3") as server:
+        server.configure_clients(monkeypatch)
+        source, output = (parse_path(f"s3://{BUCKET}/{name}") for name in ("a.parquet", "dataset"))
+        source.upload_file(inputs / "3.parquet")
+        options, local = PrepareOptions(label="default"), inputs / f"{3 + is_replaced}.parquet"
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            interrupt_saves(patch, 2)
+            prepare_dataset(source, output, options)
+        if is_replaced:
+            source.upload_file(local)
+        actual = prepare_dataset(source, output, options)
+    assert (actual.resumed_at is None) == is_replaced
+    assert actual.manifest == prepare_dataset(local, tmp_path / "expected", options).manifest
+    assert not list(tmp_path.glob("*.partial"))
 
 
 def test_two_commands_do_not_share_a_staging_directory(tmp_path, inputs):

@@ -13,11 +13,11 @@ from exactring.ingest.options import normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.arrow_reader import split_arrow_source
 from exactring.ingest.tables.chunk import Chunk, ReadCursor
-from exactring.ingest.tables.csv_reader import split_csv_source
+from exactring.ingest.tables.csv.reader import split_csv_source
+from exactring.ingest.tables.csv.summary_rows import SummaryFinder
 from exactring.ingest.tables.notation import FileNotation, NotationFinder
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Source
-from exactring.ingest.tables.summary_rows import SummaryFinder
 
 
 class TableReader:

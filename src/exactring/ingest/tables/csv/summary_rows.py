@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import CsvRows
-from exactring.ingest.tables.csv_records import has_word
+from exactring.ingest.tables.csv.records import has_word
 from exactring.ingest.tables.lines import get_text_buffers
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel, inline_kernel

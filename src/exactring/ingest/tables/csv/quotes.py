@@ -5,7 +5,7 @@ import re
 import numpy as np
 
 from exactring.errors import InputError
-from exactring.ingest.tables.csv_blocks import Block
+from exactring.ingest.tables.csv.blocks import Block
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel
 

@@ -12,7 +12,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from exactring.ingest.tables.chunk import allocate_array
-from exactring.ingest.tables.csv_blocks import Block
+from exactring.ingest.tables.csv.blocks import Block
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.kernels.jit import compile_kernel
 from exactring.kernels.memory import copy_bytes, get_address

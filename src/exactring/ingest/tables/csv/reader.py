@@ -17,22 +17,22 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from exactring.errors import InputError
-from exactring.ingest.tables import csv_fields
 from exactring.ingest.tables.chunk import Chunk, CsvRows, Mask, convert_to_numpy
-from exactring.ingest.tables.csv_blocks import Block, cut_block, open_as_utf8, split_blocks
-from exactring.ingest.tables.csv_header import (
+from exactring.ingest.tables.csv import fields as csv_fields
+from exactring.ingest.tables.csv.blocks import Block, cut_block, open_as_utf8, split_blocks
+from exactring.ingest.tables.csv.header import (
     HEAD_BYTES,
     Header,
     build_encoding_error,
     find_header,
     iterate_records,
 )
-from exactring.ingest.tables.csv_records import BlockRecords
-from exactring.ingest.tables.csv_rows import check_quotes
+from exactring.ingest.tables.csv.quotes import check_quotes
+from exactring.ingest.tables.csv.records import BlockRecords
+from exactring.ingest.tables.csv.summary_rows import choose_probes, read_amounts
 from exactring.ingest.tables.lines import is_utf8
 from exactring.ingest.tables.request import ReadRequest, Selection
 from exactring.ingest.tables.sources import Source
-from exactring.ingest.tables.summary_rows import choose_probes, read_amounts
 from exactring.ingest.tables.text import SPACES
 from exactring.job.arrays import Int64Array
 

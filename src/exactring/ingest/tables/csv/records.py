@@ -7,8 +7,8 @@ import numpy as np
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from exactring.ingest.tables.csv_blocks import Block, list_record_spans
-from exactring.ingest.tables.csv_header import iterate_records
+from exactring.ingest.tables.csv.blocks import Block, list_record_spans
+from exactring.ingest.tables.csv.header import iterate_records
 
 _SPACE = ord(" ")
 _MAX_NOTE_COUNT = 200
