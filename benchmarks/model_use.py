@@ -1,7 +1,7 @@
 """The latency of one prediction, and the speed and accuracy of reason codes.
 
-    python benchmarks/model_use.py latency DIRECTORY
-    python benchmarks/model_use.py reasons DIRECTORY    # needs torch and captum, the reference
+    python -m benchmarks.model_use latency DIRECTORY    # 300M parameters; needs 10 GB of disk
+    python -m benchmarks.model_use reasons DIRECTORY    # needs torch and captum, the reference
 
 DIRECTORY keeps the data and the trained models for the next call.
 """
@@ -9,11 +9,13 @@ DIRECTORY keeps the data and the trained models for the next call.
 import argparse
 import logging
 import time
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
 
+from benchmarks.workloads import WORKLOADS, write_parquet
 from exactring import api
 from exactring.data.batches import allocate_batch
 from exactring.ingest.synthetic_files import write_synthetic_loans
@@ -28,6 +30,7 @@ from exactring.scoring.saved_model import load_model
 
 THREAD_COUNT = 2
 REASON_COUNT = 4
+LATENCY_ROW_COUNT = 6000
 WIDE_TABLE = SyntheticSpec(
     record_count=100_000, categorical_cardinalities=(50, 200, 1000, 5000, 20000, *[50] * 6)
 )
@@ -47,17 +50,48 @@ def train_model(directory: Path, table: SyntheticSpec, hidden_sizes: list[int], 
     return directory / "run"
 
 
+def build_weekly_model(directory: Path) -> Path:
+    """Return the run of one step of the weekly model. rows.parquet beside it has its first rows."""
+    if not (directory / "run").exists():
+        directory.mkdir(parents=True, exist_ok=True)
+        workload = replace(WORKLOADS["weekly"], record_count=max(WORKLOADS["weekly"].cardinalities))
+        write_parquet(workload, source := directory / "loans.parquet")
+        keys = [f"category_{index}" for index in range(len(workload.cardinalities))]
+        options = api.PrepareOptions(label="default", categorical=keys, min_category_count=1)
+        api.prepare(source, directory / "dataset", label=options, workers=THREAD_COUNT)
+        rows = pq.ParquetFile(source).read_row_group(0)[:LATENCY_ROW_COUNT]
+        pq.write_table(rows, directory / "rows.parquet")
+        source.unlink()
+        (directory / "job.toml").write_text(
+            'steps = 1\nglobal_batch_size = 512\ndata.path = "dataset"\n'
+            f"model.hidden_sizes = {list(workload.hidden_sizes)}\n"
+        )
+        api.train(directory / "job.toml", directory / "run", threads=THREAD_COUNT)
+    return directory / "run"
+
+
 def measure_latency(directory: Path) -> None:
-    run = train_model(directory / "large", WIDE_TABLE, [2048, 2048, 2048, 512], 2)
-    table, durations_ms = pq.read_table(run.with_name("loans.parquet")), []
+    """Score each row once, so that its keys and embedding rows are in no cache."""
+    run = build_weekly_model(directory / "weekly")
+    table = pq.read_table(run.with_name("rows.parquet"))
+    forms = {
+        "Arrow table": lambda row: row,
+        "dict of lists": lambda row: row.to_pydict(),
+        "data frame": lambda row: row.to_pandas(),
+    }
     with api.load_model(run, threads=THREAD_COUNT) as model:
-        for row in (table.slice(index, 1) for index in range(2000)):
-            started_at_s = time.perf_counter()
-            model.predict(row)
-            durations_ms.append(1e3 * (time.perf_counter() - started_at_s))
-    print(
-        "median {:.2f} ms, 99th percentile {:.2f} ms".format(*np.percentile(durations_ms, [50, 99]))
-    )
+        for offset, (name, convert_row) in enumerate(forms.items()):
+            durations_s = []
+            for index in range(offset, len(table), len(forms)):
+                row = convert_row(table.slice(index, 1))
+                started_at_s = np.array([time.perf_counter(), time.process_time()])
+                model.predict(row)
+                durations_s.append([time.perf_counter(), time.process_time()] - started_at_s)
+            medians_ms, tails_ms = 1e3 * np.percentile(durations_s, [50, 99], axis=0)
+            print(
+                f"{name}: median {medians_ms[0]:.2f} ms ({medians_ms[1]:.2f} ms of processor "
+                f"time), 99th percentile {tails_ms[0]:.2f} ms"
+            )
 
 
 def compare_with_captum(run: Path, row_count: int) -> None:
