@@ -34,6 +34,7 @@ from exactring.ingest.histograms import read_histograms
 from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.parallel import OrderedPool
+from exactring.ingest.single_row import SingleRowParser
 from exactring.ingest.tables.chunk import Chunk, Column
 from exactring.ingest.tables.dates import STRPTIME_EARLIEST_YEAR
 from exactring.ingest.tables.lines import split_lines
@@ -174,6 +175,7 @@ class InputEncoder:
             [column.name for column in preprocessing.categorical_columns],
             self._rules,
         )
+        self._row_parser = SingleRowParser(preprocessing, self._rules)
 
     def encode_rows(
         self,
@@ -195,6 +197,11 @@ class InputEncoder:
         preprocessing, rules = self._preprocessing, self._rules
         drift_check = DriftCheck(self.profile, allow_unknown)
         encoder = self._encoder.replace_check(drift_check)
+        is_plain = not (with_labels or with_weights or copied_names or dialect)
+        if is_plain and (features := self._row_parser.parse_input(inputs)):
+            yield EncodedRows(encoder.encode_features(features), [])
+            drift_check.report_findings(warn)
+            return
         label = [preprocessing.label] if with_labels else []
         weight = [preprocessing.weight] if with_weights and preprocessing.weight is not None else []
         request = ReadRequest(

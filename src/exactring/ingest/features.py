@@ -54,6 +54,12 @@ def _round_values(stacked: FloatArray, columns: Int64Array, rounded: Float32Arra
             target[row] = -_MAX_VALUE if value < -_MAX_VALUE else value
 
 
+def round_to_float32(values: NDArray[np.float64]) -> Float32Array:
+    rounded = np.empty((1, len(values)), np.float32)
+    _round_values(values[None], np.zeros(1, np.int64), rounded)
+    return rounded.reshape(-1)
+
+
 @compile_kernel(
     "int64(Array(int32, 2, 'C', readonly=True), int64[::1], int32[::1], int64, int32[:, ::1],"
     " int32[:, ::1])"
