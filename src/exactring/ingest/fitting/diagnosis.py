@@ -35,7 +35,20 @@ _DATE_FORMATS = (
     *(mark.join(order) for mark in "/-." for order in (("%d", "%m", "%Y"), ("%m", "%d", "%Y"))),
     *(mark.join(order) for mark in "/-." for order in (("%d", "%m", "%y"), ("%m", "%d", "%y"))),
     *("%y-%m-%d", "%d-%b-%y", "%d%b%y", "%d %b %y", "%b-%y", "%b %y", "%b%y", "%y-%b", "%m/%y"),
-    *("%m.%Y", "%Y_%m", "%m_%Y", "%Y %m", "FY%Y", "FY%y", "FY %Y", "%qQ%y", "%yQ%q", "Q%q-%y"),
+    *(
+        "%m.%Y",
+        "%Y.%m",
+        "%m%Y",
+        "%Y_%m",
+        "%m_%Y",
+        "%Y %m",
+        "FY%Y",
+        "FY%y",
+        "FY %Y",
+        "%qQ%y",
+        "%yQ%q",
+        "Q%q-%y",
+    ),
     *("Q%q %y", "Q%q'%y", "Q%q/%y", "FY%y Q%q", "Q%q FY%y", "FY%Y Q%q", "Q%q FY%Y", "T%q %Y"),
 )
 _TIME_FORMATS = "", " %H:%M", " %H:%M:%S", " %I:%M %p", " %I:%M:%S %p"

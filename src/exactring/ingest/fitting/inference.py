@@ -48,10 +48,18 @@ def _list_classes(reader_version: int) -> list[tuple[str, tuple[str, ...]]]:
         (r"-?9{16,}|-?922337203685477580[78]", ("number", "digits")),  # a sentinel, not a code
         (r"1\.(?:19|20)\d\d", ("number", "fraction", "month")),
         (r"[2-9]\.(?:19|20)\d\d", ("number", "fraction", "month", "later month")),
+        (r"0[1-9](?:19|20)\d\d", ("number", "digits", "code", "month", "later month")),
+        (r"1[0-2](?:19|20)\d\d", ("number", "digits", "month")),
         (r"\d{3}(?:_\d{3})+", ("number", "segments")),
         (f"{_UNDERSCORED}|{ACCOUNTING_ZERO}", ("number",)),
     ]
+    # 2024.10 would be the number 2024.1.
+    unpadded_months = [
+        (r"(?:19|20)\d\d\.[1-9]", ("number", "fraction", "month", "early month")),
+        (r"(?:19|20)\d\d\.1[0-2]", ("number", "fraction", "month", "last month")),
+    ]
     return [
+        *(unpadded_months if reader_version > 1 else ()),
         # Without 10.2020, which may be a month.
         (r"-?\d+\.(?:\d{1,3}|\d{5,})|-?\d{3,}\.\d+", ("number", "fraction")),
         *(added_classes if reader_version > 1 else ()),
@@ -119,7 +127,7 @@ class KindProfiles:
         """Return the counts of "all" and of the names in _list_classes."""
         return self._counts[self.names.index(name)]
 
-    def infer_kind(self, name: str) -> ColumnKind:
+    def infer_kind(self, name: str, is_declared_numeric: bool = False) -> ColumnKind:
         """Return the kind of most of the column's distinct texts.
 
         A few other texts among numbers or dates make `prepare` stop at them. Falling back to
@@ -131,7 +139,8 @@ class KindProfiles:
             return "date"
         # Months like 1.2024 would be out of order as numbers. Few such fractions may be chance.
         is_monthly = counts["month"] + counts["date"] == counts["all"]
-        if is_monthly and counts["later month"] >= _MIN_MONTH_COUNT:
+        month_count = counts["later month"] + min(counts["early month"], counts["last month"])
+        if is_monthly and month_count >= _MIN_MONTH_COUNT and not is_declared_numeric:
             return "date"
         if counts["segments"] == counts["all"] > 0:  # a code like 101_001
             return "text"

@@ -142,7 +142,7 @@ class Schema:
             self.keys[name] = "text" if is_identifier else kind
         features: dict[str, ColumnKind] = {normalize_name(n): "text" for n in options.categorical}
         for name in map(normalize_name, options.numeric):
-            features[name] = "date" if profiles[name].infer_kind(name) == "date" else "number"
+            features[name] = "date" if profiles[name].infer_kind(name, True) == "date" else "number"
         index_names = _list_row_number_names(self.spellings)
         self._inferred_names = {
             name

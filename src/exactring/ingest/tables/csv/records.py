@@ -12,10 +12,15 @@ from exactring.ingest.tables.csv.header import iterate_records
 
 _SPACE = ord(" ")
 _MAX_NOTE_COUNT = 200
+_KEYWORD = re.compile(
+    r"(end of \w+|eof|trailer|trl|confidential|notes?|sources?|disclaimer|copyright|generated"
+    r"|exported|printed|(record|row) count)\b.*",
+    re.IGNORECASE | re.DOTALL,
+)
 _NOTE_PATTERN = re.compile(
     r"\S+( +\S+){3,}|.*\d (rows?|records?|lines?)\b.*|\w[\w ]*: .+|[#*(\[©].+|[-=_*`~]{3,}|\x1a"
-    r"|(end of \w+|eof|trailer|trl|confidential|notes?|sources?)\b.*",
-    re.IGNORECASE | re.DOTALL,
+    f"|{_KEYWORD.pattern}",
+    _KEYWORD.flags,
 )
 
 
@@ -101,13 +106,14 @@ class BlockRecords:
             is_detached |= not any(fields) or (
                 row > 0 and self.spans[row, 0] > self.spans[row - 1, 1]
             )
-            if text and _NOTE_PATTERN.fullmatch(text):
+            is_identifier = bool(re.fullmatch(r"\S*\d\S*", text or ""))  # such as #1234
+            if text and not is_identifier and _NOTE_PATTERN.fullmatch(text):
                 # In a narrow table, one cell beside empty ones is a plausible record.
                 if not is_padded or is_detached or self._field_count > 2:
                     return row_count - row
             elif not is_padded and any(fields):
-                is_trailer = fields[0].lower() in ("trailer", "trl", "eof")
-                is_note = is_trailer or (is_detached and has_word(text or ""))
+                has_phrase = has_word(text or "") or (has_word(fields[0]) and " " in fields[0])
+                is_note = _KEYWORD.fullmatch(fields[0]) or (is_detached and has_phrase)
                 return row_count - row if is_note else 0
             elif text and is_detached and has_word(text) and self._field_count > 2 and " " in text:
                 return row_count - row
@@ -124,7 +130,10 @@ class BlockRecords:
         line = line.rstrip(f"\r\n {self._separator}")
         # As in "Printed on May 5, 2024" and "Total funded: $1,250,000".
         prose = re.sub(r"(?<=[:=] )\D?\d{1,3}(,\d{3})+\b|[,;] ", "", line)
-        is_prose = self._separator not in prose and len(fields) != self._field_count
+        has_only_words = all(has_word(cell) for cell in fields if cell)
+        follows_blank_line = row > 0 and start > self.spans[row - 1, 1]
+        is_record = len(fields) == self._field_count and not (has_only_words and follows_blank_line)
+        is_prose = self._separator not in prose and not is_record
         return line if is_prose and fields[0].count(" ") > 0 else None
 
     def _blank_rows(self, rows: list[int]) -> None:
