@@ -2,10 +2,12 @@
 
     python -m benchmarks.kernels dense --samples 4096 --threads 16
     python -m benchmarks.kernels dense --samples 256 --processes 16
+    python -m benchmarks.kernels weekly --samples 2048 --batch-size 32768 --training-steps 800 \
+        --learning-rate 0.003
 
 The roofline is 2 operations per dense parameter and sample, and 4 more for a sample that runs
 backward. Its rate is that of the GEMM tile on operands in L1, measured on the same threads between
-the steps. Data is read beforehand.
+the steps. Data is read beforehand. A trained model's zeros are skipped, so it can exceed 100%.
 """
 
 import argparse
@@ -73,10 +75,9 @@ def measure_peak_rate(pool):
 def load_synthetic_job(options):
     name, settings = options.workload, workloads.get_job_settings(options)
     workloads.WORKLOADS[name] = replace(workloads.WORKLOADS[name], is_prepared=False)
+    batch_size = options.batch_size or options.samples
     with tempfile.TemporaryDirectory() as directory:
-        return load_job(
-            workloads.write_job_file(name, Path(directory), options.samples, **settings)
-        )[0]
+        return load_job(workloads.write_job_file(name, Path(directory), batch_size, **settings))[0]
 
 
 def run_process(options, barrier, results):
@@ -154,6 +155,7 @@ def main():
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--repeats", type=int, default=9)
     parser.add_argument("--training-steps", type=int, default=3, help="steps before the timing")
+    parser.add_argument("--batch-size", type=int, help="of those steps; by default --samples")
     parser.add_argument("--chunks-per-call", type=int, default=1)
     parser.add_argument("--micro-batch-size", type=int)
     workloads.add_job_options(parser)

@@ -12,8 +12,7 @@ from exactring.kernels.memory import get_address
 from exactring.kernels.sparse_gemm import (
     GROUP_ROWS,
     STRIP_WIDTH,
-    allocate_strip,
-    get_tile,
+    allocate_products,
     get_tile_shape,
     group_rows,
     multiply_rows,
@@ -35,14 +34,14 @@ def write_tile(tile, rows, totals):
 def multiply_matrices(backend, is_signed, left, depth, panels, totals):
     """Return the steps that the groups keep, or 0 if the dense tile ran."""
     groups = group_rows(backend, left, len(totals), depth, (0, WIDTH))
-    strip, (tile_rows, tile_width) = allocate_strip(groups), get_tile_shape(groups)
+    tile, (tile_rows, tile_width) = allocate_products(groups), get_tile_shape(groups)
     for column in range(0, WIDTH, tile_width):
         address = get_address(panels, (column // PANEL_WIDTH, 0, 0))
         for start in range(0, len(totals), tile_rows):
             right = address, panels.strides[0], (depth + 3) // 4
-            multiply_rows(backend, is_signed, left, groups, start, right, strip)
+            multiply_rows(backend, is_signed, left, groups, start, right, get_address(tile, (0, 0)))
             rows = groups.rows[start : start + tile_rows]
-            write_tile(get_tile(strip), rows, totals[:, column : column + tile_width])
+            write_tile(tile, rows, totals[:, column : column + tile_width])
     return 4 * groups.quad_starts[-1]
 
 

@@ -154,6 +154,12 @@ def test_flip_in_a_copied_embedding_table_is_detected_after_further_steps(model)
         weights.verify_table_checksum(keeps_tables=False)
 
 
+def test_flip_in_the_locations_of_the_compute_weights_is_detected_by_a_new_generation(model):
+    flip_bit(model.weights.locations, random.Random(1))
+    with pytest.raises(CorruptionError, match="locations"):
+        model.weights.verify_table_checksum(keeps_tables=False)
+
+
 def test_fetched_rows_may_overwrite_tables_that_are_not_kept(model):
     weights = model.weights
     weights.verify_table_checksum(keeps_tables=True)

@@ -56,7 +56,10 @@ IS_SUPPORTED = _VNNI.is_supported() and has_features("avx512vbmi2", "avx512vpopc
 _MIN_ROW_COUNT = 48
 _MIN_WEIGHT_COUNT = 1 << 19
 _MIN_DEPTH, _MAX_DEPTH = 512, 4096
-_MAX_KEPT_SHARE = 0.83  # of the steps, in the mean over the groups
+# Skipping pays if the groups keep at most this share of the steps, less the cost of grouping (in
+# columns of the product) and that of unpacking (in rows).
+_MAX_KEPT_SHARE, _GROUPING_COST, _UNPACKING_COST = 0.9, 60, 10
+_TRIAL_ROW_COUNT = 4 * GROUP_ROWS  # the first groups have the most choice, so they keep the least
 
 _SIGNATURE_WORDS = _MIN_DEPTH // 32  # rows are compared by the zeros of their first steps
 _CANDIDATE_BITS = 16
@@ -85,8 +88,11 @@ def _allocate_lines(row_count: int, byte_count: int) -> Bytes:
 
 
 @helper_kernel
-def _order_rows(left: Bytes, rows: Int64Array, row_count: int) -> float:
-    """Reorder rows so that each adds the fewest steps to its group; estimate the kept share."""
+def _order_rows(left: Bytes, rows: Int64Array, row_count: int, max_kept_share: float) -> bool:
+    """Reorder rows so that each adds the fewest steps to its group.
+
+    Return whether the groups keep at most max_kept_share of their first steps.
+    """
     signatures = np.zeros((_SIGNATURE_WORDS, row_count + LANE_COUNT), np.int32)
     for row in range(row_count):
         for word in range(0, _SIGNATURE_WORDS, 2):
@@ -115,7 +121,10 @@ def _order_rows(left: Bytes, rows: Int64Array, row_count: int) -> float:
         if index % GROUP_ROWS == GROUP_ROWS - 1 or index == row_count - 1:
             kept_count += sum_lanes(count_lane_bits(load_lanes(group, 0)))
             group.fill(0)
-    return kept_count * GROUP_ROWS / (row_count * _MIN_DEPTH)
+            is_decisive = index == _TRIAL_ROW_COUNT - 1 or index == row_count - 1
+            if is_decisive and kept_count * GROUP_ROWS > max_kept_share * (index + 1) * _MIN_DEPTH:
+                return False
+    return True
 
 
 @define_vector_function(types.void)
@@ -175,7 +184,8 @@ def group_rows(
     rows = np.minimum(np.arange(group_count * GROUP_ROWS), row_count - 1)
     is_large = row_count >= _MIN_ROW_COUNT and depth * width >= _MIN_WEIGHT_COUNT
     is_possible = IS_SUPPORTED and backend == _BACKEND_INDEX and _MIN_DEPTH <= depth <= _MAX_DEPTH
-    if is_large and is_possible and _order_rows(left, rows, row_count) <= _MAX_KEPT_SHARE:
+    max_kept_share = _MAX_KEPT_SHARE - _GROUPING_COST / width - _UNPACKING_COST / row_count
+    if is_large and is_possible and _order_rows(left, rows, row_count, max_kept_share):
         rows[row_count:] = rows[row_count - 1]
     else:
         rows, group_count = np.arange(row_count), 0
@@ -285,15 +295,11 @@ def get_tile_shape(groups: RowGroups) -> tuple[int, int]:
 
 
 @inline_kernel
-def allocate_strip(groups: RowGroups) -> Bytes:
-    """Return one thread's memory for multiply_rows. It starts with the tile."""
+def allocate_products(groups: RowGroups) -> Int32Array:
+    """Return one thread's tile for multiply_rows. The same allocation continues with its strip."""
     line_count = groups.values.shape[1] if len(groups.values) else 0
-    return _allocate_lines(1, _TILE_BYTES + line_count * STRIP_WIDTH)
-
-
-@inline_kernel
-def get_tile(strip: Bytes) -> Int32Array:
-    tile: Int32Array = strip[0, :_TILE_BYTES].view(np.int32).reshape(TILE_ROWS, STRIP_WIDTH)
+    memory = _allocate_lines(1, _TILE_BYTES + line_count * STRIP_WIDTH)
+    tile: Int32Array = memory[0, :_TILE_BYTES].view(np.int32).reshape(TILE_ROWS, STRIP_WIDTH)
     return tile
 
 
@@ -305,15 +311,16 @@ def multiply_rows(
     groups: RowGroups,
     start: int,
     panels: tuple[int, int, int],
-    strip: Bytes,
+    tile: int,
 ) -> None:
-    """Write to get_tile(strip) the products of the rows of left from groups.rows[start] on.
+    """Write the products of the rows of left from groups.rows[start] on.
 
+    tile is the address of allocate_products(groups); an array would count references in each call.
     panels is (address, stride, quad count), and is_signed describes left. For each address, start
     must begin at 0 and ascend by whole tiles.
     """
     address, stride, quad_count = panels
-    tile, lines = get_address(strip, (0, 0)), get_address(strip, (0, _TILE_BYTES))
+    lines = tile + _TILE_BYTES
     if len(groups.values) == 0:
         rows, right = (0, start, len(groups.rows)), (address, address + stride, quad_count)
         multiply_tile(backend, is_signed, left, rows, *right, tile, 4 * STRIP_WIDTH)

@@ -30,6 +30,7 @@ from exactring.kernels.vectors import (
     store_lanes,
     sum_lanes,
 )
+from exactring.numerics.checksummed_arrays import ChecksummedArrays
 from exactring.numerics.model.weight_sums import count_chunk_sums
 
 _BLOCK_COLUMNS = 4 * LANE_COUNT  # matrix columns that one transposition covers
@@ -105,6 +106,9 @@ class ComputeWeights:
         # Embedding table t is row-major at storage[embedding_offsets[t]].
         table_chunks = layout.tensor_chunk_starts[layout.dense_tensor_count : -1]
         self.embedding_offsets: Int64Array = self.locations[table_chunks, _OFFSET].copy()
+        self._checksummed_locations = ChecksummedArrays(
+            "locations of the compute weights", self.locations, self.embedding_offsets
+        )
 
     def get_chunks(self, chunk_indices: Int64Array) -> Bytes:
         """Return the concatenated compute bytes of those chunks."""
@@ -145,10 +149,11 @@ class ComputeWeights:
             raise CorruptionError("a bias, an output weight or a level table changed in memory")
 
     def verify_table_checksum(self, keeps_tables: bool) -> None:
-        """Raise CorruptionError if an embedding weight has changed by itself since the last call.
+        """Raise CorruptionError if an embedding weight or a chunk's location has changed by itself.
 
         keeps_tables says that until the next call, only this object's methods write to the tables.
         """
+        self._checksummed_locations.verify_checksums()
         if self._is_table_sum_valid or keeps_tables:
             byte_sum = _sum_bytes(self._table_bytes)
             if self._is_table_sum_valid and byte_sum != self._table_sum[0]:

@@ -19,8 +19,7 @@ from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import draw_bits
 from exactring.kernels.sparse_gemm import (
     RowGroups,
-    allocate_strip,
-    get_tile,
+    allocate_products,
     get_tile_shape,
     group_rows,
     multiply_rows,
@@ -166,13 +165,13 @@ def _multiply_columns(
     sums = broadcast_lanes(0)
     first_column = column_start + task_index * task_width
     stop_column = min(first_column + task_width, layer.fan_in)
-    strip, (tile_rows, tile_width) = allocate_strip(groups), get_tile_shape(groups)
-    tile, rows = get_tile(strip), groups.rows
+    tile, (tile_rows, tile_width) = allocate_products(groups), get_tile_shape(groups)
+    tile_address, rows = get_address(tile, (0, 0)), groups.rows
     for tile_column in range(first_column, stop_column, tile_width):
         address = layer.backward_address + tile_column // PANEL_WIDTH * layer.backward_stride
         panels = address, layer.backward_stride, quad_count
         for start in range(0, row_count, tile_rows):
-            multiply_rows(backend, True, mantissas, groups, start, panels, strip)
+            multiply_rows(backend, True, mantissas, groups, start, panels, tile_address)
             for column in range(
                 tile_column, min(tile_column + tile_width, stop_column), LANE_COUNT
             ):

@@ -17,9 +17,9 @@ from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import draw_bits
 from exactring.kernels.signatures import describe_input
 from exactring.kernels.sparse_gemm import (
+    STRIP_WIDTH,
     RowGroups,
-    allocate_strip,
-    get_tile,
+    allocate_products,
     get_tile_shape,
     group_rows,
     multiply_rows,
@@ -114,6 +114,11 @@ def _encode_inputs(
     return True
 
 
+@inline_kernel
+def _load_biases(biases: Int32Array, column: int, fraction: int) -> Vector:
+    return ((load_lanes(biases, column) >> MASTER_FRACTION - fraction - 1) + 1) >> 1
+
+
 @parallel_kernel
 def _run_hidden_columns(
     _thread_state_address: int,
@@ -140,41 +145,43 @@ def _run_hidden_columns(
     weight_fraction = layer.weight_fraction
     fraction = weight_fraction + (INPUT_FRACTION if is_first else ACTIVATION_FRACTION)
     shift = fraction - ACTIVATION_FRACTION
-    strip, (tile_rows, tile_width) = allocate_strip(groups), get_tile_shape(groups)
-    tile, rows = get_tile(strip), groups.rows
+    tile, (tile_rows, tile_width) = allocate_products(groups), get_tile_shape(groups)
+    tile_address, rows = get_address(tile, (0, 0)), groups.rows
     row_count = len(input_sums)
     saturation_counts = balance = broadcast_lanes(0)
     first_column = columns[0] + task_index * task_width
     stop_column = min(first_column + task_width, columns[1])
-    stop_column += -stop_column % PANEL_WIDTH
     for tile_column in range(first_column, stop_column, tile_width):
         address = layer.forward_address + tile_column // PANEL_WIDTH * layer.forward_stride
         panels = address, layer.forward_stride, divide_up(layer.fan_in, 4)
         for start in range(0, row_count, tile_rows):
-            multiply_rows(backend, is_first, inputs, groups, start, panels, strip)
-            for column in range(
-                tile_column, min(tile_column + tile_width, stop_column), LANE_COUNT
-            ):
-                bias = ((load_lanes(biases, column) >> MASTER_FRACTION - fraction - 1) + 1) >> 1
-                for index in range(start, min(start + tile_rows, row_count)):
-                    row = rows[np.uint64(index)]
-                    products = load_lanes(tile, (index - start, column - tile_column))
-                    totals = products + bias
-                    if is_first:
-                        totals = totals - UNSIGNED_OFFSET * input_sums[np.uint64(row)]
-                    if is_residual:
-                        totals += load_lanes(inputs, (row, column)) << weight_fraction
-                    if keep_limit < formats.UNIT_DROPOUT_SCALE:
-                        sample_bits = draw_bits(dropout_key, positions[np.uint64(row)])
-                        totals = scale_lanes(totals, dropout_scale, DROPOUT_FRACTION)
-                        dropout_bits = _draw_dropout_bits(sample_bits, column)
-                        totals = keep_where_below(totals, dropout_bits, keep_limit)
-                    values = (totals + (1 << shift - 1)) >> shift
-                    values = take_minimum(take_maximum(values, 0), ACTIVATION_LIMIT)
-                    saturation_counts += (values + 1) >> 8
-                    balance += products + values
-                    store_lanes(outputs, (row, column), values)
-                    prefetch(get_address(outputs, (row, column + CACHE_LINE_BYTES)))
+            multiply_rows(backend, is_first, inputs, groups, start, panels, tile_address)
+            for panel in range(0, min(tile_width, stop_column - tile_column), PANEL_WIDTH):
+                panel_column = tile_column + panel
+                panel_biases = (
+                    _load_biases(biases, panel_column, fraction),
+                    _load_biases(biases, panel_column + LANE_COUNT, fraction),
+                )
+                for index in range(min(tile_rows, row_count - start)):
+                    row = rows[np.uint64(start + index)]
+                    offset = UNSIGNED_OFFSET * input_sums[np.uint64(row)] if is_first else 0
+                    for half in range(2):
+                        column = panel_column + half * LANE_COUNT
+                        products = load_lanes(tile, index * STRIP_WIDTH + column - tile_column)
+                        totals = products + panel_biases[half] - offset
+                        if is_residual:
+                            totals += load_lanes(inputs, (row, column)) << weight_fraction
+                        if keep_limit < formats.UNIT_DROPOUT_SCALE:
+                            sample_bits = draw_bits(dropout_key, positions[np.uint64(row)])
+                            totals = scale_lanes(totals, dropout_scale, DROPOUT_FRACTION)
+                            dropout_bits = _draw_dropout_bits(sample_bits, column)
+                            totals = keep_where_below(totals, dropout_bits, keep_limit)
+                        values = (totals + (1 << shift - 1)) >> shift
+                        values = take_minimum(take_maximum(values, 0), ACTIVATION_LIMIT)
+                        saturation_counts += (values + 1) >> 8
+                        balance += products + values
+                        store_lanes(outputs, (row, column), values)
+                    prefetch(get_address(outputs, (row, panel_column + CACHE_LINE_BYTES)))
     fetch_and_add(statistics, 0, np.int64(sum_lanes(saturation_counts)))
     fetch_and_add(statistics, len(statistics) + BALANCE_INDEX, np.int64(sum_lanes(balance)))
 
