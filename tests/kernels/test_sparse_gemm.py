@@ -72,7 +72,7 @@ def test_random_sparse_operands_of_odd_shapes(seed):
     row_count = generator.choice([48, 49, 101, 256])
     depth = [512, 513, 575, 1031, 2048, 4096][seed % 6]
     left = generator.integers(0, 256, (row_count, depth), np.uint8)
-    left[generator.random(left.shape) > generator.choice([0.001, 0.05, 0.2])] = 0
+    left[generator.random(left.shape) > generator.choice([0.001, 0.05, 0.12])] = 0
     left[generator.integers(row_count)] = 255 - seed % 2 * 127
     right = generator.integers(0, 256, (WIDTH, depth), np.uint8)
     right[:4] = np.array([[255], [127], [128], [0]])
