@@ -26,6 +26,13 @@ def publish_fastest_copy():
     saves.MIN_HOLDER_COUNT = 1
 
 
+def postpone_every_join():
+    """Not a bug: it makes a small cluster admit joiners as a large one does."""
+    from exactring.cluster.control import admission
+
+    admission.MIN_PAYBACK_IN_TIMEOUTS, admission.MAX_POSTPONEMENT_IN_TIMEOUTS = 0, 1000
+
+
 def keep_one_copy():
     from exactring.cluster.control import generation
     from exactring.cluster.control.repair import Repair
@@ -232,6 +239,7 @@ BUGS = {
     "broken-core": lambda: miscompute_errors(row_share=0.9, correct_pass_count=30),
     "wrong-loss-once": miscompute_loss_once,
     "omitted-frame": omit_frames,
+    "postponed-joins": postpone_every_join,
     "no-threads": refuse_threads,
     "one-copy-only": keep_one_copy,
     "step-applied-twice": apply_step_twice,

@@ -6,6 +6,7 @@ import pytest
 
 from exactring.cluster.control.placement import sort_into_holder_order
 from tests.faults.disks import list_events
+from tests.faults.planted_bugs import build_command
 from tests.faults.processes import PRODUCT
 from tests.faults.workloads import Workload
 from tests.support.waiting import wait_until
@@ -43,6 +44,28 @@ def test_training_and_saves_go_on_while_replicas_are_rebuilt(start_cluster):
     cluster.wait_for_all_machines()
     # These two and machine-1 were the only holders of some chunks before the rebuild.
     cluster.kill_hosts(*list_holder_neighbours(cluster, "machine-1"))
+    cluster.finish()
+    assert_only_memory_was_used(cluster)
+
+
+@pytest.mark.parametrize("workload", [None, LARGE_WORKLOAD], ids=["small", "large"])
+def test_postponed_joiner_enters_with_the_next_crash(start_cluster, workload):
+    cluster = start_cluster(workload, machine_count=5, options=LARGE_OPTIONS)
+    cluster.kill_hosts("coordinator-0")
+    cluster.product_command = build_command("postponed-joins")
+    cluster.start_hosts("coordinator-0")
+    cluster.wait_for_all_machines()
+    cluster.kill_hosts("machine-1")
+    cluster.wait_for_sustained_progress(machine_count=4)
+    wait_until(lambda: workload is None or count_moves(cluster))
+    finished_count = len(list_events(cluster, "preparation_finished"))
+    cluster.start_hosts("machine-1")
+    wait_until(lambda: len(list_events(cluster, "preparation_finished")) > finished_count)
+    cluster.wait_for_progress(machine_count=4)
+    started_count = len(list_events(cluster, "generation_started"))
+    cluster.kill_hosts("machine-3")
+    cluster.wait_for_progress(machine_count=4, missing_machines=["machine-3"])
+    assert list_events(cluster, "generation_started")[started_count]["machine_count"] == 4
     cluster.finish()
     assert_only_memory_was_used(cluster)
 
