@@ -138,10 +138,10 @@ A lone joiner among 512 needs 512 times the change's duration, 20 minutes, to ma
 | Prefetch, and wait for the next crash | 1 | The rounds would load the holders for the whole wait, and the copies would still be outdated. |
 | **Probation only, and wait for the next crash** | 1 | Chosen. The joiner's chunks move like lost replicas. |
 
-The wait ends 90 s after the last failure, so that a quiet cluster becomes complete. A missing machine costs 0.2% meanwhile.
+The wait ends 90 s after the last failure, so that a quiet cluster becomes complete. A missing machine costs 0.2% meanwhile. None of this has run on real machines yet.
 
 ## A long ledger
 
 At step 250,000 a joiner peaked at 1,366 MB, and the member that served it at 705, where a member has 165. The ledger was in memory as objects and three times as text. Workers now read, send and write it in
 blocks of 2 MB, and keep received pages in an unnamed file: the peaks are 191 and 179 MB. The joiner still became a voter at once, so that no save was published for 5 s. It also answered
-the survey 2.7 s late, behind 128 pages on the same connection, while no step ran. It now copies the ledger from a peer before it votes or starts its probation.
+the survey 2.7 s late, behind 128 pages on the same connection, while no step ran. It now copies the ledger from a peer before it votes or starts its probation, and the longest gap between publications was 0.8 s.

@@ -31,6 +31,12 @@ machines that were evicted on 512, that keeps all but those below 50%. This was 
 The speed checks of probation (83 lines, an echo service and three message types) are gone. The one for processors is replaced for free: an evicted machine still sends
 heartbeats, and stays out while they show it suspended. A machine with a slow link returns unchecked, after twice as long each time.
 
+## Measured
+
+Five machines on one busy host, T = 5 s; one freezes 0.3 s after each admission, for 120 s. It froze twice and was then out for 118 s. The others spent 90.7% of the time
+in completed steps, against 99.9% before and after. The step rates were 74% of that with the machine killed, and 67% in another run. They compare different minutes of a host whose load varied
+between 20 and 100: the median step went from 20 to 10 ms while the membership stayed the same. Two failure timeouts are nearly all of the lost time, so the margin to 90% is thin in so short a window.
+
 ## Wrong guesses
 
 - The first absence of a slow machine was 12 times its charge: 17 s with T = 2 s. Its return then cost 20 s. The least absence is now 24T.
