@@ -34,4 +34,8 @@ notice the repair copies only chunks that would be left with fewer than two copi
 A save that was written but never published stayed on the disks until later saves were published. On disks with room for 3.75 saves, one crash
 during a save left no room for the next one, and the job paused for good. A generation now first deletes the saves after the recorded step.
 That is safe only once the leader has published in its own epoch: before, a later leader could still adopt an unseen record that names such a save.
-So a start from disks waits for that publication, and a machine that has promised a later epoch deletes nothing.
+So a start from disks waits for that publication.
+
+The first version let every worker delete, if its machine had promised no later epoch. The simulator broke it in 2 of about 4,000 histories: a paused
+worker woke up, read the start of a generation that was long over, and deleted published saves that another worker of its machine had written since.
+Now a locked file records the highest generation that a machine has begun, and only the worker that raises it deletes.

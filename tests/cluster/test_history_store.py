@@ -11,7 +11,7 @@ from exactring.cluster.disk import history as history_module
 from exactring.cluster.disk import ledger_spool
 from exactring.cluster.disk.history import DamagedHistoryError, HistoryStore
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
-from exactring.cluster.protocol import Commit, Promise
+from exactring.cluster.protocol import Commit, Promise, Start
 from exactring.cluster.record import CheckpointId, CommitRecord, MachineId, Retention
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.job.spec import Exclusion, hash_job, hash_job_settings
@@ -223,3 +223,20 @@ def test_a_state_is_reported_only_after_its_directory_is_synced(store, tmp_path,
     for reader in (store, store, HistoryStore(tmp_path)):
         assert reader.read_machine_state().promised_epoch == 2
     assert synced_directories == [tmp_path / "history"] * 2  # once for each process
+
+
+def test_only_the_first_worker_to_begin_a_generation_deletes_abandoned_saves(tmp_path):
+    store, content = HistoryStore(tmp_path), b"state"
+
+    def list_steps_after_start(generation, run_id="run"):
+        for step in (10, 11, 12):
+            store.checkpoints.write_chunks(
+                step, [ChunkState(0, hash_chunk_state(content), content)]
+            )
+        start = Start(generation, b"", 0, "keep", [], last_recorded_step=10)
+        store.begin_generation(start, run_id, step=12)
+        return sorted(step for step, keys in store.checkpoints.list_states().items() if keys)
+
+    assert list_steps_after_start(10) == [10, 12]
+    assert list_steps_after_start(10) == list_steps_after_start(9) == [10, 11, 12]
+    assert list_steps_after_start(11) == list_steps_after_start(1, "next") == [10, 12]

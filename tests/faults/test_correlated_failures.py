@@ -81,7 +81,7 @@ def test_every_machine_is_replaced_half_at_a_time_after_sigterm(start_cluster):
 
 
 def test_abandoned_save_is_deleted_before_the_next_one_is_written(start_cluster):
-    cluster = start_cluster(machine_count=3)
+    cluster = start_cluster(machine_count=3, min_workers=3)
     directory = cluster.get_directory("machine-0") / "checkpoints"
 
     def list_unpublished_files():

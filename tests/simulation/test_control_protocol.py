@@ -7,7 +7,7 @@ from tests.simulation.faults import run_history
 from tests.simulation.world import Scenario, World
 
 HISTORIES_PER_TEST = 100
-REGRESSION_SEEDS = [531, 1490, 3068, 5284, 5973]  # journal/commit-protocol.md
+REGRESSION_SEEDS = [531, 1490, 2475, 3068, 5284, 5973]  # journal/commit-protocol.md, handover.md
 
 
 @pytest.mark.parametrize("seed", [*range(20), *REGRESSION_SEEDS])

@@ -258,7 +258,11 @@ class Worker(Process):
             self.chunks, self.step_generation = set(), -1
         assert self.step == self.plan.step, "a step would be skipped or applied twice"
         self.pending_generation, last_step = None, start.last_recorded_step
-        if last_step is not None and self.disk.state.promised_epoch == start.generation >> 32:
+        is_first = start.generation > self.disk.generation
+        self.disk.generation = max(self.disk.generation, start.generation)
+        if is_first and start.retention:
+            self.disk.delete_checkpoints(start.retention)
+        if is_first and last_step is not None:
             for step in [step for step in self.disk.chunks if last_step < step != self.plan.step]:
                 self._world.record_deletion(self.disk, step)
                 del self.disk.chunks[step]

@@ -86,12 +86,12 @@ class CheckpointStore:
         directories = (self._get_step_directory(s) for s in self._list_steps() if s not in steps)
         return sum(path.stat().st_size for item in directories for path in item.glob("*.chunks"))
 
-    def list_later_steps(self, last_step: int, omitted_step: int) -> list[int]:
-        return [step for step in self._list_steps() if last_step < step != omitted_step]
-
-    def delete_later_steps(self, last_step: int, retained_step: int) -> None:
-        for step in self.list_later_steps(last_step, retained_step):
-            shutil.rmtree(self._get_step_directory(step), ignore_errors=True)
+    def delete_later_chunks(self, last_step: int, retained_step: int) -> None:
+        """Delete the chunk files after last_step, except those of retained_step."""
+        for step in self._list_steps():
+            if last_step < step != retained_step:
+                for path in self._get_step_directory(step).glob("*.chunks"):
+                    path.unlink(missing_ok=True)
 
     def delete_lone_manifest(self, step: int, manifest_hash: str) -> None:
         """Delete the step's directory if that manifest is its only file."""

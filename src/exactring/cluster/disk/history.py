@@ -21,7 +21,7 @@ from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.chunk_listing import encode_listing
 from exactring.cluster.control.acceptance import accepts_commit
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
-from exactring.cluster.protocol import ENTRIES_PER_PAGE, Commit, MachineState, Promise
+from exactring.cluster.protocol import ENTRIES_PER_PAGE, Commit, MachineState, Promise, Start
 from exactring.cluster.record import CommitRecord, History, Retention, find_first_missing_step
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
@@ -258,11 +258,24 @@ class HistoryStore:
         latest_steps = self.checkpoints.find_latest_writes(max(retention.steps))
         self.checkpoints.delete_steps(retention.first_step, {*retention.steps, *latest_steps})
 
-    def delete_abandoned_saves(self, epoch: int, last_step: int, retained_step: int) -> None:
-        """Delete the saves after last_step, unless a leader after that of epoch may need them."""
-        with wait_for_lock(self._lock_path):
-            if self._read_state().promised_epoch == epoch:
-                self.checkpoints.delete_later_steps(last_step, retained_step)
+    def begin_generation(self, start: Start, run_id: str, step: int) -> None:
+        """Delete the saves that no record will name. Call it before writing any at or after step.
+
+        Only the machine's first worker to begin a generation deletes. One that is late, as after
+        a pause, would delete what the others have saved since.
+        """
+        path, prefix = self._lock_path.with_name("generation"), f"{run_id} ".encode()
+        marker = prefix + b"%020d" % start.generation
+        with wait_for_lock(path), path.open("r+b") as file:
+            previous = file.read(len(marker))
+            if previous.startswith(prefix) and previous >= marker:
+                return
+            if start.retention:  # a joiner has missed the publications
+                self.delete_checkpoints(start.retention)
+            if start.last_recorded_step is not None:
+                self.checkpoints.delete_later_chunks(start.last_recorded_step, step)
+            file.seek(0)
+            file.write(marker)
 
     def store_published(self, history: History) -> None:
         """Store a published history in one step, as a coordinator does for its own copy."""

@@ -103,7 +103,8 @@ class WorkerGeneration:
         resources, start, plan = self._resources, self._start, self.plan
         ring_plan = self._build_ring_plan()
         self._install_detours()
-        self._delete_abandoned_saves()
+        with resources.watchdog.watch_operation():
+            resources.history.begin_generation(start, plan.run_id, plan.step)
         chunks = np.flatnonzero((ring_plan.holders == start.rank).any(axis=1)).tolist()
         layout, held_state = retained_state.begin_generation(start, plan, chunks)
         engine = get_engine(plan, layout)
@@ -150,17 +151,6 @@ class WorkerGeneration:
             entries = retained_state.entries
             if entries and ring.is_update_complete(entries[-1].step + 1):
                 retained_state.pending_generation = self.number
-
-    def _delete_abandoned_saves(self) -> None:
-        """No worker of this machine writes a later step before this one has connected."""
-        history, last_step = self._resources.history, self._start.last_recorded_step
-        with self._resources.watchdog.watch_operation():
-            if self._start.retention:  # a joiner has missed the publications
-                history.delete_checkpoints(self._start.retention)
-            if last_step is not None and history.checkpoints.list_later_steps(
-                last_step, self.plan.step
-            ):
-                history.delete_abandoned_saves(self.number >> 32, last_step, self.plan.step)
 
     def _install_detours(self) -> None:
         members, rank = self.plan.members, self._start.rank

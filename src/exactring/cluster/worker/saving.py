@@ -167,7 +167,7 @@ class Saver:
         except CancelledError:
             return
         except OSError as error:
-            # The step may have been deleted, after two newer saves or as an abandoned one.
+            # The step may have been deleted, after two newer saves or by a later generation.
             is_obsolete = snapshot.is_published or self._cancellation.is_cancelled
             if not (is_obsolete and isinstance(error, FileNotFoundError)):
                 self._send(DiskFailed(error.strerror or repr(error), is_reply=False))
