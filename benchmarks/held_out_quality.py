@@ -51,7 +51,7 @@ def score_held_out_records(
         losses[start:stop] = -np.log(np.where(batch.labels, probabilities, 1 - probabilities))
     metrics = {
         "log_loss": float(losses.mean(dtype=np.float64)),
-        "auc": histogram.compute_segment(None).auc,
+        "auc": histogram.compute_evaluation(job.steps, "").metrics.auc,
         "active_shares": measure_active_shares(job, weights, source),
     }
     return metrics, losses
