@@ -17,7 +17,7 @@ for every batch, like the probability, and must come from the bundle alone, whic
 Shapley values need only the integer forward pass, so one implementation serves both numerics versions and is
 bit-exact. The permutations come from SHA-256, not from a library's generator. Other counts than 4 pairs were not measured.
 
-`python benchmarks/model_use.py reasons DIRECTORY` compares with Captum 0.9.0 on 200 rows of a trained 64 x 32 network,
+`python -m benchmarks.model_use reasons DIRECTORY` compares with Captum 0.9.0 on 200 rows of a trained 64 x 32 network,
 with the same forward function and baseline. Times are from a busy host.
 
 | Columns | Captum | Mean and largest error, log odds | Same first reason | Shared among four | CPU per row |
@@ -57,4 +57,5 @@ A bundle without histograms cannot say what was typical. Its optimizer moments c
 recorded path, but then two machines could give two notices. The model decides instead: the missing value is the baseline where it is clearly safer.
 
 tests/audit/test_planted_reasons.py plants 12 kinds of cause, in models of 7 and of 30 columns. Each is the first reason for at least 190 of 200
-applicants; without histograms, so are the 10 that a minority has.
+applicants; without histograms, so are the 10 that a minority has. Against Captum with the new baseline, 6 columns are still exact, and of 51
+the first reason is the same in 94.5% of the rows.

@@ -48,7 +48,10 @@ def collect_model_facts(source: Source, model: SavedModel, sample: Batch | None)
             time_ranges: dict[str, tuple[str, str]] = {}
             columns: Sequence[NumericColumn] = [
                 NumericColumn(
-                    name=name, kind="number", edges=_SYNTHETIC_LEVELS[1:], levels=_SYNTHETIC_LEVELS
+                    name=name,
+                    kind="number",
+                    edges=tuple(map(float, _SYNTHETIC_LEVELS[1:])),
+                    levels=_SYNTHETIC_LEVELS,
                 )
                 for name in index_synthetic_columns(job.data.numeric_column_count)
             ]
@@ -97,8 +100,8 @@ def _compute_response(
 
 def _label_levels(column: NumericColumn) -> list[str]:
     def format_value(value: float) -> str:
-        is_date = column.kind == "date"
-        return format_column_value(column, value) if is_date else f"{value:.6g}"
+        is_exact = column.kind == "date" or (value.is_integer() and abs(value) < 1e9)
+        return format_column_value(column, value) if is_exact else f"{value:.4g}"
 
     lowest = format_value(column.value_range[0]) if column.value_range else "lowest"
     return [lowest, *map(format_value, column.edges)]

@@ -154,8 +154,10 @@ def _slice_table(source: Source, request: ReadRequest, first_row: int) -> _Table
         return
     selection = request.select_columns(source, table.schema.names, _list_index_names(table.schema))
     table = table.select(list(selection.positions.values()))
-    row_bytes = table.get_total_buffer_size() / table.num_rows
-    row_count = _choose_row_count(table.num_columns, row_bytes)
+    byte_count = table.get_total_buffer_size()
+    if byte_count > CHUNK_BYTES:  # that of a slice is its whole table's; nbytes is exact but slow
+        byte_count = table.nbytes
+    row_count = _choose_row_count(table.num_columns, byte_count / table.num_rows)
 
     def slice_rows(start: int) -> _Table:
         return selection, table.slice(start, row_count), _list_logical_types(table.schema, ())
