@@ -18,7 +18,8 @@ vintage stored as `202105`, and printed a line for every new employer, so that n
 ## What is refused
 
 The first plan was to refuse any large stability index. But one state's file, the declined applicants and a what-if table all have one, and are scored
-correctly. So only three differences are refused, and the index is a warning. A constant column is never taken for another unit, for the same reason.
+correctly. So only three differences are refused, and the index is a warning. A constant column is never taken for another unit, for the same reason,
+nor are larger values that all stay inside the range, as in a validator's even sweep of a skewed amount.
 
 A unit multiplies the geometric mean, whatever the shape. The bits of a float32 are a piecewise linear logarithm, so their integer sum
 gives it without a sample and in any order of the chunks. The limit is a factor of 8, plus four standard errors. A factor of 1.1, as between

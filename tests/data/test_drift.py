@@ -135,6 +135,15 @@ def test_one_row_is_scored_and_names_what_training_never_had(trained, name, valu
     assert [item.split(":")[0] for item in warnings] == [f"column '{name}'"] * is_noticed
 
 
+def test_only_a_column_that_leaves_its_range_has_a_smaller_unit(preparer):
+    preparer.prepare_inputs(pa.table(columns := draw_columns(5000, 0)))
+    sweep = np.linspace(min(columns["income"]), max(columns["income"]), 1000)
+    preparer.encode_inputs(change_column("income", lambda row, _: sweep[row]))
+    assert [item.split(":")[0] for item in preparer.warnings] == ["column 'income'"]
+    with pytest.raises(InputError, match=r"'income': .* about 1[123] times larger"):
+        preparer.encode_inputs(change_column("income", lambda _, value: value * 12))
+
+
 def test_monthly_amounts_for_annual_ones_are_refused(preparer):
     preparer.prepare_inputs(pa.table(draw_columns(2000, 0)))
     with pytest.raises(InputError, match=r"'income': .* about 1[123] times smaller"):

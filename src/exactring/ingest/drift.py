@@ -269,7 +269,10 @@ class DriftCheck:
                 f"{count} of {self._row_count} values are on average about {ratio:g} times "
                 f"{'larger' if octaves[column] > 0 else 'smaller'} than in training"
             )
-            yield column, _Finding(text, count >= MIN_REFUSED_COUNT)
+            # A smaller unit also scales the largest values. An even sweep of a skewed column has
+            # a far higher mean than training too, but stays inside its range.
+            is_sweep = octaves[column] > 0 and not self._statistics[_OUTSIDE, column]
+            yield column, _Finding(text, count >= MIN_REFUSED_COUNT and not is_sweep)
 
     def _compare_histograms(self) -> Iterator[tuple[int, _Finding]]:
         profile, training = self._profile, self._profile.histograms
