@@ -127,8 +127,7 @@ def parse_options():
     parser.add_argument("--warmup-steps", type=int, default=10)
     parser.add_argument("--replicas", default="3", help='a count, or "all"')
     parser.add_argument("--collective", choices=get_args(Collective), default="ring")
-    parser.add_argument("--ring-size", type=int, default=offset_trees.RING_SIZE)
-    parser.add_argument("--stripes", type=int, default=offset_trees.STRIPE_COUNT)
+    parser.add_argument("--stripes", type=int, default=offset_trees.MIN_STRIPE_COUNT)
     parser.add_argument("--factor-group-size", type=int, help="machines; 0 sends only sums")
     parser.add_argument("--waves", type=int, default=waves.BACKWARD_WAVE_COUNT)
     parser.add_argument("--learning-rate", help="a small one keeps all units active: more bytes")
@@ -140,7 +139,7 @@ def parse_options():
 
 def main():
     options = parse_options()
-    offset_trees.RING_SIZE, offset_trees.STRIPE_COUNT = options.ring_size, options.stripes
+    offset_trees.MIN_STRIPE_COUNT = options.stripes
     waves.BACKWARD_WAVE_COUNT = options.waves
     if options.link_mbit:
         enter_network_namespace()

@@ -4,13 +4,16 @@ Members have positions 0 to count - 1, and a member's *offset* is its position m
 modulo count. All roots share one tree, so all members carry the same load for any count, and a
 member links only to a few fixed strides. A member that leaves changes only the links across it.
 
-A ring connects the members that are one stride apart. With 12 members and strides 1 and 3, a sum
-first moves along either arc of the ring of stride 1, to the offsets 0, 3, 6 and 9, and then along
-the ring of stride 3 to offset 0. That is a ring reduce-scatter on a 3 x 4 torus.
-A *stripe* is one such tree. Stripes start on different strides, and so on different links.
+A ring connects the members that are one stride apart. With 9 members and strides 1 and 3, a sum
+first moves along either arc of the ring of stride 1, to the offsets 0, 3 and 6, and then along the
+ring of stride 3 to offset 0. That is a ring reduce-scatter on a 3 x 3 torus.
+A *stripe* is one such tree. Stripes take the rings in rotated orders, and multiply all strides by
+a number that is coprime to the count, so all links carry about the same load.
 """
 
 import functools
+import itertools
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -22,7 +25,8 @@ from exactring.job.arrays import Int64Array
 # sends to about eight others at once (journal/direct-exchange.md, journal/striped-rings.md).
 # Three members per ring need the fewest hops and frames.
 RING_SIZE = 3
-STRIPE_COUNT = 4
+MIN_STRIPE_COUNT = 6
+_MULTIPLIERS = (1, 2, 5, 7, 11, 13)
 DIRECT_GROUP_SIZE = 8
 # Inside a machine, more peers only cost more frames.
 _LOCAL_DIRECT_GROUP_SIZE = 4
@@ -58,8 +62,7 @@ def build_offset_trees(collective: Collective, count: int, is_local: bool = Fals
         group_size = _LOCAL_DIRECT_GROUP_SIZE if is_local else DIRECT_GROUP_SIZE
         stripes = [_list_direct_hops(count, group_size)]
     else:
-        strides = [1] if is_local else _choose_stripe_strides(count)
-        stripes = [_list_ring_hops(count, stride) for stride in strides]
+        stripes = _list_ring_stripes(count)[: 1 if is_local else None]
     trees = [_grow_tree(count, hops) for hops in stripes]
     return OffsetTrees(*(np.array(arrays) for arrays in zip(*trees, strict=True)))
 
@@ -72,37 +75,16 @@ def _list_direct_hops(count: int, group_size: int) -> list[Hop]:
     return hops[::-1]
 
 
-def _choose_stripe_strides(count: int) -> list[int]:
-    """Return the stride of each stripe's first ring, which carries most of its bytes.
-
-    Powers of RING_SIZE come first, because their stripes share all links.
-    """
-    powers = [RING_SIZE**power for power in (1, 2) if 3 * RING_SIZE**power <= count]
-    others = [stride for stride in range(2, 6) if stride not in powers and 2 * stride <= count]
-    return [1, *powers, *others][:STRIPE_COUNT]
-
-
-def _list_rings(stride: int, count: int) -> list[tuple[int, int]]:
-    """Return the (stride, size) of rings, innermost first, that span count multiples of stride."""
-    rings = []
-    while count > 1:
-        size = count if count <= RING_SIZE + 1 else RING_SIZE
-        rings.append((stride, size))
-        stride, count = stride * size, -(-count // size)
-    return rings
-
-
-def _list_ring_hops(count: int, first_stride: int) -> list[Hop]:
-    outer_rings = _list_rings(first_stride, -(-count // first_stride))
-    # A ring of even size has a longer arc. It runs forward on the first ring and backward on the
-    # others, which evens the load on the links that the stripes share.
-    later_rings = [*_list_rings(1, first_stride), *outer_rings[1:]]
-    rings = [*outer_rings[:1], *((-stride, size) for stride, size in later_rings)]
-    return [
-        [stride, -stride] if 2 * distance < size else [stride]
-        for stride, size in reversed(rings)
-        for distance in range(1, size // 2 + 1)
-    ]
+def _list_ring_stripes(count: int) -> list[list[Hop]]:
+    """Return the hops of each stripe's broadcast. A hop follows both arcs of one ring."""
+    ring_count = next(n for n in itertools.count(1) if RING_SIZE**n >= count)
+    multipliers = [m for m in _MULTIPLIERS if math.gcd(m, count) == 1 and 2 * m < max(count, 3)]
+    stripes = []
+    for multiplier in multipliers[: -(-MIN_STRIPE_COUNT // ring_count)]:
+        strides = [multiplier * RING_SIZE**power for power in reversed(range(ring_count))]
+        hops = [[stride, -stride] for stride in strides]
+        stripes += [hops[start:] + hops[:start] for start in range(ring_count)]
+    return stripes
 
 
 def _grow_tree(count: int, hops: list[Hop]) -> tuple[Int64Array, Int64Array]:

@@ -22,6 +22,9 @@ _CHUNKS_PER_GATHER_STRIPE = 128
 NO_PEER = -1
 
 _STAGES_PER_TIER = 1 << 20
+# Balancing takes about 100 ns for each hop of all chunks, in every change of the membership.
+_MAX_BALANCED_HOP_COUNT = 1 << 17
+_RECENT_CHUNK_COUNT, _CHUNK_LOAD = 16, 1 << 16
 
 Mask = NDArray[np.bool_]
 
@@ -151,7 +154,7 @@ def _describe_group_tier(
 
     return _Tier(
         build_offset_trees(plan.collective, group_count),
-        _deal_stripes(roots),
+        _assign_stripes(roots),
         group,
         topology.find_groups(group_count, topology.machines[roots]),
         (tiling.positions != NO_TILE) & (find_workers(group) == rank),
@@ -159,7 +162,7 @@ def _describe_group_tier(
     )
 
 
-def _deal_stripes(roots: Int64Array) -> Int64Array:
+def _assign_stripes(roots: Int64Array) -> Int64Array:
     """Give the chunks of one root consecutive stripes.
 
     Roots start at unrelated stripes: with a start that is periodic in the root, some workers
@@ -169,6 +172,22 @@ def _deal_stripes(roots: Int64Array) -> Int64Array:
     turns = np.empty_like(roots)
     turns[order] = np.arange(len(roots)) - np.searchsorted(roots[order], roots[order])
     stripes: Int64Array = turns + (roots * 0x9E3779B1 >> 30)
+    return stripes
+
+
+def _balance_stripes(trees: OffsetTrees, root_positions: Int64Array) -> Int64Array:
+    """Give each chunk the stripe whose links carry the least so far, and of the latest chunks."""
+    count = trees.strides.shape[1]
+    strides, columns = np.unique(trees.strides[:, 1:], return_inverse=True)
+    columns, offsets = columns.reshape(len(trees.strides), -1), np.arange(1, count)
+    loads, recent_loads = np.zeros((2, count * len(strides)), np.int64)
+    stripes = np.zeros_like(root_positions)
+    for chunk, root in enumerate(root_positions.tolist()):
+        links = (root - offsets) % count * len(strides) + columns
+        stripes[chunk] = (loads[links] + 2 * recent_loads[links]).sum(axis=1).argmin()
+        recent_loads -= recent_loads // _RECENT_CHUNK_COUNT
+        loads[links[stripes[chunk]]] += _CHUNK_LOAD
+        recent_loads[links[stripes[chunk]]] += _CHUNK_LOAD
     return stripes
 
 
@@ -234,7 +253,14 @@ def compute_routes(
     origins = np.where(is_nearest.any(axis=1), nearest_holders, owners)
     origins = np.where((holders == roots[:, None]).any(axis=1), roots, origins)
     stripes = np.zeros_like(origins)
-    stripes[:striped_count] = _deal_stripes(origins[:striped_count])
+    stripes[:striped_count] = _assign_stripes(origins[:striped_count])
+    trees, striped = (
+        build_offset_trees(plan.collective, topology.machine_count),
+        slice(striped_count),
+    )
+    hop_count = len(stripes[striped]) * (topology.machine_count - 1)
+    if not is_tile.any() and 0 < hop_count <= _MAX_BALANCED_HOP_COUNT:
+        stripes[striped] = _balance_stripes(trees, topology.machines[owners[striped]])
     gather_stripe_count = len(stripes[:striped_count]) // _CHUNKS_PER_GATHER_STRIPE
     if is_tile.any():
         stripes[~is_tile] = 0  # the few other chunks are small, and should share their frames
