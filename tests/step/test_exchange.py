@@ -106,7 +106,7 @@ def test_every_factor_group_equals_one_process(job_name, machines, group_size, o
     [
         (["c"] * 7, {"replica_count": 3, "factor_group_size": 0}),
         (["cc", "h", "c"], {"thread_count": 3}),
-        (["c"] * 4, {"thread_count": 2, "factor_group_size": 2}),
+        (["c"] * 4, {"thread_count": 4, "factor_group_size": 2}),
         (["c", "c"], {"thread_count": 4, "replica_count": "all"}),
     ],
     ids=str,

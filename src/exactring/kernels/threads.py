@@ -1,5 +1,7 @@
 """A worker's compute threads: for Python tasks that call kernels, and for loops inside kernels."""
 
+import contextlib
+import os
 import threading
 import weakref
 from collections.abc import Callable
@@ -64,6 +66,13 @@ class ThreadPool:
     def start_task(self, run_task: Callable[[], Result]) -> Future[Result]:
         """Queue run_task for a thread other than the caller."""
         return self._executor.submit(run_task)
+
+    def disable_helper_preemption(self) -> None:
+        """Keep a helper that wakes from preempting a running thread, such as one that does I/O."""
+        self._start_helpers()
+        for helper in self._helpers:
+            with contextlib.suppress(OSError):  # a sandbox may forbid it
+                os.sched_setscheduler(helper.native_id or 0, os.SCHED_BATCH, os.sched_param(0))
 
     def close(self) -> None:
         self._executor.shutdown()

@@ -63,6 +63,8 @@ _CHECKSUM_COUNT = 10
 # (journal/summary-tree.md).
 _DELIVERY_KINDS = (Kind.DENSE_DIFFERENCES, Kind.SPARSE_RETURN)
 _GOODBYE_TIMEOUT_S = 1.0
+# With large steps, tasks and sockets are too much for one thread (journal/overlapped-steps.md).
+_MIN_THREAD_COUNT_FOR_IO_THREAD = 4
 _FINISH_PRIORITY = (2, 1)  # after the sums of the first wave
 
 
@@ -178,7 +180,13 @@ class StepExecutor:
         with self._call_lock:
             self._links.connect(*self.list_peers())
             self._dataflow.raise_error()
-            self._dataflow.share_sockets(self._links.find_only_io_thread())
+            io_thread, context = self._links.find_only_io_thread(), self.context
+            has_spare_core = context.thread_count >= _MIN_THREAD_COUNT_FOR_IO_THREAD
+            if io_thread and self._hides_collective and has_spare_core:
+                io_thread.writes_large_frames = True
+                context.pool.disable_helper_preemption()
+            else:
+                self._dataflow.share_sockets(io_thread)
 
     def synchronize_weights(self, step: int) -> WeightsDigest:
         """Check all compute weights, and return the hash of the committed state. It is a barrier.

@@ -3,7 +3,8 @@
 A compute thread writes its own frames, which spreads the cost of TLS. An I/O thread reads,
 writes what a full socket refused, sends pings and times out silent links. A worker's only task
 thread does the reading and writing itself between its tasks, because two threads would hand each
-other the GIL at every TLS record (journal/link-io.md).
+other the GIL at every TLS record (journal/link-io.md). If that thread has too much work for one
+core, the I/O thread does all of it (journal/overlapped-steps.md).
 """
 
 import contextlib
@@ -169,7 +170,10 @@ class OutgoingLink:
             if self._has_writer:
                 return
             self._has_writer = True
-        self.write_frames()
+        if self._io_thread.writes_large_frames and len(payload) > _MAX_JOINED_BYTES:
+            self._io_thread.watch_until_writable(self)
+        else:
+            self.write_frames()
 
     def write_frames(self) -> None:
         try:
@@ -233,6 +237,7 @@ class IoThread:
 
     def __init__(self, timeout_s: float, ping: bytes, sink: FrameSink) -> None:
         self._timeout_s, self._ping, self._sink = timeout_s, ping, sink
+        self.writes_large_frames = False  # instead of their senders
         self._poller = select.epoll()
         self._wake_event = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self._poller.register(self._wake_event, select.EPOLLIN)

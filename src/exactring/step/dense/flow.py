@@ -1,7 +1,6 @@
 """The tasks that reduce, apply and gather the dense chunks in a step."""
 
 import functools
-import os
 from collections import defaultdict
 from collections.abc import Hashable
 from typing import Any, NamedTuple
@@ -170,23 +169,8 @@ class DenseFlow:
             for chunk in group_chunks:
                 received = kind != Kind.DENSE_PARTIAL and self._incoming.get((kind, chunk))
                 parts.append(received[0] if received else _Part(kind, chunk, NO_PEER))
-            wave = self._waves[group_chunks[0]]
-            events = self._list_window_events(wave) if kind == Kind.DENSE_PARTIAL else ()
-            priority = URGENT + 1 + wave * bool(self.stop_units)
-            if kind == Kind.DENSE_TOTAL and self.stop_units and os.environ.get("EXR_LATE_TOTALS"):
-                priority += 100
-            self._coalescer.add_sender(keys, parts, priority, events)
-
-    def _list_window_events(self, wave: int) -> tuple[Hashable, ...]:
-        window = int(os.environ.get("EXR_WINDOW", 100))
-        if not self.stop_units or wave < window:
-            return ()
-        return self._coalescer.list_events(
-            part
-            for chunk, chunk_wave in enumerate(self._waves)
-            if chunk_wave == wave - window
-            for part in self._incoming.get((Kind.DENSE_PARTIAL, chunk), ())
-        )
+            wave = self._waves[group_chunks[0]] if self.stop_units else 0
+            self._coalescer.add_sender(keys, parts, URGENT + 1 + wave)
 
     def _list_tasks(self, chunk: int) -> list[tuple[_TaskKey, int]]:
         """Order the work by how much of a chunk's path is still ahead, within a wave."""

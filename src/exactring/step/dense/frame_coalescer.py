@@ -63,12 +63,11 @@ class FrameCoalescer:
         keys: Sequence[FrameKey],
         names: Sequence[Hashable],
         priority: int = URGENT,
-        events: Iterable[Hashable] = (),
     ) -> None:
-        """Send those parts as each frame of keys, as soon as all of them and events exist."""
+        """Send those parts as each frame of keys, as soon as all of them exist."""
         self.targets.update(key.peer for key in keys)
         run = functools.partial(self._send_frames, keys, self.find_slots(names), priority)
-        self.graph.add_task(run, dict.fromkeys([*self.list_events(names), *events]))
+        self.graph.add_task(run, self.list_events(names))
 
     def _split_frame(self, event: Decoded, slots: Int64Array, inputs: list[Bytes]) -> None:
         if not split_frame(self.table, slots, inputs[0]):

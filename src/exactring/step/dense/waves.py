@@ -5,7 +5,6 @@ to hide them, the waves follow the order in which it reads the weights, and it s
 has arrived. Otherwise they follow the backward pass (journal/overlapped-steps.md).
 """
 
-import os
 from typing import NamedTuple
 
 import numpy as np
@@ -20,12 +19,10 @@ from exactring.step.factors.tiling import ClusterShape
 # More waves overlap the wire with more computation, and fewer need fewer frames
 # (journal/ring-step.md).
 BACKWARD_WAVE_COUNT = 4
-MAX_FORWARD_WAVE_COUNT = int(os.environ.get("EXR_WAVES", 5))
+MAX_FORWARD_WAVE_COUNT = 5
 _MIN_WAVE_VALUE_COUNT = 16 * CHUNK_VALUE_COUNT
 _MIN_WAVE_VALUES_PER_THREAD = 2 * CHUNK_VALUE_COUNT
-MIN_FORWARD_WAVE_PRODUCT_COUNT = int(
-    os.environ.get("EXR_PRODUCTS", 1 << 31)
-)  # per thread; about 10 ms
+MIN_FORWARD_WAVE_PRODUCT_COUNT = 1 << 31  # per thread; about 10 ms
 
 
 class Waves(NamedTuple):
