@@ -103,6 +103,25 @@ def test_holder_with_another_state_fails_the_next_step(replica_count, is_flip):
         assert {error.suspect_ranks for error in errors} == {expected_ranks}
 
 
+@pytest.mark.parametrize("field", ["rows", "values"])
+def test_flip_in_embedding_sums_that_wait_for_the_exchange_is_detected(field, monkeypatch):
+    monkeypatch.setattr(routes, "MAX_FETCHING_SLICE_SIZE", 0)
+    with start_cluster(JOB, ["c"], replica_count=1) as cluster:
+        trainer = cluster.workers[0].trainer
+        start_slice = trainer.start_slice
+
+        def start_and_flip_bit(step, *arguments):
+            start_slice(step, *arguments)
+            if step == 1:
+                sums = trainer.get_embedding_gradients()
+                index = np.flatnonzero(np.diff(sums.rows) > 1)[0]  # the rows stay unique
+                getattr(sums, field)[index] += 1
+
+        trainer.start_slice = start_and_flip_bit
+        with pytest.raises(CorruptionError, match="embedding gradients changed"):
+            cluster.workers[0].run_step(1)
+
+
 def test_new_generation_does_not_repair_a_flip_in_a_copied_table(monkeypatch):
     monkeypatch.setattr(routes, "MAX_FETCHING_SLICE_SIZE", 0)  # workers copy the tables
     with start_cluster(JOB, ["c", "c"]) as cluster:

@@ -179,6 +179,10 @@ class SliceTrainer:
             self._sum_embedding_deltas(is_last=True)
         return self._embedding_sums
 
+    def verify_embedding_gradients(self) -> None:
+        """Raise CorruptionError if the result of get_embedding_gradients has changed since."""
+        self._checksummed_sums.verify_checksums()
+
     def get_statistics(self) -> Int64Array:
         """Return the slice's statistics after run_layers(0); see model.statistics.
 
@@ -227,6 +231,7 @@ class SliceTrainer:
         self._checked_rows: list[Bytes] = []  # of all micro-batches but the last
         self._statistics = np.zeros(get_statistic_count(self._layout), np.int64)
         self._embedding_sums, self._embedding_total = NO_ROWS, 0
+        self._checksummed_sums = ChecksummedArrays("embedding gradients")
         self._checksummed_entries = ChecksummedArrays("level tables")
         self._unsummed_count = 0  # samples whose embedding deltas are not in _embedding_sums
 
@@ -303,9 +308,11 @@ class SliceTrainer:
         if self._unsummed_count == 0:
             return
         sums = self._embeddings.sum_deltas(self._unsummed_count)
+        if not is_last or len(self._embedding_sums.rows):
+            self.verify_embedding_gradients()
+            sums = merge_row_sums(self._layout, [self._embedding_sums, sums])
+        self._checksummed_sums = ChecksummedArrays("embedding gradients", *sums)
         key_checksum, total = self._embeddings.compute_checksums(self._unsummed_count, sums)
         self._statistics[BALANCE_INDEX:] -= key_checksum
-        self._embedding_total += total
-        if not is_last or len(self._embedding_sums.rows):
-            sums = merge_row_sums(self._layout, [self._embedding_sums, sums])
+        self._embedding_total = total
         self._embedding_sums, self._unsummed_count = sums, 0

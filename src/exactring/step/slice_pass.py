@@ -33,7 +33,6 @@ class SlicePass:
         self._indices = samples.get_indices(positions.start, positions.stop)
         self._prefetched: Batch | None = None
         self._checksummed_prefetch = self._checksummed_batch = ChecksummedArrays("records")
-        self._checksummed_sums = ChecksummedArrays("embedding gradients")
         self._read_indices = [self._indices[:0]]
         self.row_request: RowRequest | None = None
 
@@ -61,10 +60,6 @@ class SlicePass:
         trainer = self._trainer
         self.start_slice(lambda _: ALL_UNITS)
         trainer.run_layers(0)
-        # Until the exchange takes their checksum, which it otherwise does at once.
-        self._checksummed_sums = ChecksummedArrays(
-            "embedding gradients", *trainer.get_embedding_gradients()
-        )
         self.verify_checksums()
         digest = hashlib.sha256(trainer.get_statistics().tobytes()).digest()
         return int.from_bytes(digest[:8], "little", signed=True)
@@ -73,7 +68,6 @@ class SlicePass:
         """After the backward pass, raise CorruptionError if a checksummed array has changed."""
         self._checksummed_prefetch.verify_checksums()
         self._checksummed_batch.verify_checksums()
-        self._checksummed_sums.verify_checksums()
 
     def summarize_reads(self) -> tuple[int, int]:
         """Return the count and the digest of the indices that the trainer really asked for."""

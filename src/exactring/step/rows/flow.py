@@ -155,8 +155,10 @@ class SparseFlow:
                 sums = row_requests.restore_row_numbers(context.layout, self._stored_request, sums)
         if self._fetches:
             requests = SparseRows(self._request.rows, np.ones_like(self._request.rows))
-        self._pass_up(0, _Partial(sums, requests))
         context.records.gradient_checksums.append(self._codec.compute_checksum(sums))
+        self._pass_up(0, _Partial(sums, requests))
+        if has_gradients:  # the trainer's checksum covers them until the one above takes over
+            context.trainer.verify_embedding_gradients()
 
     def _checksum_stored_rows(self) -> int:
         layout, weights = self._context.layout, self._context.weights
