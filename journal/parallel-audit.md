@@ -1,0 +1,67 @@
+# Replaying intervals side by side
+
+## Problem
+
+A ring over 16 machines of 8 cores replayed the weekly job at about 350,000 samples/s, a quarter of one host's speed per
+core: at batch 65,536 its hops take longer than its arithmetic. But the steps between two checkpoints need nothing from the other steps.
+
+## Who computes an interval
+
+| Option | Numbers | Decision |
+|---|---|---|
+| A ring of a few machines | Four machines reach 82,000 to 177,000 samples/s, about what one does alone | Not built |
+| The existing one-host cluster on each machine | Two holders with three rolling saves each are 14 GB for the weekly model, on a disk of 8 | Not built |
+| **One process with the whole state** | 148,000 samples/s on 8 threads, 90% busy, in 3.4 GB; 79% of the step is forward and backward, 18% the dense sums and update | Chosen |
+
+A replay has the right answer for every step, so it needs none of what protects training. Replicas guard state that the
+bundle already has. Recomputation finds wrong arithmetic, which the ledger finds anyway. What remains is to tell a faulty machine from a
+wrong ledger: the interval runs again from the bundle, on another machine. It must not start from a snapshot, whose moments no
+ledger entry covers.
+
+On one host, with 8 threads and 16 intervals, alternating, at a load average of 50 to 130 on 32 cores. Such a load hurts a ring more, so
+the processor time is the safer figure. Both include about 3 s for the start.
+
+| Workload, steps | One ring: wall, processor s | Intervals: wall, processor s |
+|---|---|---|
+| `5m`, 640 | 41, 34, 45; 97, 92, 98 | 16, 15, 19; 62, 67, 70 |
+| `small-step`, 8,000 | 72, 61, 72; 116, 114, 121 | 8.1, 7.9, 8.8; 20, 22, 23 |
+
+## Failures
+
+With sixteen intervals on sixteen machines, restarting one interval can double the audit's time.
+
+| Option | Cost | Decision |
+|---|---|---|
+| Snapshots on the machine's own disk | 1/40 of the time, 2.4 GB more memory, 4.8 GB of disk | Chosen: a restart loses seconds |
+| Snapshots on the coordinator or a peer | 38 GB for each round through one machine. Even then, a machine lost halfway costs half an interval, since none is free. | Not built |
+| Duplicates on idle machines | One more download each | Chosen: they also cover slow and hung machines, without a detector |
+
+So a machine that never comes back costs up to one interval's time if no machine is idle.
+
+The protocol has one request: a machine reports all that it runs, and the reply lists all that it should run. Lost messages and restarts of
+either side then need no code. A seeded simulation drops replies, silences machines and restarts both sides.
+
+A first version duplicated only an interval that had made a step, to leave the coordinator's link to the first copy. A machine
+that hung while opening the dataset would have stopped the audit, and `stop` too. Both now have a timeout.
+
+## Evidence for the report
+
+A result file of its own for intervals would have needed a second reader in `report`, `ledger`, `status` and `export`. Instead the coordinator writes the
+verified prefix as an ordinary history, and one host keeps each interval's last state where a machine's checkpoints are. No reader changed.
+
+## Getting the checkpoint
+
+A machine reads the bundle if it can, and else asks the coordinator. Responses of 16 MiB, encoded as one buffer, cost the
+coordinator 15.7 s of processor time for one weekly checkpoint over TLS, 6.8 s of it in the kernel. Writing each chunk by itself took 10.0 s (single runs, busy host).
+Fifteen checkpoints are therefore one to three minutes, against 20 for an interval of the weekly job. A bundle in an object store avoids that.
+
+## Archives
+
+The default was a tenth of the job, and is now a sixteenth. On 16 machines the weekly model's sixteen archives are 7.2 GB each, so a generation
+doubles the interval where the disks are too small; doubling keeps the earlier archives on the schedule. The minimum stays at 1,000 steps. Training waits
+at each archive, which a large-batch job of ten minutes would notice, and its large steps already suit a ring.
+
+## Left open
+
+A dataset in an object store. Each interval reads scattered blocks from all of it, and no machine can cache that, so such a replay stays on one ring by default.
+The machines would have to share their shard caches across intervals.
