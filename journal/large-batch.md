@@ -54,7 +54,6 @@ The betas, `input_epsilon` and the threshold of backward sampling were not varie
 | Narrow, 4 | 0.0007, 0.0042, 0.125 | +0.013% | 88% (55%) |
 | Narrow, 4 | 0.0007, 0.0056, 0.06; warm-up 100 | +0.001% | 85% |
 | Narrow, 4 | 0.002, 0.008, 0.06; warm-up 100 | -0.010% | 78% |
-FULL_SCALE_ROW
 | 512 x 256 with the rates of `init`, 32 | 0.0014, 0.008, 0.25 | -0.103% | 97% (92%) |
 
 The gap grows with the samples, because the small batch's noise matters less. The weight decay is halved because the first layer's decay
@@ -70,11 +69,13 @@ interpolate between the job and this one point.
 
 ## The small batch's own trials
 
-Narrow, S = 32, 40,000 steps. It had fewer trials than the large batch, which had about 25 at this scale.
+Narrow, S = 32, 40,000 steps. It had nine trials, and the large batch about 25 at this scale.
 
 | Rate | Other settings | Loss | Active |
 |---|---|---|---|
 | 0.000125; 0.00025; 0.0005; 0.001 | | +0.149%; +0.037%; 0; -0.017% | 86%; 82%; 45%; 23% |
-SMALL_BATCH_ROWS
+| 0.002 | | +0.068% | 12% |
+| 0.0007 | Warm-up 2,000, embedding rate 0.004 | -0.003% | 35% |
+| 0.0005; 0.00025; 0.000125 | Warm-up 2,000, input rate 0.001 | -0.047%; -0.065%; **-0.075%** | 51%; 76%; **91%** |
 
 At S = 4, the rate 0.001 is 0.042% better than the default, with 34% active. Against that run the rule loses 0.04 to 0.055%.

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 from contextlib import ExitStack
+from pathlib import Path
 
 import psutil
 import pytest
@@ -36,6 +37,7 @@ from tests.support.commands import (
     wait_for_status,
     write_job_file,
 )
+from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.waiting import wait_until
 
 STEP_COUNT, INTERVAL_STEP_COUNT = 120, 40
@@ -251,3 +253,20 @@ def test_a_machine_trains_again_after_a_replay_at_the_same_url(long_bundle, tmp_
         options = "--listen", url.removeprefix("http://"), "--exit-when-done"
         status = run_json_command("coordinator", job_path, "--run-dir", tmp_path / "run", *options)
         assert (status["state"], status["saved_step"]) == ("finished", 12)
+
+
+@requires_s3
+@pytest.mark.slow
+def test_intervals_read_a_bundle_and_a_dataset_in_an_object_store(
+    bundle, dataset, tmp_path, monkeypatch
+):
+    with S3Server(tmp_path / "s3") as server:
+        server.configure_clients(monkeypatch)
+        for prefix, directory in (("bundle", bundle), ("dataset", dataset)):
+            for path in filter(Path.is_file, directory.rglob("*")):
+                server.write_object(f"{prefix}/{path.relative_to(directory)}", path.read_bytes())
+        arguments = "replay", f"s3://{BUCKET}/bundle", "--data", f"s3://{BUCKET}/dataset"
+        for count, options in ((0, ()), (3, ("--parallel-intervals", 3))):
+            replay = tmp_path / f"replay-{count}"
+            assert run_json_command(*arguments, "--run-dir", replay, *options)["complete"]
+            assert len(list_events(replay / "coordinator", "interval_matched")) == count
