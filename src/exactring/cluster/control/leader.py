@@ -314,15 +314,21 @@ class Leader:
         if publisher.missing_machines:
             self._roster.lift_optional_quarantines()
         generation = recovery.generation
-        is_quiet = generation.save_count > 0 if generation else recovery.is_paused_for_long
-        is_quiet |= bool(recovery.pause_reason and self._context.leaving_machines)
         is_final = recovery.is_complete or self._state.failure is not None
         if (published := publisher.published) is None:
             return
         if is_final or recovery.pause_reason or (generation and generation.is_training):
             self._history_copies.request_copies(published.record, is_final)  # not during a change
-        if publisher.is_idle and (is_quiet or is_final):
+        if publisher.is_idle and (is_final or self._is_quiet(recovery)):
             self._repair.advance_repair(publisher, None if is_final else generation)
+
+    def _is_quiet(self, recovery: Recovery) -> bool:
+        """Return whether a repair would compete with no generation's start or first save."""
+        if (generation := recovery.generation) is None:
+            is_handing_over = bool(recovery.pause_reason and self._context.leaving_machines)
+            return recovery.is_paused_for_long or is_handing_over
+        skips_first_save = generation.plan is not None and generation.plan.first_save == "skipped"
+        return generation.save_count > 0 or (skips_first_save and generation.is_training)
 
     def _announce_state(self) -> None:
         state, reason = reporting.describe_state(self._state)
