@@ -55,6 +55,7 @@ WORKLOADS = {
         (256, 128), cardinalities=(50, 1000, 5000, 100_000, 200_000), batch_size=100
     ),
     "5m": _FIVE_MILLION,
+    "50m": Workload((512, 256), cardinalities=(*_SMALL_CARDINALITIES, *[10**6] * 3)),
     # Shapes that no kernel is tuned to.
     "odd-widths": Workload((1999, 1031, 777, 65), 37, (7, 1009, 65_537), batch_size=4099),
     "high-default-rate": replace(_DENSE, default_rate="0.2"),
