@@ -15,6 +15,7 @@ from pathlib import Path
 
 from benchmarks.observation import read_events, start_training, wait_until
 from benchmarks.workloads import WORKLOADS, write_job_file
+from exactring.cluster.disk.run_directory import read_event_log
 from tests.support.s3_server import BUCKET, S3Server
 
 BACKUP_URL = f"s3://{BUCKET}/backup"
@@ -32,10 +33,13 @@ def measure_resumption(arguments: argparse.Namespace, directory: Path) -> dict[s
     options = list_options(arguments.machines, arguments.interval)
     with start_training(job, directory / "old", options) as (client, _):
         wait_until(lambda: len(read_events(client, "backup_completed")) >= BACKUP_COUNT)
-        time.sleep(0.9 * arguments.interval)  # close to the worst moment
-        old_entries, saves = client.read_history().entries, read_events(client, "saved")
-        backups, failures = (read_events(client, f"backup_{e}") for e in ("completed", "failed"))
-    destroyed_at_s = time.time()
+        time.sleep(0.7 * arguments.interval)  # shortly before the next backup
+        old_entries, destroyed_at_s = client.read_history().entries, time.time()
+    events = list(map(json.loads, read_event_log(directory / "old/coordinator").splitlines()))
+    saves, backups, failures = (
+        [event for event in events if event["event"] == name]
+        for name in ("saved", "backup_completed", "backup_failed")
+    )
     shutil.rmtree(directory / "old")
     options, started_at_s = list_options(arguments.new_machines, arguments.interval), time.time()
     with start_training(job, directory / "new", options, BACKUP_URL) as (client, _):

@@ -28,6 +28,7 @@ from exactring.errors import ExactringError, InputError
 from exactring.object_store import RequestRefusedError, StoreUnavailableError, parse_path
 
 FIRST_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 15.0
+SAVE_GAP_MARGIN = 1.5  # the next save is expected within this many times the last gap
 START_CHECK_TIMEOUT_S = 3.0
 OPERATION_TIMEOUT_S = 300.0  # a network file system can block a call for good
 
@@ -105,6 +106,7 @@ class BackupScheduler:
         if self._path is None:
             return
         store, due_at_s, retry_delay_s = BackupStore(self._path), 0.0, FIRST_RETRY_DELAY_S
+        seen_step, seen_at_s = -1, time.monotonic()
         while True:
             await asyncio.sleep(TICK_INTERVAL_S)
             published, start_s = self._leader.published, time.monotonic()
@@ -112,10 +114,16 @@ class BackupScheduler:
                 continue
             order = get_backup_order(published.record)
             is_final = self._leader.is_done and order != self._final_order
-            if order != self._stored_order and (is_final or start_s >= due_at_s):
+            is_due = start_s >= due_at_s
+            if published.record.step != seen_step and self._problem is None:
+                # At the due time the saved step may be old, so the last save before it is taken.
+                is_due |= start_s + SAVE_GAP_MARGIN * (start_s - seen_at_s) >= due_at_s
+                seen_step, seen_at_s = published.record.step, start_s
+            if order != self._stored_order and (is_final or is_due):
                 if await self._try_backup(store):
                     due_at_s = start_s + self._settings.run.options.backup_interval_s
                     retry_delay_s = FIRST_RETRY_DELAY_S
+                    seen_step, seen_at_s = self._get_history().record.step, time.monotonic()
                 else:
                     due_at_s = time.monotonic() + retry_delay_s
                     retry_delay_s = min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
