@@ -21,6 +21,7 @@ from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.chunk_transfer import receive_request
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.protocol import Member
+from exactring.cluster.worker.allocator import configure_allocator
 from exactring.cluster.worker.cancellation import Cancellation
 from exactring.cluster.worker.page_exchange import Peers
 from exactring.cluster.worker.page_prefetch import PagePrefetcher
@@ -58,6 +59,7 @@ def list_slices(arguments: argparse.Namespace) -> np.ndarray:
 
 
 def run_worker(arguments, directory, rank, slices, ports, barrier, results) -> None:
+    configure_allocator()
     job = build_job(read_data_summary(arguments.dataset), None, arguments.batch)
     schedule, tls = Schedule(job), load_tls_contexts(directory / "credentials")
     cache_directory = directory / f"machine-{rank // arguments.workers}"

@@ -48,6 +48,8 @@ class _Generation:
         self.peers, self._access, self._client = peers, access, client
         self._addresses = list(peers.choose_servers().values())[1:]
         client.retain_peers(self._addresses)
+        # One for a prefetch and one for a step that waits. Starting a thread would block the step.
+        self.fetch_threads = ThreadPoolExecutor(2, "windows")
         self.lacks_store = False  # the last attempt to fetch failed for that reason
         self.store_problem: str | None = None
         self.diagnosed_at_s = 0.0
@@ -218,7 +220,7 @@ class PagePrefetcher:
             generation.retry_until_available(lambda: exchange.fill_rows(window.table, rows))
             return window
 
-        return _Fetch(extent, start_daemon_call(fetch_window, "pages"))
+        return _Fetch(extent, generation.fetch_threads.submit(fetch_window))
 
     def _get_client(self, tls: TlsContexts | None) -> PageClient:
         self._client = self._client or PageClient(tls)
