@@ -49,3 +49,39 @@ An interrupted bundle is recognized by `bundle.json`, which goes first, without 
 `s3:DeleteObject` for every export, and names alone would have overwritten a user's own `model.safetensors`.
 
 Uploading 1 GiB to SeaweedFS on a busy host took 2.3 and 2.7 s with a peak of 111 MB, also for 3 GiB. PyArrow took 1.8 s, and peaked at 480 to 1,250 MB.
+
+## One machine stopped the job
+
+A joiner with a wrong endpoint owned a share of the shards that nobody could fetch. During an outage, a join deleted shards before their new owner had them,
+and a restarted worker was not admitted until a step finished, which needed its shards. Without an outage, a joiner would have held up all steps while it downloaded its share.
+
+Ownership by hash is now only a preference. A machine answers with the shards that it has. On a miss the requester asks every machine for its list, and a
+previous owner deletes a shard once the new one lists it. Two copies of each shard would also survive a lost machine during an outage, but double the disk space.
+
+A failure to read the store proves nothing by itself. The worker compares itself with up to three peers, three times in alternation, so that throttling or the end of an
+outage blames nobody. It does so as a new joiner, and when it needs a shard that no peer has. A machine with expired credentials and a full cache therefore stays.
+
+## Keeping up with large batches
+
+`benchmarks/page_path.py` runs only the data path: 64 machines, batch 1,048,576 at 4 million samples a second, a dataset of 1.1 GB, TLS, and slices from the real work split
+with modelled speeds. The host's load average was 50 to 150. A step's wait is that of its slowest worker.
+
+| Version | Wait, as a share of the step | Longest wait | Processor time per machine and step | Received |
+|---|---|---|---|---|
+| A connection for each machine and window, a frame for each shard, windows restarted on a miss | 43.9, 11.4, OLD3 | 0.5 to 0.8 s | 74, 65, OLD3CPU ms | 2.3 to 2.7 MB |
+| Kept connections, a frame for each machine, windows widened ahead | 3.9% | 37 ms | 17 ms | 2.3 MB |
+| The same, on threads that already run | 0.8, 1.6% | 14, 26 ms | 24, 17 ms | 2.3 MB |
+
+The parts of the second row were not timed alone. `Thread.start` waits until the thread runs, which on a busy host was most of the remaining wait. A step's arithmetic is about 1,170 ms of
+processor time for each machine, so the path adds about 2%.
+
+The margin around a slice, from a simulation of the same windows over 800 steps:
+
+| Margin | Steps with a miss | Pages fetched over pages used, 64 workers | With 8 workers on each machine |
+|---|---|---|---|
+| 1/64 of the batch | 0 | 3.0 | 16.9 |
+| 1/128, chosen | 0 | 2.0 | 9.8 |
+| 1/256 | 0.7 to 1.4% | 1.7 | 7.5 |
+
+A position is the sum of all shares before it, so it drifts by the same number of samples however small the slice is. Limiting that drift would slow the work split about twelvefold, by our
+estimate. Windows that the workers of a machine share would remove the last column, and were not built.

@@ -1,0 +1,36 @@
+# Backups outside the cluster
+
+Copies inside the cluster do not survive its loss, and the weekly job would then start again from step 0.
+
+| Decision | Option | Why |
+|---|---|---|
+| Who uploads | The coordinator, as `export` does | No: 2.4 GB through one link of about 55 MB/s a pair, and it must carry no tensors. |
+| | Each chunk's holder | Chosen: 38 MB for each of 64 machines. The price is that a directory must be shared. The coordinator lists the shards before it writes the index, so an unshared one is an error, not a silent loss. |
+| Files | One object for each chunk | 4,600 requests to write a step, and as many to delete it. |
+| | The machines' chunk files | Each has its index at its end. On 512 machines every new worker would send 1,024 requests to find its chunks. |
+| | Shards, and one index for each step | Chosen. |
+| The newest backup | One manifest, replaced with `If-Match` | Not all stores support it, and a directory needs locks. |
+| | Manifests named by step | Chosen. A deposed leader can only add an old name, and deletes only below its own step. |
+| Keeping the step | Naming it in the commit record | Changes the commit protocol for a background task. |
+| | Hard links | A crash leaves them behind. |
+| | Open descriptors on all holders | Chosen. Saves replace a step within a second, so the other holders must open it before the first one fails. |
+
+The scheduler is outside the Leader and only reads it, so the simulator and the model check need no new state. Its one effect is that `Done` waits for the last backup.
+
+## Measured
+
+`benchmarks/backup_resume.py 50m`: 64 machines, then 48, with a state of 389 MB and an interval of 30 s, on 32 cores with a load average near 100.
+
+| Start of a backup | Uploads | Lost | First save | First new step |
+|---|---|---|---|---|
+| At the due time | 9.3, 6.1, 2.6 s | 40.3 s | 10.8 s | 27.3 s |
+| At the last save before it | 6.9, 5.4, 2.3 s | 23.4 s | 9.3 s | 16.7 s |
+
+The first run lost more than an interval and an upload. Part of that was the benchmark, which counted the time to kill 64 processes. But the saved step can also be
+30 s old at the due time, which we had overlooked. The second run was killed after 0.7 of the interval instead of 0.9, so the rows do not show what the change gains.
+The weekly model did not fit the shared host, and the cost in goodput was below its noise.
+
+**Found on the way:** a run that resumed a bundle dropped the bundle's archives. With a warm start, its own bundle could not be replayed from step 0. Repair now copies them.
+
+**Left:** a running job does not restore lost chunks from its backup. Shards are verified when workers load them, not before, since reading 2.4 GB would delay every
+start of a coordinator; so an altered shard fails the job instead of selecting the previous step.
