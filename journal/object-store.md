@@ -68,7 +68,7 @@ with modelled speeds. The host's load average was 50 to 150. A step's wait is th
 
 | Version | Wait, as a share of the step | Longest wait | Processor time per machine and step | Received |
 |---|---|---|---|---|
-| A connection for each machine and window, a frame for each shard, windows restarted on a miss | 43.9, 11.4, OLD3 | 0.5 to 0.8 s | 74, 65, OLD3CPU ms | 2.3 to 2.7 MB |
+| A connection for each machine and window, a frame for each shard, windows restarted on a miss | 43.9, 11.4, 72.9% | 0.5 to 2.1 s | 74, 65, 64 ms | 2.3 to 2.7 MB |
 | Kept connections, a frame for each machine, windows widened ahead | 3.9% | 37 ms | 17 ms | 2.3 MB |
 | The same, on threads that already run | 0.8, 1.6% | 14, 26 ms | 24, 17 ms | 2.3 MB |
 
