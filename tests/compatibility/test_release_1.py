@@ -4,7 +4,6 @@ write_fixtures.py made the archive with that commit. Never regenerate it.
 """
 
 import json
-import tarfile
 from pathlib import Path
 
 import pyarrow.parquet as pq
@@ -14,26 +13,16 @@ from exactring import api
 from exactring.data.encoding import encode_inputs
 from exactring.data.synthetic_files import write_synthetic_loans
 from exactring.job.spec import SyntheticSpec
+from tests.compatibility.archives import extract_archive, get_hashes, read_files
 from tests.support.commands import run_command, run_json_command
-
-HASH_NAMES = "job_hash", "saved_step", "weights_hash", "chain_hash"
 
 
 @pytest.fixture
 def expected(tmp_path, monkeypatch):
     """Extract the archive into the working directory, and return the release's results."""
-    with tarfile.open(Path(__file__).parent / "release-1.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_archive("release-1", tmp_path)
     monkeypatch.chdir(tmp_path)
     return json.loads(Path("expected.json").read_text())
-
-
-def get_hashes(status):
-    return {name: status[name] for name in HASH_NAMES}
-
-
-def read_files(directory):
-    return {path.name: path.read_bytes() for path in Path(directory).iterdir()}
 
 
 def test_format_version_1_reproduces_a_csv_dataset(expected):
@@ -54,6 +43,15 @@ def test_a_half_finished_run_resumes_and_exports_the_same_model(expected):
     api.export("run", "new-bundle")
     old, new = (Path(name, "model.safetensors") for name in ("bundle", "new-bundle"))
     assert new.read_bytes() == old.read_bytes()
+
+
+@pytest.mark.slow
+def test_a_run_whose_record_has_17_members_resumes(expected, tmp_path):
+    """From `train job.toml --workers 17 --machines 17 --min-workers 17 --until-step 6`."""
+    extract_archive("release-1-wide-run", tmp_path)
+    assert run_json_command("status", "wide-run")["saved_step"] == 6
+    status = run_json_command("train", "job.toml", "--run-dir", "wide-run", "--workers", 2)
+    assert get_hashes(status) == get_hashes(expected["finished"])
 
 
 @pytest.mark.parametrize(("job", "name"), [("partial-bundle", "finished"), ("warm.toml", "warm")])
