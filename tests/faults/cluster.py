@@ -49,7 +49,7 @@ class Cluster(Scenario):
         self.worker_counts = {}  # of the machines that do not have workers_per_machine
         self._thread_count = thread_count
         self._holder_only_machines = set(holder_only_machines)
-        self._options, self._zones = options, zones or {}
+        self.options, self._zones = options, zones or {}
         self._mounts_disks = mounts_disks
         self.credentials = directory / "credentials" if is_isolated or uses_tls else None
         if self.credentials:
@@ -117,7 +117,8 @@ class Cluster(Scenario):
         self.audit_machines()
 
     def audit_machines(self):
-        self.audit_disks({machine: self.get_directory(machine) for machine in self.machines})
+        directories = {machine: self.get_directory(machine) for machine in self.machines}
+        self.audit_disks(directories, self._zones)
 
     def finish(self):
         """The liveness phase that ends every scenario, and the check of the record."""
@@ -135,7 +136,7 @@ class Cluster(Scenario):
             addresses = map(self.network.get_address, self.etcd_members)
             endpoints = ",".join(f"{address}:{ETCD_CLIENT_PORT}" for address in addresses)
             command += ["--store", f"etcd://{endpoints}"]
-        return [*command, *RUN_OPTIONS, *self._options, *self.credential_options]
+        return [*command, *RUN_OPTIONS, *self.options, *self.credential_options]
 
     def _build_worker_command(self, host, address, directory):
         command = [*self.product_command, "worker", "--coordinator", self.urls, "--machine", host]

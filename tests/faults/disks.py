@@ -10,9 +10,9 @@ _INDEX_ROW = struct.Struct("<QQ32s")
 _TRAILER = struct.Struct("<I32s8s")
 
 
-def inspect_disk(machine, directory):
+def inspect_disk(machine, directory, zone=None):
     """Return the commit record and the intact chunks in directory, as JSON values."""
-    disk = {"machine": machine, "disk_id": None, "record": None}
+    disk = {"machine": machine, "zone": zone, "disk_id": None, "record": None}
     try:
         state = json.loads((directory / "history/state.json").read_bytes())["state"]
         disk["disk_id"] = state["disk_id"]
@@ -26,6 +26,23 @@ def inspect_disk(machine, directory):
     step_directories = sorted(directory.glob("checkpoints/step-*"))
     disk["checkpoints"] = [_inspect_checkpoint(path) for path in step_directories]
     return disk
+
+
+def inspect_bundle(directory):
+    """Return the hashes of each checkpoint, from its bytes. Raise if a file is not as listed."""
+    for line in (directory / "SHA256SUMS").read_text().splitlines():
+        expected_hash, name = line.split(maxsplit=1)
+        if _hash_bytes((directory / name).read_bytes()).hex() != expected_hash:
+            raise ValueError(f"{name} differs from SHA256SUMS")
+    summary = json.loads((directory / "bundle.json").read_bytes())
+    tensors = list(_list_tensors(json.loads((directory / "job.json").read_bytes())))
+    checkpoints = []
+    for item in summary["checkpoints"]:
+        content = _inspect_checkpoint(directory / f"checkpoints/step-{item['step']:09d}")
+        manifest = enumerate(content["manifests"][item["manifest_hash"]])
+        digests = [content["chunks"][f"{index}:{state_hash}"] for index, state_hash in manifest]
+        checkpoints.append(item | {"weights_hash": combine_chunk_digests(tensors, digests)})
+    return {"run_id": summary["run_id"], "checkpoints": checkpoints}
 
 
 def read_event_log(coordinator_directory):

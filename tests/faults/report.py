@@ -2,6 +2,7 @@
 
 import itertools
 import json
+from collections import Counter
 
 from tests.faults.promises import Promise
 from tests.faults.validate import get_step, list_published_reads
@@ -10,7 +11,7 @@ MAX_EXAMPLES = 3
 
 
 def format_report(events, violations):
-    lines = [_summarize_record(events)]
+    lines = [_summarize_record(events), *_summarize_commands(events)]
     for promise in Promise:
         found = [violation for violation in violations if violation.promise is promise]
         verdict = f"{len(found)} violations" if found else "ok"
@@ -29,13 +30,24 @@ def format_timeline(events):
         time_s = event.get("end_s", event["start_s"]) - events[0]["start_s"]
         if event["kind"] == "fault":
             lines.append(f"{time_s:8.2f} s  fault: {event['description']}")
-        elif event.get("request") == "status" and (status := event.get("response")):
+        elif (status := event.get("response", {})).get("state") and "route" not in event:
             current = [status[name] for name in ("state", "worker_count", "reason")]
             if current != previous:
                 text = "{}, {} workers, reason: {}".format(*current)
                 lines.append(f"{time_s:8.2f} s  step {status['step']}: {text}")
             previous = current
     return "\n".join(lines)
+
+
+def _summarize_commands(events):
+    """A route whose reads all fail breaks no promise, so show how many returned a step."""
+
+    def count_reads(reads):
+        return Counter(f"{read['route']} {read['request']}" for read in reads if "route" in read)
+
+    totals, answered = count_reads(events), count_reads(list_published_reads(events))
+    counts = ", ".join(f"{key} {answered[key]}/{totals[key]}" for key in sorted(totals))
+    return [f"commands that returned a step: {counts}"] if counts else []
 
 
 def _summarize_record(events):

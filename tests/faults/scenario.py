@@ -7,7 +7,13 @@ from tests.faults.disks import inspect_disk
 from tests.faults.processes import PRODUCT, TIMEOUT_S, ProcessGroup, run_command
 from tests.faults.report import format_report, format_timeline
 from tests.faults.traffic import append_event, read_events, summarize_response
-from tests.faults.validate import get_step, list_published_reads, validate_record
+from tests.faults.validate import (
+    find_last_step,
+    get_step,
+    list_published_reads,
+    split_into_runs,
+    validate_record,
+)
 from tests.support.waiting import wait_until
 
 FAILURE_TIMEOUT_S = 2.0
@@ -47,6 +53,12 @@ class Scenario:
         options = ["--output", self._record_path, *self.credential_options]
         self.start_process("readers", "hub", command + options)
 
+    def start_command_readers(self, *runs, backup=None):
+        command = [sys.executable, "-m", "tests.faults", "record-commands", *runs]
+        command += ["--backup", backup] if backup else []
+        options = ["--output", self._record_path, *self.credential_options]
+        self.start_process("command-readers", "hub", command + options)
+
     def close(self):
         """Print the timeline and the ends of the logs; pytest shows them if the test failed."""
         for process in self.processes.values():
@@ -59,6 +71,10 @@ class Scenario:
 
     def log_fault(self, description):
         append_event(self._record_path, "fault", description=description)
+
+    def log_resumption(self):
+        """Later reads belong to a run that resumes the backup."""
+        append_event(self._record_path, "resumption")
 
     def arm_failpoint(self, name, action):
         self.log_fault(f"failpoint {name}: {action}")
@@ -79,7 +95,8 @@ class Scenario:
         return self._events
 
     def find_highest_step(self):
-        return max(map(get_step, list_published_reads(self.read_record())), default=-1)
+        *_, events = split_into_runs(self.read_record())
+        return max(map(get_step, list_published_reads(events)), default=-1)
 
     def wait_for_status(self, predicate=lambda status: True, timeout_s=TIMEOUT_S, **expected):
         """Return a matching status from a read that starts after this call."""
@@ -90,7 +107,7 @@ class Scenario:
             events, next_index = self.read_record()[next_index:], len(self._events)
             for event in events:
                 status = event.get("response") if event.get("request") == "status" else None
-                if status and event["start_s"] > start_s:
+                if status and event["start_s"] > start_s and "route" not in event:
                     if expected.items() <= status.items() and predicate(status):
                         return status
                     assert status["state"] != "failed", status["reason"]
@@ -139,17 +156,16 @@ class Scenario:
             append_event(self._record_path, "read", start_s=start_s, **fields)
         return fields["response"]
 
-    def audit_disks(self, data_directories):
+    def audit_disks(self, data_directories, zones=None):
         """Record what is on the disks. No machine may be running."""
-        disks = [inspect_disk(*item) for item in data_directories.items()]
+        disks = [
+            inspect_disk(*item, (zones or {}).get(item[0])) for item in data_directories.items()
+        ]
         append_event(self._record_path, "audit", disks=disks)
 
     def list_violations(self, allows_overflow=False):
         events = self.read_record()
-        audits = (event["disks"] for event in events if event["kind"] == "audit")
-        steps = [disk["record"]["step"] for disks in audits for disk in disks if disk["record"]]
-        last_step = max([0, self.find_highest_step(), *steps])
-        reference = self._references.load_reference(self.workload, last_step)
+        reference = self._references.load_reference(self.workload, find_last_step(events))
         return validate_record(events, reference, self.min_workers, allows_overflow)
 
     def check_promises(self, allows_overflow=False):

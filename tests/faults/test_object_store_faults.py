@@ -8,7 +8,7 @@ from dataclasses import replace
 import pytest
 
 from exactring import api
-from exactring.ingest.synthetic_files import write_synthetic_loans
+from exactring.data.synthetic_files import write_synthetic_loans
 from exactring.job.spec import SyntheticSpec
 from tests.faults import faults
 from tests.faults.disks import assert_no_worker_errors
@@ -21,11 +21,12 @@ pytestmark = [pytest.mark.scale, requires_s3]
 ROUND_COUNT = 10
 
 
-def upload_dataset(server, directory):
+def upload_dataset(server, directory, format_version=2):
     """Return the local copy, from which the reference trains."""
     spec = SyntheticSpec(record_count=100_000, categorical_cardinalities=(50, 5000))
     write_synthetic_loans(directory / "loans.parquet", spec)
-    api.prepare(directory / "loans.parquet", directory / "dataset", label="default")
+    options = api.PrepareOptions(label="default", format_version=format_version)
+    api.prepare(directory / "loans.parquet", directory / "dataset", label=options)
     for path in (directory / "dataset").iterdir():
         server.write_object(f"dataset/{path.name}", path.read_bytes())
     return directory / "dataset"

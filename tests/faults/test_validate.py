@@ -6,11 +6,13 @@ import random
 
 import pytest
 
+from tests.faults.disks import combine_chunk_digests
 from tests.faults.promises import Promise
 from tests.faults.traffic import summarize_response
 from tests.faults.validate import (
     Reference,
     check_bounded_voters,
+    check_durable_saves,
     check_monotonic_head,
     validate_record,
 )
@@ -46,6 +48,16 @@ def build_ledger_read(start_s, from_step, steps):
     return build_read(start_s, "ledger", content, from_step=from_step)
 
 
+def build_export_read(start_s, step, checkpoints):
+    """checkpoints maps each step to the step whose weights its checkpoint has."""
+    read = build_ledger_read(start_s, 0, range(step + 1)) | {"request": "export"}
+    read["response"]["checkpoints"] = [
+        {"step": key, "weights_hash": REFERENCE.entries[value]["weights_hash"]}
+        for key, value in checkpoints.items()
+    ]
+    return read
+
+
 @pytest.mark.parametrize(
     ("event", "expected"),
     [
@@ -64,6 +76,11 @@ def build_ledger_read(start_s, from_step, steps):
         (build_status_read(2, 6, state="failed", reason="x"), {Promise.PAUSE_OR_REFUSE}),
         (build_status_read(2, 6, machine_count=1), {Promise.PAUSE_OR_REFUSE}),
         (build_status_read(2, 6, saved_step=None), {Promise.VALID_RESPONSES}),
+        (build_status_read(2, 6, recomputed_step=3), {Promise.VALID_RESPONSES}),
+        (build_export_read(2, 6, {3: 3, 6: 6}), set()),
+        (build_export_read(2, 4, {4: 4}), {Promise.MONOTONIC_HEAD}),
+        (build_export_read(2, 6, {3: 3}), {Promise.COMPLETE_EXPORTS}),
+        (build_export_read(2, 6, {3: 2, 6: 6}), {Promise.COMPLETE_EXPORTS}),
         (build_read(2, "status", b"{"), {Promise.VALID_RESPONSES}),
         ({"kind": "audit", "start_s": 2, "disks": []}, {Promise.DURABLE_SAVES}),
     ],
@@ -80,6 +97,38 @@ def test_members_of_a_record_are_few_and_distinct(disk_ids, is_valid):
     members = [{"name": index, "disk_id": disk_id} for index, disk_id in enumerate(disk_ids)]
     audit = {"disks": [{"machine": "machine-0", "record": {"members": members}}]}
     assert is_valid != bool(list(check_bounded_voters(audit)))
+
+
+@pytest.mark.parametrize(
+    ("event", "expected"),
+    [
+        (build_status_read(3, 4, run_id="b"), set()),
+        (build_status_read(3, 3, run_id="b"), {Promise.BACKUP_IS_SAVED}),
+        (build_status_read(3, 4) | {"route": "backup"}, set()),
+        (build_status_read(3, 3) | {"route": "backup"}, {Promise.BACKUP_IS_SAVED}),
+    ],
+)
+def test_event_after_the_resumption_of_a_backup_of_step_4(event, expected):
+    events = [build_status_read(1, 6, backup_step=4), {"kind": "resumption", "start_s": 2}, event]
+    assert {violation.promise for violation in validate_record(events, REFERENCE)} == expected
+
+
+@pytest.mark.parametrize(("zones", "expected"), [("aba", []), ("aab", [Promise.TWO_ZONES])])
+def test_chunk_on_the_first_two_of_three_machines(zones, expected):
+    tensors, digest = [("output.bias", 1, 1, 1)], "00" * 32
+    entry = {"data_cursor": 0, "weights_hash": combine_chunk_digests(tensors, [digest])}
+    reference = Reference(json.dumps(entry).encode())
+    save = {"step": 0, "manifest_hash": "manifest"}
+    checkpoint = {"step": 0, "manifests": {"manifest": ["state"]}, "chunks": {"0:state": digest}}
+    shared = {"tensors": tensors, "ledger_sha256": reference.hash_lines(0, 0)}
+    shared["record"] = {"step": 0, "data_cursor": 0, "recent_saves": [save]}
+    disks = [
+        {"machine": index, "disk_id": index, "zone": zone, **shared}
+        | {"checkpoints": [checkpoint] * (index < 2)}
+        for index, zone in enumerate(zones)
+    ]
+    audit, reads = {"start_s": 2, "disks": disks}, [build_status_read(1, 0)]
+    assert [item.promise for item in check_durable_saves(audit, reads, reference)] == expected
 
 
 def test_empty_record_is_not_a_pass():

@@ -71,13 +71,18 @@ class ReferenceCache:
 
     def _train_reference(self, workload, step_count, path):
         directory = Path(tempfile.mkdtemp(dir=self._directory))
-        job_path, run_directory = directory / "job.toml", directory / "run"
-        job_path.write_text(workload.format_job_file())
+        (directory / "job.toml").write_text(workload.format_job_file())
+        (directory / "ledger").write_bytes(train_reference(directory / "job.toml", step_count))
+        (directory / "ledger").rename(path)
+        shutil.rmtree(directory)
+
+
+def train_reference(job_path, step_count):
+    """Return the ledger of a clean one-worker run."""
+    with tempfile.TemporaryDirectory(dir=job_path.parent) as directory:
+        run_directory = Path(directory, "run")
         options = ["--workers", 1, "--until-step", step_count, "--failure-timeout", 60]
         command = [*PRODUCT, "train", job_path, "--run-dir", run_directory, *options]
         result = run_command(*command, expected_exit_code=None, timeout_s=REFERENCE_TIMEOUT_S)
         assert result.returncode in (0, 3), result.stderr.decode()  # 3: it ends at an overflow
-        ledger = run_command(*PRODUCT, "ledger", run_directory, "--json").stdout
-        (directory / "ledger").write_bytes(ledger)
-        (directory / "ledger").rename(path)
-        shutil.rmtree(directory)
+        return run_command(*PRODUCT, "ledger", run_directory, "--json").stdout

@@ -1,0 +1,196 @@
+"""Every kind of fault in one run, while clients read by URL, by directory and from the backup."""
+
+import contextlib
+import random
+import signal
+import time
+from dataclasses import replace
+
+import pytest
+
+from exactring.step.dense.waves import MIN_FORWARD_WAVE_PRODUCT_COUNT
+from tests.faults import faults
+from tests.faults.bit_flips import flip_resident_bit
+from tests.faults.cluster import Cluster
+from tests.faults.disks import assert_no_worker_errors, list_events
+from tests.faults.test_object_store_faults import damage_cache, upload_dataset
+from tests.faults.workloads import Workload
+from tests.support.s3_server import BUCKET, S3Server, requires_s3
+
+pytestmark = pytest.mark.scale
+
+FAILURE_TIMEOUT_S = 3.0
+OPTIONS = ("--failure-timeout", FAILURE_TIMEOUT_S, "--archive-interval", 100)
+FLIP_COUNT = 20
+ZONES = {f"machine-{index}": "abc"[index % 3] for index in range(30)}
+OVERLAPPED = Workload(
+    numerics_version=2,
+    batch_size=16_384,
+    record_count=1_000_003,
+    cardinalities=(50, 20_000),
+    hidden_sizes=(1030, 1600, 1030),
+)
+
+
+def list_running_machines(cluster, zone=None):
+    machines = [machine for machine in cluster.machines if machine in cluster.processes]
+    return [machine for machine in machines if zone in (None, ZONES[machine])]
+
+
+def add_machines(cluster, machine_count):
+    first_index = len(cluster.machines)
+    machines = [f"machine-{first_index + index}" for index in range(machine_count)]
+    cluster.start_hosts(*machines)
+
+
+def destroy_hosts(cluster, *hosts):
+    cluster.kill_hosts(*hosts)
+    for host in hosts:
+        faults.wipe_disk(cluster, host)
+
+
+def hold_fault(cluster, generator, fault, *hosts):
+    with fault(cluster, *hosts):
+        time.sleep(generator.uniform(0.5, 2) * FAILURE_TIMEOUT_S)
+
+
+def terminate_machines(cluster, machines):
+    cluster.log_fault(f"SIGTERM {' '.join(machines)}")
+    for machine in machines:
+        cluster.processes[machine].leader.terminate()
+    for machine in machines:
+        assert cluster.processes.pop(machine).wait_for_exit() == 0
+        faults.wipe_disk(cluster, machine)
+
+
+def flip_memory_bits(cluster, generator, machine):
+    cluster.log_fault(f"flip {FLIP_COUNT} bits in the workers of {machine}")
+    group = cluster.processes[machine]
+    for _ in range(FLIP_COUNT):
+        with contextlib.suppress(OSError, IndexError):  # a flip may have ended the worker
+            pids = sorted(set(group.list_pids()) - {group.leader.pid})
+            flip_resident_bit(generator.choice(pids), generator)
+        time.sleep(0.1)
+
+
+def resume_from_backup(cluster, backup):
+    """Destroy every host, and train on three new machines."""
+    cluster.wait_for_status(lambda status: status["backup_step"])
+    destroy_hosts(cluster, *cluster.processes.keys() & cluster.hosts)
+    cluster.log_resumption()
+    cluster.job_path = backup
+    cluster.start_hosts("coordinator-0", options=("--resume",))
+    add_machines(cluster, 3)
+    cluster.wait_for_all_machines()
+
+
+def finish_with_export(cluster):
+    """Machines that failed repeatedly may be quarantined for minutes, so do not wait for all."""
+    cluster.wait_for_progress(state="running")
+    cluster.run_product("export", cluster.urls, "--output", cluster.directory / "bundle")
+    cluster.stop()
+    cluster.processes.pop("command-readers").kill()
+    cluster.check_promises()
+
+
+@pytest.mark.parametrize("numerics_version", [1, 2])
+def test_three_zones_through_every_fault_and_a_total_loss(create_scenario, numerics_version):
+    generator = random.Random(numerics_version)
+    workload = Workload(numerics_version=numerics_version, batch_size=1100)
+    cluster = create_scenario(Cluster, workload, machine_count=9, zones=ZONES, is_isolated=True)
+    backup = cluster.directory / "backup"
+    cluster.options += (*OPTIONS, "--backup", backup, "--backup-interval", 3)
+    for machine in cluster.machines:
+        cluster.network.mount_disk(machine, cluster.directory / machine)
+    cluster.start()
+    cluster.start_command_readers(
+        cluster.urls, cluster.directory / "coordinator-0/data", backup=backup
+    )
+    faults.snapshot_disk(cluster, "coordinator-0")
+    with faults.isolate_hosts(cluster, *list_running_machines(cluster, "a")):
+        cluster.wait_for_progress()
+        hold_fault(cluster, generator, faults.pause_hosts, "coordinator-0", "machine-1")
+    cluster.wait_for_all_machines()
+    with faults.power_off_hosts(cluster, *cluster.machines):
+        cluster.audit_machines()
+    cluster.wait_for_all_machines()
+    with faults.crash_hosts(cluster, "coordinator-0"):
+        faults.restore_disk(cluster, "coordinator-0")
+        destroy_hosts(cluster, *list_running_machines(cluster, "b"))
+        time.sleep(FAILURE_TIMEOUT_S)
+    cluster.wait_for_progress()
+    add_machines(cluster, 3)
+    flip_memory_bits(cluster, generator, "machine-2")
+    cluster.wait_for_progress()
+    for zone in "ca":
+        terminate_machines(cluster, list_running_machines(cluster, zone))
+        add_machines(cluster, 3)
+        cluster.wait_for_all_machines()
+    resume_from_backup(cluster, backup)
+    finish_with_export(cluster)
+
+
+@requires_s3
+@pytest.mark.parametrize("numerics_version", [1, 2])
+def test_dataset_and_backup_in_a_failing_object_store(
+    create_scenario, tmp_path, monkeypatch, numerics_version
+):
+    generator, backup = random.Random(numerics_version), f"s3://{BUCKET}/backup"
+    with S3Server(tmp_path / "s3") as server:
+        server.configure_clients(monkeypatch)
+        dataset = upload_dataset(server, tmp_path, format_version=numerics_version)
+        local = Workload(dataset=dataset, batch_size=1100, numerics_version=numerics_version)
+        options = (*OPTIONS, "--backup", backup, "--backup-interval", 2)
+        remote = replace(local, dataset=f"s3://{BUCKET}/dataset")
+        cluster = create_scenario(Cluster, remote, machine_count=4, options=options)
+        cluster.workload = local
+        cluster.start()
+        runs = cluster.urls, cluster.get_directory("machine-3")
+        cluster.start_command_readers(*runs, backup=backup)
+        for machine, fault in (
+            ("machine-0", faults.crash_hosts),
+            ("machine-1", faults.pause_hosts),
+        ):
+            server.is_down = True
+            cluster.log_fault("object store: down")
+            hold_fault(cluster, generator, fault, machine)
+            add_machines(cluster, 1)
+            cluster.wait_for_progress()
+            server.is_down = False
+            cluster.log_fault("object store: loses requests and responses")
+            outcomes = [None] * 12 + ["drop_request", "drop_response", (503, "SlowDown")]
+            server.inject_fault = lambda _, outcomes=outcomes: random.choice(outcomes)
+            with faults.crash_hosts(cluster, "machine-2"):
+                damage_cache(cluster, "machine-2", generator)
+            step = cluster.wait_for_progress()["step"]
+            cluster.wait_for_status(lambda status, step=step: (status["backup_step"] or 0) > step)
+        resume_from_backup(cluster, backup)
+        finish_with_export(cluster)
+
+
+def test_faults_while_the_next_forward_pass_overlaps_the_collective(start_cluster):
+    sizes, thread_count, machine_count = OVERLAPPED.hidden_sizes, 4, 3
+    product_count = OVERLAPPED.batch_size * sizes[1] * (sizes[0] + sizes[2])
+    assert product_count // (thread_count * machine_count) > 2 * MIN_FORWARD_WAVE_PRODUCT_COUNT
+    generator, options = random.Random(0), (*OPTIONS, "--replicas", 2)
+    cluster = start_cluster(
+        OVERLAPPED, machine_count=machine_count, thread_count=thread_count, options=options
+    )
+    cluster.start_command_readers(cluster.urls)
+    phases = ["ring.gather", "ring.update", "ring.summary", "step.before_commit", "ring.reduce"]
+    for index, phase in enumerate(phases):
+        machine = list_running_machines(cluster)[0]
+        cluster.arm_failpoint(f"{phase}@{machine}", f"{('kill', 'pause')[index % 2]} 2")
+        cluster.wait_for_failpoint(f"{phase}@{machine}")
+        cluster.wait_for_progress()
+        cluster.signal_hosts(signal.SIGCONT, [machine])
+        cluster.wait_for_all_machines()
+        time.sleep(generator.uniform(0, 0.5))
+        (terminate_machines(cluster, [machine]) if index % 2 else destroy_hosts(cluster, machine))
+        add_machines(cluster, 1)
+        cluster.wait_for_all_machines()
+    finish_with_export(cluster)
+    assert_no_worker_errors(cluster.get_directory("coordinator-0"))
+    assert {event["source"] for event in list_events(cluster, "generation_started")[1:]} == {
+        "memory"
+    }
