@@ -203,7 +203,6 @@ class Plan(Struct, frozen=True, kw_only=True):
     recompute_fraction: float = 0.0  # of the steps, in which a second machine checks each slice
     recomputed_steps: tuple[int, ...] = ()  # further such steps
     failed_check_count: int = 0  # when it changes, workers replace their weights and buffers
-    standby_ranks: tuple[int, ...] = ()  # they take no samples; see control/standby.py
 
 
 class Start(Message, frozen=True):
@@ -364,7 +363,6 @@ class TimeUsage(Struct, frozen=True, array_like=True, kw_only=True):
     slowest_rank: Natural = 0  # the sender with the largest part of transit_s
     slowest_transit_s: Duration = 0.0
     received_byte_count: Natural = 0  # from other hosts
-    frame_delay_s: Duration = 0.0  # the mean by which those frames were later than on an idle link
 
 
 class Heartbeat(Message, frozen=True, omit_defaults=True):

@@ -98,8 +98,6 @@ class IncomingLink:
                     raise ConnectionResetError("the peer closed the connection")
                 self._unfilled = self._unfilled[byte_count:]
             if self._frame is not None:
-                if self._peer_clock:
-                    self._sink.waits.record_delay(time.monotonic() - self._due_at_s)
                 if not self._is_discarding:
                     self._sink.deliver(self._frame)
                 self._frame, self._unfilled = None, self._header_buffer

@@ -17,7 +17,6 @@ class WaitTimer:
     def __init__(self) -> None:
         self.transit_times_s: defaultdict[int, float] = defaultdict(float)  # by sender's rank
         self.received_byte_count = 0  # from other hosts
-        self._delay_total_s, self._delay_count = 0.0, 0
         self._total_s = self._started_at_s = self._stopped_at_s = self._charged_until_s = 0.0
 
     @property
@@ -46,19 +45,6 @@ class WaitTimer:
         if stop_s > start_s:
             self.transit_times_s[rank] += stop_s - start_s
             self._charged_until_s = stop_s
-
-    def record_delay(self, delay_s: float) -> None:
-        """A frame has arrived completely, delay_s after it was due."""
-        self._delay_total_s, self._delay_count = (
-            self._delay_total_s + delay_s,
-            self._delay_count + 1,
-        )
-
-    def take_mean_delay_s(self) -> float:
-        """Return the mean delay of the frames since the last call, or 0 without any."""
-        mean_s = self._delay_total_s / max(self._delay_count, 1)
-        self._delay_total_s, self._delay_count = 0.0, 0
-        return max(0.0, mean_s)
 
 
 class PeerClock:

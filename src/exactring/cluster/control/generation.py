@@ -49,7 +49,6 @@ class Generation:
         self.job: Job = publisher.latest.job if publisher.latest else context.run.job
         self.members = describe_members(workers)
         self.detours: tuple[protocol.Detour, ...] = ()  # set before start, or by adopt
-        self.standby_ranks: tuple[int, ...] = ()  # likewise
         self.plan: protocol.Plan | None = None  # set by start or adopt
         self.has_deferred_moves = False  # the holders are not yet those of a balanced placement
         self.is_training = False
@@ -116,7 +115,7 @@ class Generation:
             holders = holders.reshape(self._context.layout.chunk_count, replica_count)
         except (msgspec.DecodeError, ValueError):
             return False
-        self.detours, self.standby_ranks = plan.detours, plan.standby_ranks
+        self.detours = plan.detours
         if plan.archives in list_archive_schedules(self._context.run):
             self._context.archives = plan.archives
         self._context.recomputed_steps = set(plan.recomputed_steps)
@@ -223,7 +222,6 @@ class Generation:
             save_interval_s=run.options.save_interval_s,
             failure_timeout_s=compute_link_timeout_s(self._context, self.members),
             detours=self.detours,
-            standby_ranks=self.standby_ranks,
             recompute_fraction=run.options.recompute_fraction,
             recomputed_steps=tuple(sorted(self._context.recomputed_steps)),
             failed_check_count=self._context.failed_check_count,

@@ -19,7 +19,6 @@ from exactring.cluster.control.recovery_timers import RecoveryTimers
 from exactring.cluster.control.restore import RestorePoint, choose_restore_point
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.control.saves import StateDivergedError
-from exactring.cluster.control.standby import StandbySelector
 from exactring.cluster.control.survey import Survey
 from exactring.cluster.protocol import GenerationFailed, MemoryState
 from exactring.cluster.record import Failure
@@ -36,7 +35,6 @@ class Recovery:
         self._failure_policy = FailurePolicy(context, roster)
         self._failed_checks = FailedChecks(context, roster)
         self._broken_links = BrokenLinks(context, roster)
-        self._standby = StandbySelector(context)
         self._losses = LossDetector(context, roster)
         self.health = HealthMonitor(context, roster)
         self._stop_requested_at_s: float | None = None
@@ -206,7 +204,6 @@ class Recovery:
             if generation.adopt(publisher.published.record.step, self._get_last_step()):
                 self.generation, self._number, self.has_started = generation, running.number, True
                 self._broken_links.adopt_detours(generation.detours)
-                self._standby.adopt_ranks(workers, generation.standby_ranks)
                 self._context.log("generation_adopted")
 
     def _receive_progress(
@@ -300,18 +297,14 @@ class Recovery:
             generation, workers, may_start, is_blocked
         )
         has_saved = generation.save_count > 0 or not _saves_at_start(generation)
-        if generation.is_training:
-            self._standby.observe_workers(generation.workers)
-        is_ending = is_prepared or self._standby.is_change_due
         if is_prepared and is_blocked:  # the workers may be waiting for a publication or for pages
             self._end_prepared_generation()
-        elif is_ending and has_saved and not generation.saves.is_saving:
+        elif is_prepared and has_saved and not generation.saves.is_saving:
             generation.request_end()
 
     def _end_prepared_generation(self) -> None:
         has_joiners = bool(self._admission.list_admitted_joiners())
         reason = "machines are leaving" if self._context.leaving_machines else "chunks were moved"
-        reason = "machines changed their roles" if self._standby.is_change_due else reason
         self.end_generation("workers joined" if has_joiners else reason)
 
     def _start_generation(self, usable: list[Machine], workers: list[Worker]) -> None:
@@ -454,7 +447,6 @@ class Recovery:
             prepared_chunks = {}  # a prefetched chunk needs a holder for its last changes
         first_save = self._choose_first_save(generation, point, last_step, bool(prepared_chunks))
         generation.detours = self._broken_links.plan_detours(generation.members)
-        generation.standby_ranks = self._standby.start_generation(workers)
         generation.start(point, last_step, first_save, prepared_chunks)
         self.generation, self.has_started = generation, True
         self._survey.trusts_memory = True

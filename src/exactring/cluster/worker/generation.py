@@ -165,19 +165,13 @@ class WorkerGeneration:
         RELAY_TABLE.set_routes(relays, targets)
 
     def _build_ring_plan(self) -> RingPlan:
-        plan, standby_ranks = self.plan, set(self.plan.standby_ranks)
+        plan = self.plan
         return RingPlan(
             run_key=f"{plan.run_id}:{hash_job(plan.job)}",
             generation=self.number,
             members=tuple(
-                RingMember(
-                    m.machine,
-                    m.host,
-                    m.port,
-                    m.thread_count,
-                    m.computes and rank not in standby_ranks,
-                )
-                for rank, m in enumerate(plan.members)
+                RingMember(m.machine, m.host, m.port, m.thread_count, m.computes)
+                for m in plan.members
             ),
             holders=np.frombuffer(plan.holders, "<i4").reshape(-1, plan.replica_count).copy(),
             collective=plan.collective,

@@ -131,7 +131,6 @@ class HealthMeter:
             transit_s=sum(transit_by_rank.values()),
             slowest_rank=slowest_rank,
             slowest_transit_s=transit_by_rank.get(slowest_rank, 0.0),
-            frame_delay_s=waits.take_mean_delay_s(),
             received_byte_count=max(0, self._wait_totals[1] - byte_count),
         )
 
