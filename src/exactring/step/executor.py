@@ -36,7 +36,7 @@ from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.numerics.weights_hash import WeightsDigest
 from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
 from exactring.step.dense.flow import DenseFlow
-from exactring.step.factors.tiling import choose_plan_tiling
+from exactring.step.factors.tiling import choose_plan_tiling, describe_cluster
 from exactring.step.holder_checks import HolderChecks
 from exactring.step.in_flight import InFlightStep
 from exactring.step.reports import SliceReport
@@ -63,7 +63,8 @@ _CHECKSUM_COUNT = 10
 # (journal/summary-tree.md).
 _DELIVERY_KINDS = (Kind.DENSE_DIFFERENCES, Kind.SPARSE_RETURN)
 _GOODBYE_TIMEOUT_S = 1.0
-# With large steps, tasks and sockets are too much for one thread (journal/overlapped-steps.md).
+# In large steps and between hosts, tasks and sockets are too much for one thread
+# (journal/overlapped-steps.md).
 _MIN_THREAD_COUNT_FOR_IO_THREAD = 4
 _FINISH_PRIORITY = (2, 1)  # after the sums of the first wave
 
@@ -182,7 +183,8 @@ class StepExecutor:
             self._dataflow.raise_error()
             io_thread, context = self._links.find_only_io_thread(), self.context
             has_spare_core = context.thread_count >= _MIN_THREAD_COUNT_FOR_IO_THREAD
-            if io_thread and self._hides_collective and has_spare_core:
+            is_busy = self._hides_collective or not describe_cluster(context.plan).is_one_host
+            if io_thread and has_spare_core and is_busy:
                 io_thread.writes_large_frames = True
                 context.pool.disable_helper_preemption()
             else:
