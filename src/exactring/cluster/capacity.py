@@ -14,13 +14,13 @@ from exactring.errors import InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
 from exactring.numerics.model.keep_probability import estimate_backward_share
-from exactring.step.factors.tiling import PACKED_SUM_BYTES, ClusterShape, TilingCost, choose_tiling
+from exactring.step.factors.tiling import ClusterShape, TilingCost, choose_tiling
+from exactring.step.factors.traffic import PACKED_DIFFERENCE_BYTES, PACKED_SUM_BYTES
 from exactring.step.rows.routes import MAX_FETCHING_SLICE_SIZE
 
 DEFAULT_GIGAOPS_PER_CORE = 560.0  # the AVX-512 VNNI kernel with all cores busy
 
 _OPERATIONS_PER_PRODUCT = 2  # in each of the forward, backward and weight gradient GEMMs
-_PACKED_DIFFERENCE_BYTES = 0.1
 _ROW_NUMBER_BYTES = 2.0
 
 # Processor time per value and step.
@@ -99,7 +99,8 @@ def estimate_capacity(job: Job, layout: Layout, hardware: Hardware) -> Capacity:
     machine_count = min(hardware.machine_count, hardware.worker_count)  # of those that compute
     cluster = ClusterShape(machine_count, hardware.worker_count, hardware.thread_count, is_one_host)
     tiling = choose_tiling(layout, cluster, int(job.global_batch_size * backward_share))
-    sent_bytes = tiling.remote_byte_count + _estimate_other_traffic(job, layout, hardware)
+    sent_bytes = tiling.factor_load.mean_bytes + tiling.sum_load.mean_bytes
+    sent_bytes += _estimate_row_traffic(job, hardware)
     operation_count = _OPERATIONS_PER_PRODUCT * layout.dense_parameter_count * job.global_batch_size
     forward_s = operation_count / (hardware.core_count * hardware.gigaops_per_core * 1e9)
     gemm_s = forward_s * (1 + 2 * backward_share)
@@ -215,14 +216,11 @@ def _fetches_rows(job: Job, hardware: Hardware) -> bool:
     return hardware.worker_count > 1 and slice_size <= MAX_FETCHING_SLICE_SIZE
 
 
-def _estimate_other_traffic(job: Job, layout: Layout, hardware: Hardware) -> float:
-    """Return a machine's bytes per step for totals, differences and embedding rows."""
+def _estimate_row_traffic(job: Job, hardware: Hardware) -> float:
+    """Return a machine's bytes per step for embedding rows."""
     machine_count = min(hardware.machine_count, hardware.worker_count)
     remote_share = 1 - 1 / machine_count
     copy_share = (hardware.copy_count - 1) / hardware.machine_count
-    dense_bytes = layout.dense_parameter_count * (
-        copy_share * PACKED_SUM_BYTES + remote_share * _PACKED_DIFFERENCE_BYTES
-    )
 
     def count_sparse_bytes(sample_count: float, bytes_per_value: float) -> float:
         row_count, value_count = count_touched_embeddings(job, sample_count)
@@ -238,8 +236,8 @@ def _estimate_other_traffic(job: Job, layout: Layout, hardware: Hardware) -> flo
     if _fetches_rows(job, hardware):
         sparse_bytes += level_share * count_sparse_bytes(batch_size / machine_count, 1)
     else:
-        sparse_bytes += remote_share * count_sparse_bytes(backward_count, _PACKED_DIFFERENCE_BYTES)
-    return dense_bytes + sparse_bytes
+        sparse_bytes += remote_share * count_sparse_bytes(backward_count, PACKED_DIFFERENCE_BYTES)
+    return sparse_bytes
 
 
 def _estimate_other_compute_s(

@@ -25,10 +25,14 @@ class FactorFrame(NamedTuple):
     consumers: list[int]
 
 
+def count_subgroups(group_size: int, subgroup_size: int) -> int:
+    return max(1, (group_size + subgroup_size // 2) // subgroup_size)
+
+
 def list_subgroups(topology: Topology, tiling: Tiling, group: int) -> list[list[int]]:
     """Return the ranks of each subgroup of a group."""
     machines = topology.list_group_machines(tiling.group_count, group)
-    subgroup_count = max(1, (len(machines) + tiling.subgroup_size // 2) // tiling.subgroup_size)
+    subgroup_count = count_subgroups(len(machines), tiling.subgroup_size)
     return [
         [member for machine in run for member in topology.get_machine_ranks(machine).tolist()]
         for run in np.array_split(machines, subgroup_count)
@@ -42,9 +46,11 @@ def _list_crossings(
     if collects_factors:
         ends = senders[distance % len(senders)], receivers[distance % len(receivers)]
         return [FactorFrame(*ends, 0, senders, receivers)]
+    # The surplus senders of different subgroups have different relays.
+    relays = receivers + [receivers[(distance + i) % len(receivers)] for i in range(len(senders))]
     return [
-        FactorFrame(sender, receivers[index % len(receivers)], 0, [sender], receivers)
-        for index, sender in enumerate(senders)
+        FactorFrame(sender, relay, 0, [sender], receivers)
+        for sender, relay in zip(senders, relays, strict=False)
     ]
 
 

@@ -77,11 +77,11 @@ class Topology:
     ) -> Int64Array:
         """Return the rank that computes each tile in the given group.
 
-        All groups cut the tiles alike, so the last machine of a larger group has none.
+        Each group cuts the tiles among all of its machines (journal/group-sizes.md).
         """
-        part_count = self.machine_count // group_count
-        parts, remainders = np.divmod(positions * part_count, TILE_POSITION_COUNT)
-        machines = self.machine_count * groups // group_count + parts
+        starts, stops = (self.machine_count * (groups + i) // group_count for i in (0, 1))
+        parts, remainders = np.divmod(positions * (stops - starts), TILE_POSITION_COUNT)
+        machines = starts + parts
         indices = remainders * self.machine_sizes[machines] // TILE_POSITION_COUNT
         workers: Int64Array = self.ranks[self.machine_starts[machines] + indices]
         return workers

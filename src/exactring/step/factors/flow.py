@@ -50,10 +50,7 @@ class FactorFlow:
         self._context, self._coalescer = context, coalescer
         self._sources, self._frames = sources, frames
         self._own_tiles = tiles.get(context.rank, np.empty(0, np.int64))
-        self._needed_strips = {
-            rank: {s for chunk in chunks.tolist() for s in _list_strips(context.layout, chunk)}
-            for rank, chunks in tiles.items()
-        }
+        self._needed_strips = list_needed_strips(context.layout, tiles)
         self._strips = sorted(set().union(*self._needed_strips.values()))
         self._strip_indices = {strip: index for index, strip in enumerate(self._strips)}
         self._capacity = -1  # of the operands, in quads
@@ -66,20 +63,16 @@ class FactorFlow:
         # At worst, one source has all samples, and each sample a quad of its own.
         quad_count = self._context.trainer.job.global_batch_size
         part_limit = compute_packed_limit(4 * quad_count * TILE_SIZE, 1)
-        frames = [(frame, names) for frame in self._frames if (names := self._list_parts(frame))]
+        frames = [(frame, list_frame_parts(frame, self._needed_strips)) for frame in self._frames]
         for frame, names in frames:
-            if frame.receiver == rank:
+            if names and frame.receiver == rank:
                 key = FrameKey(Kind.FACTORS, frame.item, frame.sender)
                 coalescer.add_receiver(key, names, len(names) * part_limit)
         for frame, names in frames:
-            if frame.sender == rank:
+            if names and frame.sender == rank:
                 coalescer.add_sender([FrameKey(Kind.FACTORS, frame.item, frame.receiver)], names)
         if len(self._own_tiles):
             self._add_unpacking_task()
-
-    def _list_parts(self, frame: FactorFrame) -> list[tuple[int, _Strip]]:
-        strips = sorted(set().union(*(self._needed_strips[rank] for rank in frame.consumers)))
-        return [(source, strip) for source in frame.sources for strip in strips]
 
     def _get_checksum_key(self, source: int, strip: _Strip) -> int:
         return source * len(self._strips) + self._strip_indices[strip]
@@ -181,6 +174,21 @@ def create_group_flow(
     tiles = {rank: chunks[workers == rank] for rank in sources}
     frames = list_factor_frames(subgroups, tiling.collects_factors, context.rank)
     return FactorFlow(context, coalescer, sources, tiles, frames)
+
+
+def list_needed_strips(layout: Layout, tiles: dict[int, Int64Array]) -> dict[int, set[_Strip]]:
+    """Return, by rank, the strips from which it computes its tiles."""
+    return {
+        rank: {strip for chunk in chunks.tolist() for strip in _list_strips(layout, chunk)}
+        for rank, chunks in tiles.items()
+    }
+
+
+def list_frame_parts(
+    frame: FactorFrame, needed_strips: dict[int, set[_Strip]]
+) -> list[tuple[int, _Strip]]:
+    strips = sorted(set().union(*(needed_strips[rank] for rank in frame.consumers)))
+    return [(source, strip) for source in frame.sources for strip in strips]
 
 
 def _list_strips(layout: Layout, chunk_index: int) -> list[_Strip]:

@@ -3,7 +3,7 @@
 A hidden layer's gradient is the product of two int8 matrices, its *factors*: the deltas and the
 inputs of the samples that ran backward. With few samples per worker they are smaller than the
 int64 sums. The choice is a pure function of the plan and the job, so all workers agree on it. It
-never changes a result (journal/factor-exchange.md).
+never changes a result (journal/factor-exchange.md, journal/group-sizes.md).
 """
 
 import math
@@ -18,21 +18,36 @@ from exactring.job.arrays import Int64Array
 from exactring.job.layout import TILE_SIZE, Layout
 from exactring.job.spec import Job
 from exactring.numerics.model.keep_probability import estimate_backward_share
+from exactring.step.factors.traffic import (
+    PACKED_FACTOR_BYTES,
+    PACKED_SUM_BYTES,
+    Load,
+    TileParts,
+    count_ring_hops,
+    estimate_factor_load,
+    estimate_sum_load,
+    list_group_sizes,
+)
 
 # Sizes are far apart, so that the choice rarely changes with the membership.
 GROUP_SIZES = (1, 2, 4, 8, 16, 36, 64)
+_MAX_SMALL_MACHINE_COUNT = 32
 _MIN_RELAYED_GROUP_SIZE = 25  # of machines with one worker; a relay is one more hop
 _MIN_COLLECTING_GROUP_SIZE = 8  # collecting is one more hop too
-PACKED_SUM_BYTES = 2.1
-PACKED_FACTOR_BYTES = 0.65  # about half of the values are zero, and cost one bit of a mask
 
 # Nanoseconds. Only their ratios matter.
 _SUM_NS = 1.2  # to write, checksum, pack and unpack one sum
 _FACTOR_NS = 0.35  # to pack or unpack, and checksum, one factor value
 _PRODUCT_NS = 2 / 560
 _LOCAL_BYTE_NS = 0.6  # on the two workers' task threads
-_REMOTE_BYTE_NS = 4.0  # on a machine's network
-_LOCAL_FRAME_NS, _REMOTE_FRAME_NS = 60_000, 280_000  # the latter is as much as 70 KB
+_REPLICA_BYTE_NS = 4.0  # from a lone computing worker to holders on other hosts
+_MACHINE_BYTE_NS = 7.4  # 135 MB/s each way, over many links
+_LINK_BYTE_NS = 25.0  # 40 MB/s; a link reaches 25 to 70, depending on the other links' load
+_CORE_BYTE_NS = 9.0  # of processor time, to send one byte and receive one
+_LOCAL_FRAME_NS = 60_000
+_THREAD_FRAME_NS, _CORE_FRAME_NS = 280_000, 850_000  # on the task thread, and on all cores
+_HOP_NS = 10_000_000  # a hop waits for the slowest machine
+_HIDDEN_WIRE_SHARE = 0.8  # the next forward pass waits for the first wave
 _EXCHANGE_NS = 300_000  # one more point at which a worker waits for others
 # A worker keeps the factors of its whole slice, which can grow to four times the mean.
 _MAX_FACTOR_BYTES_PER_THREAD = 64 << 20
@@ -43,14 +58,20 @@ class ClusterShape(NamedTuple):
     worker_count: int
     thread_count: int  # of the smallest worker
     is_one_host: bool
+    copy_count: int = 3  # the holders of a chunk
+
+    @property
+    def machine_size(self) -> int:
+        return self.worker_count // self.machine_count
 
 
 class TilingCost(NamedTuple):
-    """Means per step, for the hidden weight matrices."""
+    """Per step, for the dense chunks."""
 
     tiling: Tiling
     time_ns: float
-    remote_byte_count: float  # per machine
+    factor_load: Load
+    sum_load: Load
     sum_count: float  # that a worker computes and packs
     factor_count: float  # that a worker unpacks
 
@@ -62,6 +83,7 @@ def describe_cluster(plan: RingPlan) -> ClusterShape:
         len(members),
         min(member.thread_count for member in members),
         len({member.host for member in members}) == 1,
+        plan.holders.shape[1],
     )
 
 
@@ -88,12 +110,13 @@ def choose_factor_replicated_chunks(plan: RingPlan, layout: Layout, job: Job) ->
         job.global_batch_size * estimate_backward_share(job),
         cluster.thread_count,
     )
-    byte_ns = _LOCAL_BYTE_NS if len({m.host for m in plan.members}) == 1 else _REMOTE_BYTE_NS
+    byte_ns = _LOCAL_BYTE_NS if len({m.host for m in plan.members}) == 1 else _REPLICA_BYTE_NS
     saved_ns = 0.0
     for layer_index in _list_matrix_layers(layout):
         chunks = _list_layer_chunks(layout, layer_index)
         value_count = int(layout.chunk_value_counts[chunks].sum())
-        factor_count = row_count * _count_factor_columns(layout, chunks, np.zeros_like(chunks))
+        matrix = layout.tensors[2 * layer_index]
+        factor_count = row_count * (matrix.row_count + matrix.column_count)
         total_ns = value_count * (_SUM_NS / 2 / thread_count + PACKED_SUM_BYTES * byte_ns)
         factor_ns = factor_count * (2 * _FACTOR_NS / thread_count + PACKED_FACTOR_BYTES * byte_ns)
         factor_ns += value_count * row_count * _PRODUCT_NS / thread_count
@@ -103,24 +126,46 @@ def choose_factor_replicated_chunks(plan: RingPlan, layout: Layout, job: Job) ->
 
 
 def choose_tiling(layout: Layout, cluster: ClusterShape, row_count: int) -> TilingCost:
-    """Return the cheapest tiling. Each layer takes part only if that is cheaper for it."""
-    layers = _list_matrix_layers(layout)
-    best = _estimate_costs(layout, cluster, row_count, _cut_tiles(layout, cluster, 1, []))
-    factor_bytes = _count_factor_bytes(layout, row_count)
-    thread_count = cluster.worker_count * cluster.thread_count
-    if cluster.worker_count == 1 or factor_bytes > _MAX_FACTOR_BYTES_PER_THREAD * thread_count:
-        return best[0]
-    untiled_layer_times = best[1]
-    for group_count in sorted({_count_groups(cluster, size) for size in GROUP_SIZES}):
+    """Return the cheapest tiling."""
+    best = estimate_cost(layout, cluster, row_count, _cut_tiles(layout, cluster, 1, []))
+    max_bytes = _MAX_FACTOR_BYTES_PER_THREAD * cluster.worker_count * cluster.thread_count
+    if not _list_matrix_layers(layout) or _count_factor_bytes(layout, row_count) > max_bytes:
+        return best
+    group_counts = {_count_groups(cluster, size) for size in GROUP_SIZES} - {cluster.worker_count}
+    costs = [_choose_layers(layout, cluster, row_count, count) for count in sorted(group_counts)]
+    tiling = min([best, *costs], key=lambda cost: cost.time_ns).tiling
+    return estimate_cost(layout, cluster, row_count, tiling)
+
+
+def _choose_layers(
+    layout: Layout, cluster: ClusterShape, row_count: int, group_count: int
+) -> TilingCost:
+    """Leave out the layers with the most factor columns per weight, while that is cheaper."""
+    matrices = (layout.tensors[2 * index] for index in _list_matrix_layers(layout))
+    ratios = {m.layer_index: 1 / m.row_count + 1 / m.column_count for m in matrices}
+    priced_cluster = _anticipate_loss(cluster, group_count)
+    costs: list[TilingCost] = []
+    for max_ratio in sorted(set(ratios.values()), reverse=True):
+        layers = [index for index, ratio in ratios.items() if ratio <= max_ratio]
         tiling = _cut_tiles(layout, cluster, group_count, layers)
-        candidate = _estimate_costs(layout, cluster, row_count, tiling)
-        cheaper_layers = [i for i in layers if candidate[1][i] < untiled_layer_times[i]]
-        if cheaper_layers != layers:
-            tiling = _cut_tiles(layout, cluster, group_count, cheaper_layers)
-            candidate = _estimate_costs(layout, cluster, row_count, tiling)
-        if candidate[0].time_ns < best[0].time_ns:
-            best = candidate
-    return best[0]
+        cost = estimate_cost(layout, priced_cluster, row_count, tiling)
+        if costs and cost.time_ns >= costs[-1].time_ns:
+            break
+        costs.append(cost)
+    return costs[-1]
+
+
+def _anticipate_loss(cluster: ClusterShape, group_count: int) -> ClusterShape:
+    """Return a large cluster of equal groups without one machine, and any other as it is.
+
+    Equal groups are cheaper, so the first crash could otherwise change all groups and most links.
+    """
+    machine_count = cluster.machine_count
+    is_large = machine_count > _MAX_SMALL_MACHINE_COUNT and not cluster.is_one_host
+    if not is_large or machine_count % group_count or group_count in (1, machine_count):
+        return cluster
+    worker_count = cluster.worker_count - cluster.machine_size
+    return cluster._replace(machine_count=machine_count - 1, worker_count=worker_count)
 
 
 def _count_factor_bytes(layout: Layout, row_count: int) -> int:
@@ -156,7 +201,7 @@ def _cut_tiles(
         return Tiling(1, positions)
     layer_chunks = [_list_layer_chunks(layout, layer_index) for layer_index in reversed(layers)]
     group_size = cluster.machine_count // group_count
-    machine_size = cluster.worker_count // cluster.machine_count
+    machine_size = cluster.machine_size
     part_count = group_size if group_size > 1 else machine_size
     height = max(1, (math.isqrt(4 * sum(map(len, layer_chunks)) // part_count) + 1) // 2)
     for index, chunks in enumerate(layer_chunks):
@@ -177,64 +222,67 @@ def _cut_tiles(
     return Tiling(group_count, positions, collects_factors=collects_factors)
 
 
-def _count_factor_columns(layout: Layout, chunks: Int64Array, parts: Int64Array) -> int:
-    """Return the columns of one layer's factors that the parts need, summed over the parts."""
-    _, row_starts, row_counts, column_starts, column_counts = layout.chunk_table[chunks].T
-    return sum(
-        int(counts[np.unique(parts << 32 | starts, return_index=True)[1]].sum())
-        for starts, counts in ((row_starts, row_counts), (column_starts, column_counts))
-    )
-
-
-def _estimate_costs(
+def estimate_cost(
     layout: Layout, cluster: ClusterShape, row_count: int, tiling: Tiling
-) -> tuple[TilingCost, dict[int, float]]:
-    """Return the whole cost, and the time of each layer."""
-    machine_count, group_count = cluster.machine_count, tiling.group_count
-    machine_size, group_size = cluster.worker_count // machine_count, machine_count // group_count
-    group_rows = row_count * -(-machine_count // group_count) / machine_count
-    remote_ns = _LOCAL_BYTE_NS / machine_size if cluster.is_one_host else _REMOTE_BYTE_NS
-    local_ns, part_count = _LOCAL_BYTE_NS * (machine_size > 1), group_size * machine_size
-    subgroup_count = group_size // tiling.subgroup_size
-    layer_times, totals = {}, np.zeros(3)
-    for layer_index in _list_matrix_layers(layout):
-        chunks = _list_layer_chunks(layout, layer_index)
-        value_count, positions = (
-            int(layout.chunk_value_counts[chunks].sum()),
-            tiling.positions[chunks],
-        )
-        if positions[0] == NO_TILE:
-            sum_count, factor_count = float(value_count), 0.0
-            remote_bytes = PACKED_SUM_BYTES * value_count * (1 - 1 / machine_count)
-            local_bytes = PACKED_SUM_BYTES * value_count
-        else:
-            subgroup_columns, machine_columns, worker_columns = (
-                _count_factor_columns(layout, chunks, positions * count // TILE_POSITION_COUNT)
-                for count in (subgroup_count, group_size, part_count)
-            )
-            sum_count = value_count / part_count
-            factor_count = group_rows * worker_columns / part_count
-            # A total has one more hop if no holder of it computes its tile.
-            sum_share = (group_count - 1 + max(0, 1 - 3 / group_size)) / machine_count
-            remote_bytes = PACKED_SUM_BYTES * value_count * sum_share
-            sent_columns = subgroup_columns * (1 - 1 / subgroup_count)
-            sent_columns += machine_columns * (1 - 1 / tiling.subgroup_size)
-            remote_bytes += PACKED_FACTOR_BYTES * row_count / machine_count * sent_columns
-            local_bytes = PACKED_FACTOR_BYTES * factor_count
-        compute_ns = (sum_count * _SUM_NS + factor_count * _FACTOR_NS) / cluster.thread_count
-        layer_times[layer_index] = compute_ns + local_bytes * local_ns + remote_bytes * remote_ns
-        totals += remote_bytes, sum_count, factor_count
-    time_ns = sum(layer_times.values())
-    if (is_tile := tiling.positions != NO_TILE).any():
-        parts = tiling.positions[is_tile] * part_count // TILE_POSITION_COUNT
-        sizes = layout.chunk_value_counts[is_tile]
+) -> TilingCost:
+    parts, machine_count = TileParts(layout, tiling), cluster.machine_count
+    factor_load = estimate_factor_load(parts, tiling, machine_count, row_count)
+    copy_count = min(cluster.copy_count, machine_count)
+    sum_load = estimate_sum_load(layout, parts, tiling, machine_count, copy_count)
+    untiled_count = layout.dense_parameter_count - parts.value_count
+    tile_values = factor_count = product_count = 0.0
+    for group_size in list_group_sizes(machine_count, tiling.group_count):
+        part_count = group_size * cluster.machine_size
+        group_rows = row_count * group_size / machine_count
+        tile_values = max(tile_values, parts.value_count / part_count)
+        factor_count = max(factor_count, group_rows * float(parts.count_columns(part_count).mean()))
+        product_count = max(product_count, group_rows * int(parts.count_values(part_count).max()))
+    sum_count = untiled_count + tile_values
+    time_ns = (sum_count * _SUM_NS + factor_count * _FACTOR_NS) / cluster.thread_count
+    local_bytes = PACKED_SUM_BYTES * untiled_count + PACKED_FACTOR_BYTES * factor_count
+    time_ns += local_bytes * _LOCAL_BYTE_NS * (cluster.machine_size > 1)
+    time_ns += estimate_network_ns(layout, cluster, row_count, tiling, factor_load, sum_load)
+    if parts.tile_count:
         # The products themselves cost the same, but for the worker with the most tiles.
-        product_count = float(np.bincount(parts, sizes).max()) * group_rows
-        product_count -= int(sizes.sum()) * row_count / cluster.worker_count
+        product_count -= parts.value_count * row_count / cluster.worker_count
         time_ns += product_count * _PRODUCT_NS / cluster.thread_count + _EXCHANGE_NS
-        # The workers of a machine send their frames in parallel, but share its network stack.
-        frame_ns = _REMOTE_FRAME_NS * (1 if tiling.collects_factors else (machine_size + 1) / 2)
-        frame_ns = 2 * _LOCAL_FRAME_NS if cluster.is_one_host else frame_ns
-        time_ns += (subgroup_count + tiling.subgroup_size - 2) * frame_ns
-        time_ns += (machine_size - 1) * _LOCAL_FRAME_NS * (1 + tiling.collects_factors)
-    return TilingCost(tiling, time_ns, *totals.tolist()), layer_times
+        time_ns += (cluster.machine_size - 1) * _LOCAL_FRAME_NS * (1 + tiling.collects_factors)
+    return TilingCost(tiling, time_ns, factor_load, sum_load, sum_count, factor_count)
+
+
+def estimate_network_ns(
+    layout: Layout,
+    cluster: ClusterShape,
+    row_count: int,
+    tiling: Tiling,
+    factors: Load,
+    sums: Load,
+) -> float:
+    """Return the time that the two phases add to a step. The factors precede all sums of tiles."""
+    if cluster.is_one_host:  # the machines share their cores, so the mean counts
+        byte_ns = (factors.mean_bytes + sums.mean_bytes) * _LOCAL_BYTE_NS / cluster.machine_size
+        return byte_ns + factors.frame_count * 2 * _LOCAL_FRAME_NS
+    core_count = cluster.machine_size * cluster.thread_count
+    core_byte_ns = _CORE_BYTE_NS / core_count
+    factor_ns, sum_ns = (
+        max(
+            load.machine_bytes * max(_MACHINE_BYTE_NS, core_byte_ns),
+            load.link_bytes * _LINK_BYTE_NS,
+        )
+        for load in (factors, sums)
+    )
+    # With backward sampling, the next forward pass runs while the later waves travel. A machine's
+    # tiles are in one or two waves, so with factors from other machines all waves end together.
+    if row_count < layout.global_batch_size and not factors.hop_count:
+        product_count = layout.global_batch_size * layout.dense_parameter_count
+        forward_ns = product_count * _PRODUCT_NS / cluster.machine_count / core_count
+        idle_ns = sum_ns - sums.machine_bytes * core_byte_ns
+        sum_ns -= min(forward_ns, _HIDDEN_WIRE_SHARE * idle_ns)
+    # The workers of a machine send their frames in parallel, but share its network stack.
+    frames_per_peer = 1 if tiling.collects_factors else (cluster.machine_size + 1) / 2
+    frame_count = factors.frame_count * frames_per_peer + sums.frame_count
+    frame_ns = max(_THREAD_FRAME_NS, _CORE_FRAME_NS / core_count)
+    path_ns = factor_ns + sum_ns + (factors.hop_count + sums.hop_count) * _HOP_NS
+    # Beside the tiles, the biases take the rings over all machines.
+    bias_ns = count_ring_hops(cluster.machine_count, is_striped=False) * _HOP_NS
+    return max(path_ns, bias_ns) + frame_count * frame_ns
