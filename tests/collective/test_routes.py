@@ -88,6 +88,8 @@ def test_every_sum_arrives_once_for_any_machine_count(machine_count, collective)
     plan = build_plan(members, machine_count + 3, min(3, machine_count), collective)
     check_plan(plan)
     check_plan(plan, spread_tiles(len(plan.holders), -(-machine_count // 4)))
+    if machine_count > 16:
+        check_plan(plan, spread_tiles(len(plan.holders), 2))
 
 
 @pytest.mark.parametrize("seed", range(40))

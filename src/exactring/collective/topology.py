@@ -9,6 +9,7 @@ from exactring.job.arrays import Int64Array
 
 NO_TILE = -1
 TILE_POSITION_COUNT = 1 << 30
+_MIN_SHARED_PART_COUNT = 8
 
 
 class Tiling(NamedTuple):
@@ -22,6 +23,17 @@ class Tiling(NamedTuple):
     positions: Int64Array  # per chunk; NO_TILE if every worker computes its own sums
     subgroup_size: int = 1  # in machines; factor_routes.py explains these two
     collects_factors: bool = False
+
+
+def count_max_parts(machine_count: int, group_count: int) -> int:
+    """Return the most machines among which a group cuts the tiles.
+
+    Small groups use all their machines. If most groups are large and of the smaller size, the
+    others share their cut, and their last machine has no tiles (journal/group-sizes.md).
+    """
+    size, larger_count = divmod(machine_count, group_count)
+    is_shared = size >= _MIN_SHARED_PART_COUNT and 2 * larger_count <= group_count
+    return size + (not is_shared)
 
 
 class Topology:
@@ -75,12 +87,10 @@ class Topology:
     def find_tile_workers(
         self, group_count: int, positions: Int64Array, groups: Int64Array | int
     ) -> Int64Array:
-        """Return the rank that computes each tile in the given group.
-
-        Each group cuts the tiles among all of its machines (journal/group-sizes.md).
-        """
+        """Return the rank that computes each tile in the given group."""
         starts, stops = (self.machine_count * (groups + i) // group_count for i in (0, 1))
-        parts, remainders = np.divmod(positions * (stops - starts), TILE_POSITION_COUNT)
+        counts = np.minimum(stops - starts, count_max_parts(self.machine_count, group_count))
+        parts, remainders = np.divmod(positions * counts, TILE_POSITION_COUNT)
         machines = starts + parts
         indices = remainders * self.machine_sizes[machines] // TILE_POSITION_COUNT
         workers: Int64Array = self.ranks[self.machine_starts[machines] + indices]

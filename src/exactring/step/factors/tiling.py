@@ -26,7 +26,7 @@ from exactring.step.factors.traffic import (
     count_ring_hops,
     estimate_factor_load,
     estimate_sum_load,
-    list_group_sizes,
+    list_group_shapes,
 )
 
 # Sizes are far apart, so that the choice rarely changes with the membership.
@@ -46,7 +46,7 @@ _LINK_BYTE_NS = 25.0  # 40 MB/s; a link reaches 25 to 70, depending on the other
 _CORE_BYTE_NS = 9.0  # of processor time, to send one byte and receive one
 _LOCAL_FRAME_NS = 60_000
 _THREAD_FRAME_NS, _CORE_FRAME_NS = 280_000, 850_000  # on the task thread, and on all cores
-_HOP_NS = 10_000_000  # a hop waits for the slowest machine
+_HOP_NS = 3_000_000  # without its bytes; it waits for the slowest machine
 _HIDDEN_WIRE_SHARE = 0.8  # the next forward pass waits for the first wave
 _EXCHANGE_NS = 300_000  # one more point at which a worker waits for others
 # A worker keeps the factors of its whole slice, which can grow to four times the mean.
@@ -231,8 +231,8 @@ def estimate_cost(
     sum_load = estimate_sum_load(layout, parts, tiling, machine_count, copy_count)
     untiled_count = layout.dense_parameter_count - parts.value_count
     tile_values = factor_count = product_count = 0.0
-    for group_size in list_group_sizes(machine_count, tiling.group_count):
-        part_count = group_size * cluster.machine_size
+    for group_size, machine_part_count in list_group_shapes(machine_count, tiling.group_count):
+        part_count = machine_part_count * cluster.machine_size
         group_rows = row_count * group_size / machine_count
         tile_values = max(tile_values, parts.value_count / part_count)
         factor_count = max(factor_count, group_rows * float(parts.count_columns(part_count).mean()))

@@ -12,7 +12,7 @@ import numpy as np
 
 from exactring.collective.factor_routes import count_subgroups
 from exactring.collective.offset_trees import RING_SIZE, build_offset_trees
-from exactring.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling
+from exactring.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling, count_max_parts
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout
 
@@ -57,8 +57,10 @@ class TileParts:
         return np.bincount(parts, self._widths[strips], part_count).astype(np.int64)
 
 
-def list_group_sizes(machine_count: int, group_count: int) -> list[int]:
-    return sorted({machine_count // group_count, -(-machine_count // group_count)})
+def list_group_shapes(machine_count: int, group_count: int) -> list[tuple[int, int]]:
+    """Return the one or two kinds of groups, as their machines, and those of them with tiles."""
+    sizes = sorted({machine_count // group_count, -(-machine_count // group_count)})
+    return [(size, min(size, count_max_parts(machine_count, group_count))) for size in sizes]
 
 
 def estimate_factor_load(
@@ -69,21 +71,25 @@ def estimate_factor_load(
         return Load()
     column_bytes = PACKED_FACTOR_BYTES * row_count / machine_count
     loads = [
-        _estimate_group_load(parts, size, count_subgroups(size, tiling.subgroup_size), column_bytes)
-        for size in list_group_sizes(machine_count, tiling.group_count)
+        _estimate_group_load(parts, tiling, *shape, column_bytes)
+        for shape in list_group_shapes(machine_count, tiling.group_count)
     ]
     return Load._make(max(values) for values in zip(*loads, strict=True))
 
 
 def _estimate_group_load(
-    parts: TileParts, group_size: int, subgroup_count: int, column_bytes: float
+    parts: TileParts, tiling: Tiling, group_size: int, part_count: int, column_bytes: float
 ) -> Load:
     """A machine sends to one relay in each other subgroup, and then relays inside its own."""
-    machine_columns, subgroup_columns = map(parts.count_columns, (group_size, subgroup_count))
+    subgroup_count = count_subgroups(group_size, tiling.subgroup_size)
+    machine_columns = parts.count_columns(part_count)
+    subgroup_columns = parts.count_columns(min(subgroup_count, part_count))
     subgroup_size, most_columns = group_size / subgroup_count, float(machine_columns.max())
     relayed_share = 1 - 1 / subgroup_size
-    sent = subgroup_columns.mean() * (subgroup_count - 1) + machine_columns.sum() * relayed_share
-    received = subgroup_columns.max() * (subgroup_count - 1)
+    sent = subgroup_columns.sum() * (1 - 1 / subgroup_count) + machine_columns.sum() * relayed_share
+    # A relay of a smaller subgroup also takes the frames of the larger ones' surplus machines.
+    source_count = math.ceil((group_size - int(subgroup_size)) / int(subgroup_size))
+    received = subgroup_columns.max() * source_count
     received += most_columns * group_size * relayed_share
     link = subgroup_columns.max() * (subgroup_count > 1)
     link = max(link, most_columns * subgroup_count * (relayed_share > 0))
@@ -124,9 +130,12 @@ def estimate_sum_load(
         root_holder_share -= float(np.prod([max(0.0, 1 - share) for share in shares]))
     total_bytes = PACKED_SUM_BYTES * (copy_count - root_holder_share)
     difference_bytes = PACKED_DIFFERENCE_BYTES * value_count * (1 - copy_count / machine_count)
-    max_chunk_size = int(layout.chunk_value_counts[: layout.dense_chunk_count].max())
+    sizes = layout.chunk_value_counts[: layout.dense_chunk_count]
     # Roots are dealt in whole chunks and at random, so the busiest machine is above the mean.
-    excess_values = _EXCESS_DEVIATIONS * math.sqrt(machine_values * max_chunk_size)
+    excess_values = _EXCESS_DEVIATIONS * math.sqrt(machine_values * int(sizes.max()))
+    if parts.tile_count:  # the other chunks share one tree, whose root has two children a hop
+        other_size = int(sizes[tiling.positions[: len(sizes)] == NO_TILE].max())
+        excess_values += 2 * rings.hop_count * other_size
     excess_bytes = PACKED_SUM_BYTES * excess_values * (1 - copy_count / machine_count)
     replicas = Load(
         total_bytes * value_count / machine_count + difference_bytes,
