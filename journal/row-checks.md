@@ -1,0 +1,53 @@
+# A few rows in every step, and what a new generation trusts
+
+**Problem.** Whole slices were recomputed in every 100th step, so a core that began to miscompute could publish 100 steps. A
+generation that continued from memory also repaired wrong compute weights in silence, and could copy the only wrong replica of a chunk.
+One injected flip, in the table of chunk offsets, had published a wrong hash.
+
+## Which rows, and when
+
+Only the chosen option was built; the others were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| Send the GEMMs' int32 products, and recompute only the elementwise code. It needs no weights, so it could run at any time. | 53 KB a row instead of 237 bytes. The products are gone by the time a row is known to be kept, and the hot loops would need a second path. |
+| Choose the rows beforehand, and add them to the checker's own slice. That saves a pass over the weights. | Which rows run backward is unknown beforehand, and so is the thread that takes a block. The checker would also have to fetch their records and embedding rows. |
+| Check only the steps that are saved | The workers decide that after the step, when its weights are gone. A burst between two saves would pass. |
+| **Send the inputs after the backward pass; the checker runs them before its weights change** | Chosen. The rows leave before the gradients, so they arrive before any update that depends on them. |
+
+- The verdict is a count in the summary. The first version raised on the checker, but then a damaged frame of differences would fail one worker a
+  step before the checksum failed all, and name the wrong cause.
+- Two workers cannot say who is wrong. The recomputed steps after a failure do, with a third machine. Their count now grows, since a fault
+  that recurs 20 steps after the save would never have been blamed.
+- The checker is a second `MicroBatch` whose embedding tables are the received rows, so it needs no kernel of its own.
+
+**Cost.** Processor time on a busy Zen 5 host. The earlier guess was right that few rows cost a pass over all weights; it was wrong that this is too much.
+
+| Shape | Check | Share |
+|---|---|---|
+| Weekly, 128 samples on one thread | 1.3 ms | 14% of the slice's arithmetic; 0.5% of the 247 ms that a step took on 512 such machines |
+| Weekly, 2,048 samples on one thread | 1.3 to 1.8 ms | 2 to 3% of the arithmetic |
+| Dense, batch 4,096; 5M, batch 4,096 | 3.1 ms; 1.0 ms | 0.5%; 0.9% of both holders' step |
+| Dense, batch 100 | 3.3 ms | 2.3% |
+| `small-step`, batch 100 | 0.43 ms, and 0.08 ms with warm caches | **6.5%**; nearly all of it is Python |
+
+A lone worker could skip most checks of such tiny steps, but then its saved steps would not all be checked. It does not.
+
+## State that a generation inherits
+
+Comparing the survivors at the start of a generation is not enough: often one holder is left, and a failed step leaves the compute
+weights half updated, so they are expected to differ. Each value therefore has a sum that follows its legitimate changes.
+
+- The update kernel returns the sum of the words that it wrote: about 15 more operations on 360. The holders' sums cancel in the summary, so they are compared in
+  every step, and each holder reads its state back against them at a save and in a new generation.
+- Biases, the output layer and the level tables are 40 KB, and are summed in every step. Copied embedding tables are too large for that.
+
+## What the injector found
+
+| Code | Flips in arrays | Failure | Fix |
+|---|---|---|---|
+| First version | 400 | 3 failed the job. A flip in the weights' table of locations survived every recovery, as a `MemoryError`. | It has a checksum, so the worker replaces its weights. |
+| Second | 500 | 1 wrong hash. Embedding sums waited for a peer after their total was taken, and were checksummed only once sent. The overlapped step had widened that window. | The trainer keeps a checksum until the exchange has its own. |
+
+A first run seemed to stall after four flips. The machine had been excluded, as it should be, and the harness waits for all three.
+`--min-workers 3` keeps it in. The final counts are in docs/integrity.md.
