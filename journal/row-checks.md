@@ -49,5 +49,6 @@ weights half updated, so they are expected to differ. Each value therefore has a
 | First version | 400 | 3 failed the job. A flip in the weights' table of locations survived every recovery, as a `MemoryError`. | It has a checksum, so the worker replaces its weights. |
 | Second | 500 | 1 wrong hash. Embedding sums waited for a peer after their total was taken, and were checksummed only once sent. The overlapped step had widened that window. | The trainer keeps a checksum until the exchange has its own. |
 
-A first run seemed to stall after four flips. The machine had been excluded, as it should be, and the harness waits for all three.
-`--min-workers 3` keeps it in. The final counts are in docs/integrity.md.
+Two stalls were, or probably were, the harness's. It no longer kept its machine from being excluded, after that rule had moved. And once a flip
+crashed its worker, the job resumed within 0.3 s, but the harness timed out: a crash between two renames loses its response. That run's status
+was not kept, so the second cause is unconfirmed. The final counts are in docs/integrity.md.

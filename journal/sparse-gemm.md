@@ -59,8 +59,8 @@ Processor time a sample, alternating step by step with 38c67b3 in three pairs of
 | B, 16,384 on 8 threads | 46 to 48 | 37 to 39 | 0.83, 0.78, 0.82 |
 
 The dense workload stays at 49% non-zero activations at its default rate, and only its upper layers skip: its forward pass takes 0.97
-of the time. Where nothing is skipped, a forward pass takes 1 to 3% longer than before, and 6 us more for a small block. The kernels
-take about a tenth longer to compile.
+of the time. Where nothing is skipped, a forward pass takes 1 to 3% longer than before, and 6 us more for a small block. Compiling the model's
+kernels takes 90 s instead of 73, which includes those of the overlapped forward pass.
 
 ## Not built
 
