@@ -35,7 +35,8 @@ def upload_dataset(server, directory, format_version=2):
 def damage_cache(cluster, machine, generator):
     shards = cluster.get_directory(machine) / "shards"
     if generator.random() < 0.5:
-        shutil.rmtree(shards)
+        if shards.exists():  # a quarantined machine has not rebuilt it since the last time
+            shutil.rmtree(shards)
         return
     for path in shards.glob("*.shard"):
         faults.flip_bits(path, 5000)
