@@ -38,3 +38,8 @@ The same reading showed that no save had ever checked the forward copy. Workers 
 them reading every chunk back. A machine that trains alone has nobody to compare with, so its forward copy is still unchecked.
 
 The first socket name had the run, generation and machine. Two copies of one run on a host collided, so it has the first worker's port.
+
+## Removed
+
+On a cluster, one worker with eight threads was as fast as eight workers that share weights. Sharing needed a barrier in every step and `os.memfd_create`,
+which some builds of Python lack, and it excluded [the row checks](integrity-checks.md). So it was deleted.

@@ -21,7 +21,8 @@ from exactring.job.layout import Layout
 
 MAX_PART_COUNT = 3
 # A worker reads the whole slice whose rows it requests, and keeps three slices in memory.
-MAX_FETCHING_SLICE_SIZE = 32_768
+# The limit is no power of two, or the loss of one machine would often cross it.
+MAX_FETCHING_SLICE_SIZE = 49_152
 # Copies of small tables cost less than requests do, if the workers or a step's keys are few.
 MAX_COPIED_VALUE_COUNT = 1 << 24
 MAX_COPY_COUNT = 4
