@@ -73,7 +73,7 @@ class Scenario:
         append_event(self._record_path, "fault", description=description)
 
     def log_resumption(self):
-        """Later reads belong to a run that resumes the backup."""
+        """Later reads belong to another run: one that resumes the backup, or the next job."""
         append_event(self._record_path, "resumption")
 
     def arm_failpoint(self, name, action):

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from tests.faults import faults
 from tests.faults.disks import list_events
 from tests.faults.planted_bugs import build_command
 from tests.faults.processes import PRODUCT
@@ -179,5 +180,6 @@ def test_machine_with_a_capped_link_is_evicted_for_twice_as_long_each_time(start
         wait_for_quarantine(cluster, "its links delay the job", count=2)
         first, second = (event["duration_s"] for event in list_events(cluster, "quarantined"))
         assert second >= 2 * first >= 20 * FAILURE_TIMEOUT_S
-    cluster.kill_hosts(SICK)
+    with faults.crash_hosts(cluster, SICK):
+        faults.wipe_disk(cluster, SICK)  # the documented way to end a quarantine early
     finish_and_check_blame(cluster)

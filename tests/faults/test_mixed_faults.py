@@ -1,6 +1,7 @@
 """Every kind of fault in one run, while clients read by URL, by directory and from the backup."""
 
 import contextlib
+import itertools
 import random
 import signal
 import time
@@ -12,17 +13,21 @@ from exactring.step.dense.waves import MIN_FORWARD_WAVE_PRODUCT_COUNT
 from tests.faults import faults
 from tests.faults.bit_flips import flip_resident_bit
 from tests.faults.cluster import Cluster
-from tests.faults.disks import assert_no_worker_errors, list_events
+from tests.faults.disks import assert_no_worker_errors, inspect_bundle, list_events
+from tests.faults.processes import TIMEOUT_S
 from tests.faults.test_object_store_faults import damage_cache, upload_dataset
+from tests.faults.validate import Reference, find_last_step, split_into_runs, validate_record
 from tests.faults.workloads import Workload
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.scale
 
 FAILURE_TIMEOUT_S = 3.0
 OPTIONS = ("--failure-timeout", FAILURE_TIMEOUT_S, "--archive-interval", 100)
 FLIP_COUNT = 20
-ZONES = {f"machine-{index}": "abc"[index % 3] for index in range(30)}
+HANDOVER_COUNT = 8
+ZONES = {f"machine-{index}": "abc"[index % 3] for index in range(99)}
 OVERLAPPED = Workload(
     numerics_version=2,
     batch_size=16_384,
@@ -54,10 +59,14 @@ def hold_fault(cluster, generator, fault, *hosts):
         time.sleep(generator.uniform(0.5, 2) * FAILURE_TIMEOUT_S)
 
 
-def terminate_machines(cluster, machines):
+def send_sigterm(cluster, *machines):
     cluster.log_fault(f"SIGTERM {' '.join(machines)}")
     for machine in machines:
         cluster.processes[machine].leader.terminate()
+
+
+def terminate_machines(cluster, *machines):
+    send_sigterm(cluster, *machines)
     for machine in machines:
         assert cluster.processes.pop(machine).wait_for_exit() == 0
         faults.wipe_disk(cluster, machine)
@@ -82,6 +91,11 @@ def resume_from_backup(cluster, backup):
     cluster.start_hosts("coordinator-0", options=("--resume",))
     add_machines(cluster, 3)
     cluster.wait_for_all_machines()
+
+
+def count_switches(cluster, run_name):
+    path = cluster.get_directory("coordinator-0").with_name(run_name) / "events.jsonl"
+    return path.read_text().count('"run_switched"') if path.exists() else 0
 
 
 def finish_with_export(cluster):
@@ -123,7 +137,7 @@ def test_three_zones_through_every_fault_and_a_total_loss(create_scenario, numer
     flip_memory_bits(cluster, generator, "machine-2")
     cluster.wait_for_progress()
     for zone in "ca":
-        terminate_machines(cluster, list_running_machines(cluster, zone))
+        terminate_machines(cluster, *list_running_machines(cluster, zone))
         add_machines(cluster, 3)
         cluster.wait_for_all_machines()
     resume_from_backup(cluster, backup)
@@ -186,7 +200,7 @@ def test_faults_while_the_next_forward_pass_overlaps_the_collective(start_cluste
         cluster.signal_hosts(signal.SIGCONT, [machine])
         cluster.wait_for_all_machines()
         time.sleep(generator.uniform(0, 0.5))
-        (terminate_machines(cluster, [machine]) if index % 2 else destroy_hosts(cluster, machine))
+        (terminate_machines if index % 2 else destroy_hosts)(cluster, machine)
         add_machines(cluster, 1)
         cluster.wait_for_all_machines()
     finish_with_export(cluster)
@@ -194,3 +208,91 @@ def test_faults_while_the_next_forward_pass_overlaps_the_collective(start_cluste
     assert {event["source"] for event in list_events(cluster, "generation_started")[1:]} == {
         "memory"
     }
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_other_faults_interrupt_handovers(create_scenario, seed):
+    """A machine that has exited after SIGTERM loses its disk, so every archive must have moved."""
+    generator = random.Random(seed)
+    workload = Workload(
+        numerics_version=1 + seed % 2, batch_size=1100, cardinalities=(50, 4200, 60_000)
+    )
+    cluster = create_scenario(
+        Cluster, workload, machine_count=9, zones=ZONES, is_isolated=True, options=OPTIONS
+    )
+    cluster.start()
+    cluster.start_command_readers(cluster.urls)
+    cluster.wait_for_step(101)
+    for _ in range(HANDOVER_COUNT):
+        machines = list_running_machines(cluster)
+        joined = [
+            name for name in machines if (cluster.get_directory(name) / "generation").exists()
+        ]
+        leaving = generator.sample(joined, min(len(joined) - 2, generator.randint(1, 4)))
+        staying = [machine for machine in joined if machine not in leaving]
+        victim = generator.choice(["coordinator-0", generator.choice(staying)])
+        fault = generator.choice([faults.crash_hosts, faults.pause_hosts, faults.isolate_hosts])
+        send_sigterm(cluster, *leaving)
+        time.sleep(generator.uniform(0, 0.8))
+        hold_fault(cluster, generator, fault, victim)
+        for machine in leaving:
+            assert cluster.processes.pop(machine).wait_for_exit() == 0
+            faults.wipe_disk(cluster, machine)
+        add_machines(cluster, len(leaving))
+        cluster.wait_for_progress()
+    finish_with_export(cluster)
+    assert_no_worker_errors(cluster.get_directory("coordinator-0"))
+    checkpoints = inspect_bundle(cluster.directory / "bundle")["checkpoints"]
+    steps = {item["step"] for item in checkpoints}
+    assert steps >= set(range(100, max(steps), 100))
+
+
+def test_machines_lose_power_while_they_switch_to_the_next_job_and_back(start_cluster, references):
+    generator, names = random.Random(0), ["data", "second", "data", "third", "second"]
+    workloads = {
+        name: Workload(numerics_version=1 + index % 2, batch_size=96 + index)
+        for index, name in enumerate(names[:2] + names[3:4])
+    }
+    cluster = start_cluster(workloads["data"], is_isolated=True, mounts_disks=True)
+    final_statuses = {}
+    for name, next_name in itertools.pairwise(names):
+        cluster.run_product("stop", cluster.urls)
+        final_statuses[name] = cluster.wait_for_status(state="stopped")
+        cluster.kill_hosts("coordinator-0")
+        cluster.log_resumption()
+        cluster.write_job(workloads[next_name])
+        run_directory = cluster.directory / "coordinator-0" / next_name
+        switch_count = count_switches(cluster, next_name)
+        cluster.start_hosts("coordinator-0", options=("--run-dir", run_directory))
+        wait_until(lambda n=next_name, c=switch_count: count_switches(cluster, n) > c, TIMEOUT_S)
+        machines = generator.sample(cluster.machines, 3)
+        faults.cut_power(cluster, *machines)
+        cluster.start_hosts(*machines)
+        status = cluster.wait_for_status(lambda status: status["step"] is not None)
+        if earlier := final_statuses.get(next_name):
+            assert status["run_id"] == earlier["run_id"] and status["step"] >= earlier["step"]
+        cluster.wait_for_all_machines()
+    cluster.stop()
+    for name, events in zip(names, split_into_runs(cluster.read_record()), strict=True):
+        reference = references.load_reference(workloads[name], find_last_step(events))
+        assert validate_record(events, reference) == []
+
+
+def test_parallel_replay_publishes_only_a_growing_verified_prefix(create_scenario):
+    workload = Workload(numerics_version=2, steps=2400, batch_size=4096)
+    cluster = create_scenario(Cluster, workload, machine_count=3, options=OPTIONS)
+    run, bundle = cluster.directory / "run", cluster.directory / "replayed"
+    cluster.run_product("train", cluster.job_path, "--run-dir", run, "--archive-interval", 100)
+    cluster.run_product("export", run, "--output", bundle)
+    cluster.job_path = bundle
+    cluster.start_readers(cluster.urls)
+    cluster.start_hosts(*cluster.hosts)
+    for index, host in enumerate(("coordinator-0", "machine-0", "coordinator-0", "machine-1")):
+        cluster.wait_for_step(1 + 300 * index)
+        cluster.kill_hosts(host)
+        cluster.start_hosts(host)
+    cluster.wait_for_status(state="finished", step=workload.steps)
+    reference = Reference((bundle / "ledger.jsonl").read_bytes())
+    reads = [read for read in cluster.read_record() if read.get("request") != "checkpoint"]
+    messages = {violation.message for violation in validate_record(reads, reference)}
+    assert messages <= {"running with too few workers"}  # an interval needs only one machine
