@@ -232,6 +232,8 @@ def test_a_machine_without_the_bundle_loads_its_checkpoint_from_the_coordinator(
         assert weights_hash == list(Bundle(bundle).read_entries())[4].weights_hash
         with pytest.raises(InputError, match="non-negative integer"):
             client.read_chunks(4, -1)
+        with pytest.raises(InputError, match="read them from its bundle"):
+            client.read_checkpoint_holders()
         [path] = bundle.glob("checkpoints/step-*4/*.chunks")
         path.write_bytes(b"\xff" * 8 + path.read_bytes()[8:])
         with pytest.raises(InputError, match="step 4 has no intact chunk 0"):

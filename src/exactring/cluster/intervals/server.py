@@ -110,6 +110,7 @@ class _Server:
                 web.get("/v1/status", self._get_status),
                 web.get("/v1/ledger", self._get_ledger),
                 web.get("/v1/history", self._get_history),
+                web.get("/v1/checkpoint", _refuse_checkpoint_reader),
                 web.get("/v1/events", self._get_events),
                 web.get("/v1/own-events", self._get_events),
                 build_bitmap_route(self._settings),
@@ -273,6 +274,13 @@ async def _decode_body(request: web.Request, body_type: type[Body]) -> Body:
 
 async def _get_health(_: web.Request) -> web.Response:
     return web.Response(text="ok\n")
+
+
+async def _refuse_checkpoint_reader(_: web.Request) -> web.Response:
+    raise web.HTTPNotFound(
+        text="a replay of intervals serves no weights; read them from its bundle, or replay with "
+        "--parallel-intervals 1"
+    )
 
 
 async def _refuse_ring_worker(_: web.Request) -> web.Response:
