@@ -44,6 +44,8 @@ weights half updated, so they are expected to differ. Each value therefore has a
 
 ## What the injector found
 
+Before these checks, 1,040 flips in arrays gave one wrong hash, and 180 with `--recompute-fraction 1` gave none.
+
 | Code | Flips in arrays | Failure | Fix |
 |---|---|---|---|
 | First version | 400 | 3 failed the job. A flip in the weights' table of locations survived every recovery, as a `MemoryError`. | It has a checksum, so the worker replaces its weights. |
