@@ -33,3 +33,11 @@ def test_plan_refuses_a_job_that_could_overflow(tmp_path):
     job_path = write_job_file(tmp_path / "job.toml")
     job_path.write_text(job_path.read_text().replace("[48, 33]", "[1_000_000, 33]"))
     assert "model.hidden_sizes" in run_command("plan", job_path, exit_code=3).stderr
+
+
+def test_plan_says_when_fewer_machines_would_be_as_fast(tmp_path):
+    job_path = write_job_file(tmp_path / "job.toml")
+    network = "--bandwidth", 135, "--latency", 1
+    result = run_command("plan", job_path, "--workers", 64, "--machines", 64, *network)
+    assert "2 machines would be as fast as 64" in result.stdout
+    assert "equally_fast_machine_count" not in run_json_command("plan", job_path, *network)

@@ -9,6 +9,7 @@ from exactring.cluster.capacity import (
     count_touched_embeddings,
     estimate_capacity,
     find_cheapest_hardware,
+    find_fewer_machines,
 )
 from exactring.data.source import open_source
 from exactring.errors import InputError
@@ -22,6 +23,19 @@ DENSE_JOB = build_job(
     hidden_sizes=(2048,) * 6,
 )
 HARDWARE = Hardware(worker_count=16, machine_count=16)
+NETWORK = {"bandwidth_bytes_per_s": 135e6, "latency_s": 1e-3}
+
+
+def build_weekly_job(batch_size):
+    cardinalities = 50, 200, 1000, 5000, 20_000, 10**5, 5 * 10**5, 15 * 10**5
+    return build_job(
+        numerics_version=2,
+        global_batch_size=batch_size,
+        record_count=2 * 10**9,
+        numeric_column_count=40,
+        categorical_cardinalities=(*cardinalities, 3 * 10**6, 5 * 10**6, 8 * 10**6),
+        hidden_sizes=(2048, 2048, 2048, 512),
+    )
 
 
 def estimate(job=DENSE_JOB, **changes):
@@ -84,3 +98,67 @@ def test_the_cheapest_layout_meets_its_deadline_and_a_later_one_costs_less():
     assert costs[0] > costs[1] > costs[2]
     with pytest.raises(InputError, match=r"deadline = 0\.01 hours; the fastest takes"):
         find_cheapest_hardware(job, Layout(job), network, 0.01)
+
+
+@pytest.mark.parametrize(
+    ("batch_size", "machine_count", "worker_count", "thread_count", "measured_s"),
+    [  # the runs of journal/capacity-model.md
+        (1_048_576, 64, 64, 8, 0.44),
+        (262_144, 16, 16, 8, 0.32),
+        (65_536, 16, 16, 8, 0.17),
+        (65_536, 64, 64, 8, 0.116),
+        (65_536, 64, 512, 1, 0.121),
+        (2_097_152, 512, 512, 1, 0.816),
+        (65_536, 512, 512, 1, 0.228),
+        (262_144, 4, 4, 8, 0.832),
+    ],
+)
+def test_predictions_are_within_one_and_a_half_times_the_measured_steps(
+    batch_size, machine_count, worker_count, thread_count, measured_s
+):
+    capacity = estimate(
+        build_weekly_job(batch_size),
+        machine_count=machine_count,
+        worker_count=worker_count,
+        thread_count=thread_count,
+        **NETWORK,
+    )
+    assert 1 / 1.5 < capacity.predicted_step_seconds / measured_s < 1.5
+
+
+def test_fewer_machines_are_named_only_if_they_are_as_fast():
+    hardware = Hardware(worker_count=512, machine_count=512, **NETWORK)
+    job = build_weekly_job(1_048_576)
+    assert find_fewer_machines(job, Layout(job), hardware) is None
+    job = build_weekly_job(16_384)
+    count = find_fewer_machines(job, Layout(job), hardware)
+    assert count <= 128
+    fewer_s, given_s = (
+        estimate(job, worker_count=n, machine_count=n, **NETWORK).predicted_step_seconds
+        for n in (count, 512)
+    )
+    assert fewer_s <= 1.05 * given_s
+
+
+def test_memory_includes_a_copy_of_the_tables_only_if_rows_are_not_fetched():
+    def estimate_memory(table_size):
+        job = build_job(categorical_cardinalities=(table_size,), global_batch_size=64)
+        return estimate(job, worker_count=512, machine_count=512).memory_bytes_per_worker
+
+    copied_bytes, fetched_bytes = estimate_memory(1_000_000), estimate_memory(1_100_000)
+    assert copied_bytes - fetched_bytes == pytest.approx(16_000_000, 0.02)
+
+
+@pytest.mark.parametrize(("machine_count", "spare_count"), [(5, 0), (64, 1), (512, 3)])
+def test_spare_copies_are_listed_from_six_machines_on(machine_count, spare_count):
+    job = build_weekly_job(65_536)
+    capacity = estimate(job, worker_count=machine_count, machine_count=machine_count)
+    copy_bytes = 8 * Layout(job).parameter_count / machine_count
+    assert capacity.spare_disk_bytes_per_worker_and_archive == round(spare_count * copy_bytes)
+    expected_bytes = 2 * (3 + spare_count) * copy_bytes if spare_count else 0
+    assert capacity.spare_disk_bytes_per_worker == round(expected_bytes)
+
+
+def test_a_lone_computing_worker_sends_its_totals_to_the_other_holders():
+    capacity = estimate(worker_count=1, machine_count=3)
+    assert capacity.sent_bytes_per_machine_and_step == pytest.approx(2 * 2.1 * 21_510_145, 0.01)

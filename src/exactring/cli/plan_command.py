@@ -58,6 +58,7 @@ def run_plan(
         Hardware,
         estimate_capacity,
         find_cheapest_hardware,
+        find_fewer_machines,
     )
     from exactring.job.layout import Layout
     from exactring.job.spec import hash_job
@@ -92,6 +93,11 @@ def run_plan(
         "machine_count": hardware.machine_count,
         **msgspec.structs.asdict(estimate_capacity(job, layout, hardware)),
     }
+    if machine_count := find_fewer_machines(job, layout, hardware):
+        result["equally_fast_machine_count"] = machine_count
+        result["machine_advice"] = (
+            f"{machine_count} machines would be as fast as {hardware.machine_count} at this batch"
+        )
     if target_worker_count is not None:
         result |= _advise_batch(job, target_worker_count, as_json)
     print_result(

@@ -9,14 +9,27 @@ from dataclasses import dataclass, replace
 import numpy as np
 from msgspec import Struct
 
+from exactring.cluster.control.spare_saves import count_spare_copies
+from exactring.cluster.settings import RunOptions
 from exactring.collective.offset_trees import RING_SIZE
+from exactring.collective.plan import RingMember, RingPlan
 from exactring.errors import InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
+from exactring.numerics.model import early_blocks
 from exactring.numerics.model.keep_probability import estimate_backward_share
-from exactring.step.factors.tiling import ClusterShape, TilingCost, choose_tiling
+from exactring.step.dense.waves import assign_waves
+from exactring.step.factors.tiling import (
+    CORE_BYTE_NS,
+    CORE_FRAME_NS,
+    LOCAL_BYTE_NS,
+    TilingCost,
+    choose_factor_replicated_chunks,
+    choose_tiling,
+    describe_cluster,
+)
 from exactring.step.factors.traffic import PACKED_DIFFERENCE_BYTES, PACKED_SUM_BYTES
-from exactring.step.rows.routes import MAX_FETCHING_SLICE_SIZE
+from exactring.step.rows.routes import RowDelivery, choose_row_delivery
 
 DEFAULT_GIGAOPS_PER_CORE = 560.0  # the AVX-512 VNNI kernel with all cores busy
 
@@ -26,18 +39,20 @@ _ROW_NUMBER_BYTES = 2.0
 # Processor time per value and step.
 _SUM_S = 3e-9  # to write, checksum, pack and unpack a gradient sum
 _FACTOR_S = 0.7e-9
-_DENSE_DIFFERENCE_S = 0.8e-9  # on every machine
+_DENSE_DIFFERENCE_S = 0.8e-9  # on every worker
 _DENSE_WEIGHT_S = 0.4e-9  # every worker reads all weights, however few samples it has
 _DENSE_UPDATE_S = 3e-9  # every holder: optimizer, and its share of the hash
 _EMBEDDING_SAMPLE_S = 5e-9  # look-up and gradient, per sample
 _EMBEDDING_UPDATE_S = 25e-9
 _WORKER_STEP_S = 3e-3  # the interpreter's share of a step
-_SENT_BYTE_S = 4e-9  # TLS and sockets, to send one byte and receive one, on one thread a worker
-_LOCAL_SENT_BYTE_S = 0.6e-9
+_GEMM_OVERHEAD_SHARE = 0.4  # of the forward GEMMs: activations, packing and sampling
+_FRAMES_PER_HOP = 2  # of embedding rows, differences and summaries
 # A hop ends when its slowest machine has handled its frames: after this many mean latencies.
-_LATENCIES_PER_HOP = 7
+_LATENCIES_PER_HOP = 4
 # A step waits for its slowest machine. This share is added for each doubling of real machines.
-_STRAGGLER_SHARE = 0.1
+_STRAGGLER_SHARE = 0.05
+_FIRST_WAVE_SHARE = 0.3  # of the transfers, until the next forward pass can start
+_MAX_EQUAL_STEP_RATIO = 1.05  # a step that is at most this much longer counts as equally fast
 
 _MACHINE_COUNTS = (2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384, 512, 768, 1000)
 _MAX_PLANNED_WORKER_COUNT = 1024
@@ -46,6 +61,7 @@ _PROCESS_BYTES = 30_000_000  # private to a forked worker
 _SHARED_BYTES = 200_000_000  # interpreter, libraries and kernels, once per machine
 _THREAD_BUFFER_BYTES = 128 << 20  # the most that a thread's micro-batch takes
 _ROLLING_SAVE_COUNT = 3  # two published saves, and the one being written
+_SPARE_SAVE_COUNT = 2  # the retained one, and the one being copied
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -77,6 +93,8 @@ class Capacity(Struct, frozen=True, kw_only=True):
     memory_bytes_per_worker: int
     disk_bytes_per_worker: int  # without archive checkpoints
     disk_bytes_per_worker_and_archive: int
+    spare_disk_bytes_per_worker: int  # these two are used only if they are free
+    spare_disk_bytes_per_worker_and_archive: int
     sent_bytes_per_worker_and_step: int
     sent_bytes_per_machine_and_step: int
     gemm_seconds: float
@@ -92,34 +110,46 @@ class Capacity(Struct, frozen=True, kw_only=True):
 def estimate_capacity(job: Job, layout: Layout, hardware: Hardware) -> Capacity:
     _check_hardware(hardware)
     row_count, touched_count = count_touched_embeddings(job, job.global_batch_size)
-    backward_share, is_one_host = (
-        estimate_backward_share(job),
-        hardware.bandwidth_bytes_per_s is None,
-    )
-    machine_count = min(hardware.machine_count, hardware.worker_count)  # of those that compute
-    cluster = ClusterShape(machine_count, hardware.worker_count, hardware.thread_count, is_one_host)
+    plan, backward_share = _build_plan(hardware), estimate_backward_share(job)
+    cluster, delivery = describe_cluster(plan), choose_row_delivery(plan, layout)
     tiling = choose_tiling(layout, cluster, int(job.global_batch_size * backward_share))
-    sent_bytes = tiling.factor_load.mean_bytes + tiling.sum_load.mean_bytes
-    sent_bytes += _estimate_row_traffic(job, hardware)
+    has_early_blocks = bool(assign_waves(job, layout, cluster, tiling.tiling).stop_units)
+    loads = tiling.factor_load, tiling.sum_load
+    other_bytes = _estimate_row_traffic(job, hardware, delivery)
+    other_bytes += _estimate_holder_only_traffic(job, layout, plan)
+    sent_bytes = other_bytes + sum(load.mean_bytes for load in loads)
+    hop_count = _count_hops(cluster.machine_count, hardware)
     operation_count = _OPERATIONS_PER_PRODUCT * layout.dense_parameter_count * job.global_batch_size
     forward_s = operation_count / (hardware.core_count * hardware.gigaops_per_core * 1e9)
     gemm_s = forward_s * (1 + 2 * backward_share)
     other_s = _estimate_other_compute_s(job, layout, hardware, tiling, touched_count)
-    byte_s = _LOCAL_SENT_BYTE_S if is_one_host else _SENT_BYTE_S
-    other_s += sent_bytes * byte_s / _count_machine_workers(hardware)
-    transfer_s = sent_bytes / (hardware.bandwidth_bytes_per_s or math.inf)
-    hop_count = _count_hops(machine_count, hardware)
-    latency_s = hop_count * hardware.latency_s
-    # Transfers overlap only with the GEMMs that follow the forward pass.
-    step_s = (other_s + max(gemm_s, forward_s + transfer_s)) * _estimate_slowdown(hardware)
+    frame_count = hop_count * _FRAMES_PER_HOP + sum(load.frame_count for load in loads)
+    network_s = _estimate_network_compute_s(hardware, sent_bytes, frame_count)
+    bandwidth = hardware.bandwidth_bytes_per_s or math.inf
+    transfer_s, latency_s = sent_bytes / bandwidth, hop_count * hardware.latency_s
+    # The busiest machine or link sets the time on the wire, for part of which the cores work.
+    wire_s = max(network_s, (other_bytes + sum(load.limiting_bytes for load in loads)) / bandwidth)
+    compute_s = gemm_s + forward_s * _GEMM_OVERHEAD_SHARE + other_s
+    # The transfers overlap with the backward GEMMs, or else with the next forward pass.
+    hidden_s = min(wire_s - network_s, gemm_s - forward_s)
+    if has_early_blocks and not tiling.factor_load.hop_count:
+        hidden_s = min((wire_s - network_s) * (1 - _FIRST_WAVE_SHARE), forward_s)
+    step_s = (compute_s + wire_s - hidden_s) * _estimate_slowdown(hardware)
     step_s += latency_s * _LATENCIES_PER_HOP
-    held_share = hardware.copy_count / max(hardware.worker_count, hardware.machine_count)
-    archive_bytes = round(held_share * layout.parameter_count * STATE_BYTES_PER_VALUE)
+    other_s = compute_s - gemm_s + network_s
+    memory_bytes = _estimate_worker_memory(job, layout, hardware, delivery, has_early_blocks)
+    copy_bytes = layout.parameter_count * STATE_BYTES_PER_VALUE / len(plan.members)
+    options = RunOptions(replicas=hardware.replica_count)
+    spare_count = count_spare_copies(options, layout, hardware.machine_count)
+    spare_save_copy_count = _SPARE_SAVE_COUNT * (hardware.copy_count + spare_count)
+    archive_bytes = round(hardware.copy_count * copy_bytes)
     return Capacity(
         embedding_rows_per_step=round(row_count),
-        memory_bytes_per_worker=round(_estimate_worker_memory(job, layout, hardware, held_share)),
+        memory_bytes_per_worker=round(memory_bytes),
         disk_bytes_per_worker=_ROLLING_SAVE_COUNT * archive_bytes,
         disk_bytes_per_worker_and_archive=archive_bytes,
+        spare_disk_bytes_per_worker=round(spare_save_copy_count * copy_bytes) if spare_count else 0,
+        spare_disk_bytes_per_worker_and_archive=round(spare_count * copy_bytes),
         sent_bytes_per_worker_and_step=round(sent_bytes / _count_machine_workers(hardware)),
         sent_bytes_per_machine_and_step=round(sent_bytes),
         gemm_seconds=_round_estimate(gemm_s),
@@ -167,6 +197,20 @@ def find_cheapest_hardware(
     )
 
 
+def find_fewer_machines(job: Job, layout: Layout, hardware: Hardware) -> int | None:
+    """Return the fewest machines like those of hardware that are as fast, if they are fewer."""
+    if hardware.bandwidth_bytes_per_s is None:  # the machines are directories on one host
+        return None
+    step_s = estimate_capacity(job, layout, hardware).predicted_step_seconds
+    for count in (count for count in _MACHINE_COUNTS if count < hardware.machine_count):
+        worker_count = min(hardware.worker_count, round(count * _count_machine_workers(hardware)))
+        smaller = replace(hardware, machine_count=count, worker_count=worker_count)
+        smaller_step_s = estimate_capacity(job, layout, smaller).predicted_step_seconds
+        if smaller_step_s <= step_s * _MAX_EQUAL_STEP_RATIO:
+            return count
+    return None
+
+
 def count_touched_embeddings(job: Job, sample_count: float) -> tuple[float, float]:
     """Return the expected rows and values that sample_count samples with Zipf keys touch."""
     row_count = value_count = 0.0
@@ -190,6 +234,19 @@ def _check_hardware(hardware: Hardware) -> None:
         raise InputError(f"latency = {hardware.latency_s} s must be between 0 and 3600 s")
 
 
+def _build_plan(hardware: Hardware) -> RingPlan:
+    """Return a plan with the members of hardware. Its holders have only the right width."""
+    member_count = max(hardware.worker_count, hardware.machine_count)
+    members = []
+    for rank in range(member_count):
+        machine = str(rank * hardware.machine_count // member_count)
+        host = machine if hardware.bandwidth_bytes_per_s else ""
+        computes = rank < hardware.worker_count
+        members.append(RingMember(machine, host, 0, hardware.thread_count, computes))
+    holders = np.zeros((1, hardware.copy_count), np.int32)
+    return RingPlan("", 0, tuple(members), holders, "ring", 0.0)
+
+
 def _count_machine_workers(hardware: Hardware) -> float:
     return max(1.0, hardware.worker_count / hardware.machine_count)
 
@@ -211,12 +268,27 @@ def _count_hops(machine_count: int, hardware: Hardware) -> int:
     return 2 * _count_levels(machine_count) + (hardware.copy_count > 1) + summary_count
 
 
-def _fetches_rows(job: Job, hardware: Hardware) -> bool:
-    slice_size = job.global_batch_size / hardware.worker_count
-    return hardware.worker_count > 1 and slice_size <= MAX_FETCHING_SLICE_SIZE
+def _estimate_network_compute_s(hardware: Hardware, byte_count: float, frame_count: float) -> float:
+    """byte_count is per machine, and frame_count per worker."""
+    worker_count = _count_machine_workers(hardware)
+    if hardware.bandwidth_bytes_per_s is None:
+        return byte_count * LOCAL_BYTE_NS / 1e9 / worker_count
+    core_count = hardware.core_count / min(hardware.machine_count, hardware.worker_count)
+    return (
+        (byte_count * CORE_BYTE_NS + frame_count * worker_count * CORE_FRAME_NS) / 1e9 / core_count
+    )
 
 
-def _estimate_row_traffic(job: Job, hardware: Hardware) -> float:
+def _estimate_holder_only_traffic(job: Job, layout: Layout, plan: RingPlan) -> float:
+    """Return the bytes of dense totals that a computing machine sends to holder-only workers."""
+    computing_count = sum(member.computes for member in plan.members)
+    sizes = layout.chunk_value_counts * ~choose_factor_replicated_chunks(plan, layout, job)
+    copy_count = plan.holders.shape[1] * (1 - computing_count / len(plan.members))
+    value_count = int(sizes[: layout.dense_chunk_count].sum())
+    return float(PACKED_SUM_BYTES * value_count * copy_count / computing_count)
+
+
+def _estimate_row_traffic(job: Job, hardware: Hardware, delivery: RowDelivery) -> float:
     """Return a machine's bytes per step for embedding rows."""
     machine_count = min(hardware.machine_count, hardware.worker_count)
     remote_share = 1 - 1 / machine_count
@@ -233,9 +305,9 @@ def _estimate_row_traffic(job: Job, hardware: Hardware) -> float:
         backward_count / machine_count, PACKED_SUM_BYTES
     )
     sparse_bytes += copy_share * count_sparse_bytes(backward_count, PACKED_SUM_BYTES)
-    if _fetches_rows(job, hardware):
+    if delivery is RowDelivery.FETCHED_ROWS:
         sparse_bytes += level_share * count_sparse_bytes(batch_size / machine_count, 1)
-    else:
+    elif delivery is RowDelivery.DIFFERENCES:
         sparse_bytes += remote_share * count_sparse_bytes(backward_count, PACKED_DIFFERENCE_BYTES)
     return sparse_bytes
 
@@ -246,9 +318,7 @@ def _estimate_other_compute_s(
     dense_count = layout.dense_parameter_count
     worker_s = tiling.sum_count * _SUM_S + tiling.factor_count * _FACTOR_S
     total_s = hardware.worker_count * (worker_s + dense_count * _DENSE_WEIGHT_S)
-    total_s += (
-        min(hardware.machine_count, hardware.worker_count) * dense_count * _DENSE_DIFFERENCE_S
-    )
+    total_s += hardware.worker_count * dense_count * _DENSE_DIFFERENCE_S
     touched_count *= estimate_backward_share(job)
     total_s += hardware.copy_count * (
         dense_count * _DENSE_UPDATE_S + touched_count * _EMBEDDING_UPDATE_S
@@ -260,21 +330,23 @@ def _estimate_other_compute_s(
 
 
 def _estimate_worker_memory(
-    job: Job, layout: Layout, hardware: Hardware, held_share: float
+    job: Job, layout: Layout, hardware: Hardware, delivery: RowDelivery, has_early_blocks: bool
 ) -> float:
     dense_count, total_count = layout.dense_parameter_count, layout.parameter_count
-    # Dense weights are also kept transposed, and the workers of a machine share them.
-    compute_bytes = 2 * dense_count / _count_machine_workers(hardware)
-    compute_bytes += 0 if _fetches_rows(job, hardware) else total_count - dense_count
+    held_share = hardware.copy_count / max(hardware.worker_count, hardware.machine_count)
+    compute_bytes = 2 * dense_count  # also kept transposed
+    compute_bytes += 0 if delivery is RowDelivery.FETCHED_ROWS else total_count - dense_count
     # The committed state, a save's snapshot of it, and the dense values' pending update.
     state_bytes = held_share * (2 * total_count + dense_count) * STATE_BYTES_PER_VALUE
     row_bytes = 2 * (layout.input_size + sum(job.model.hidden_sizes))
     slice_bytes = row_bytes * job.global_batch_size / hardware.worker_count
+    max_early_bytes = hardware.thread_count * early_blocks.MAX_BYTES_PER_THREAD
+    early_bytes = min(slice_bytes / 2, max_early_bytes) if has_early_blocks else 0  # no deltas
     buffer_bytes = hardware.thread_count * _THREAD_BUFFER_BYTES
     if slice_bytes > buffer_bytes:  # several micro-batches need int64 sums in between
         slice_bytes = buffer_bytes + 8 * dense_count
     process_bytes = _PROCESS_BYTES + _SHARED_BYTES / _count_machine_workers(hardware)
-    return process_bytes + compute_bytes + state_bytes + slice_bytes
+    return process_bytes + compute_bytes + state_bytes + slice_bytes + early_bytes
 
 
 def _round_estimate(value: float) -> float:

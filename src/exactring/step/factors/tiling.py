@@ -39,13 +39,13 @@ _MIN_COLLECTING_GROUP_SIZE = 8  # collecting is one more hop too
 _SUM_NS = 1.2  # to write, checksum, pack and unpack one sum
 _FACTOR_NS = 0.35  # to pack or unpack, and checksum, one factor value
 _PRODUCT_NS = 2 / 560
-_LOCAL_BYTE_NS = 0.6  # on the two workers' task threads
+LOCAL_BYTE_NS = 0.6  # on the two workers' task threads
+_LOCAL_FRAME_NS = 60_000
 _REPLICA_BYTE_NS = 4.0  # from a lone computing worker to holders on other hosts
 _MACHINE_BYTE_NS = 7.4  # 135 MB/s each way, over many links
-_LINK_BYTE_NS = 25.0  # 40 MB/s; a link reaches 25 to 70, depending on the other links' load
-_CORE_BYTE_NS = 9.0  # of processor time, to send one byte and receive one
-_LOCAL_FRAME_NS = 60_000
-_THREAD_FRAME_NS, _CORE_FRAME_NS = 280_000, 850_000  # on the task thread, and on all cores
+CORE_BYTE_NS = 9.0  # of processor time, to send one byte and receive one
+CORE_FRAME_NS = 850_000  # the same for one frame
+_THREAD_FRAME_NS = 280_000  # the part of it that the task thread runs
 _HOP_NS = 3_000_000  # without its bytes; it waits for the slowest machine
 _HIDDEN_WIRE_SHARE = 0.8  # the next forward pass waits for the first wave
 _EXCHANGE_NS = 300_000  # one more point at which a worker waits for others
@@ -110,7 +110,7 @@ def choose_factor_replicated_chunks(plan: RingPlan, layout: Layout, job: Job) ->
         job.global_batch_size * estimate_backward_share(job),
         cluster.thread_count,
     )
-    byte_ns = _LOCAL_BYTE_NS if len({m.host for m in plan.members}) == 1 else _REPLICA_BYTE_NS
+    byte_ns = LOCAL_BYTE_NS if len({m.host for m in plan.members}) == 1 else _REPLICA_BYTE_NS
     saved_ns = 0.0
     for layer_index in _list_matrix_layers(layout):
         chunks = _list_layer_chunks(layout, layer_index)
@@ -240,7 +240,7 @@ def estimate_cost(
     sum_count = untiled_count + tile_values
     time_ns = (sum_count * _SUM_NS + factor_count * _FACTOR_NS) / cluster.thread_count
     local_bytes = PACKED_SUM_BYTES * untiled_count + PACKED_FACTOR_BYTES * factor_count
-    time_ns += local_bytes * _LOCAL_BYTE_NS * (cluster.machine_size > 1)
+    time_ns += local_bytes * LOCAL_BYTE_NS * (cluster.machine_size > 1)
     time_ns += estimate_network_ns(layout, cluster, row_count, tiling, factor_load, sum_load)
     if parts.tile_count:
         # The products themselves cost the same, but for the worker with the most tiles.
@@ -260,15 +260,12 @@ def estimate_network_ns(
 ) -> float:
     """Return the time that the two phases add to a step. The factors precede all sums of tiles."""
     if cluster.is_one_host:  # the machines share their cores, so the mean counts
-        byte_ns = (factors.mean_bytes + sums.mean_bytes) * _LOCAL_BYTE_NS / cluster.machine_size
+        byte_ns = (factors.mean_bytes + sums.mean_bytes) * LOCAL_BYTE_NS / cluster.machine_size
         return byte_ns + factors.frame_count * 2 * _LOCAL_FRAME_NS
     core_count = cluster.machine_size * cluster.thread_count
-    core_byte_ns = _CORE_BYTE_NS / core_count
+    core_byte_ns = CORE_BYTE_NS / core_count
     factor_ns, sum_ns = (
-        max(
-            load.machine_bytes * max(_MACHINE_BYTE_NS, core_byte_ns),
-            load.link_bytes * _LINK_BYTE_NS,
-        )
+        max(load.limiting_bytes * _MACHINE_BYTE_NS, load.machine_bytes * core_byte_ns)
         for load in (factors, sums)
     )
     # With backward sampling, the next forward pass runs while the later waves travel. A machine's
@@ -281,7 +278,7 @@ def estimate_network_ns(
     # The workers of a machine send their frames in parallel, but share its network stack.
     frames_per_peer = 1 if tiling.collects_factors else (cluster.machine_size + 1) / 2
     frame_count = factors.frame_count * frames_per_peer + sums.frame_count
-    frame_ns = max(_THREAD_FRAME_NS, _CORE_FRAME_NS / core_count)
+    frame_ns = max(_THREAD_FRAME_NS, CORE_FRAME_NS / core_count)
     path_ns = factor_ns + sum_ns + (factors.hop_count + sums.hop_count) * _HOP_NS
     # Beside the tiles, the biases take the rings over all machines.
     bias_ns = count_ring_hops(cluster.machine_count, is_striped=False) * _HOP_NS

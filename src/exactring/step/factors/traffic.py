@@ -19,6 +19,7 @@ from exactring.job.layout import Layout
 PACKED_SUM_BYTES = 2.1
 PACKED_FACTOR_BYTES = 0.65  # about half of the values are zero, and cost one bit of a mask
 PACKED_DIFFERENCE_BYTES = 0.08
+_LINK_RATE_SHARE = 0.3  # of a machine's rate: 25 to 70 MB/s against 120 to 150
 _VALUES_PER_WAVE = 2_500_000  # about; each wave has its own frames
 _MAX_WAVE_COUNT = 4
 _EXCESS_DEVIATIONS = 1.5  # fitted to the counted routes
@@ -32,6 +33,11 @@ class Load(NamedTuple):
     link_bytes: float = 0.0  # the most from one machine to another
     frame_count: float = 0.0  # that a machine with one worker sends
     hop_count: int = 0  # on the longest path
+
+    @property
+    def limiting_bytes(self) -> float:
+        """The bytes that take as long at a machine's rate as this phase does."""
+        return max(self.machine_bytes, self.link_bytes / _LINK_RATE_SHARE)
 
 
 class TileParts:
