@@ -75,3 +75,37 @@ With two disturbed machines the third row took 380 to 400 ms, which the model ca
 212 ms for the weekly job on 512 one-core machines, 195 ms on 16 x (8 x 1), 162 ms for the 5m model on 1,000 machines, and 606 ms for dense at batch 65,536 on 16 x (1 x 2).
 
 `--deadline` evaluates this model on 19 machine counts and up to four machine sizes, which takes about 2 s.
+
+## With the hidden collective
+
+The model now takes the busiest machine's and link's bytes from [group-sizes.md](group-sizes.md), and asks the step's own
+functions whether rows are fetched and whether the next forward pass starts early. Its copy of the first rule had ignored that small tables are copied.
+If the pass starts early, it hides up to 70% of the time in which the cores wait for the wire. A byte costs 9 ns and a frame 0.85 ms of some core.
+With those costs explicit, a hop is four mean latencies instead of seven, and stragglers add 5% instead of 10% for each doubling.
+The work around the GEMMs is 40% of the forward GEMMs; with 25%, one host of 24 threads was predicted at 0.62.
+
+The constants of hops, stragglers, hiding and that work were fitted to the rows below, so the rows do not validate them. Machines have `--bandwidth 135 --latency 1`.
+
+| Workload, batch, machines x (workers x threads) | Predicted ms | Measured | Ratio |
+|---|---|---|---|
+| weekly, 1,048,576, 64 x (1 x 8) | 401 | 400 to 480 | 0.91 |
+| weekly, 262,144, 16 x (1 x 8) | 355 | about 320: the collective's 280, plus 40 | 1.11 |
+| weekly, 65,536, 16 x (1 x 8) | 212 | 170 | 1.25 |
+| weekly, 65,536, 64 x (1 x 8) | 138 | 116 | 1.19 |
+| weekly, 65,536, 64 x (8 x 1) | 159 | 121 | 1.31 |
+| weekly, 65,536, one host, 1 x 8 | 511 | 443 | 1.15 |
+| *Measured at 38c67b3 or before:* | | | |
+| weekly, 2,097,152, 512 x (1 x 1) | 681 | 816 | 0.83 |
+| weekly, 65,536, 512 x (1 x 1) | 196 | 228 | 0.86 |
+| weekly, 262,144, 4 x (1 x 8) | 715 | 832 | 0.86 |
+| weekly, 65,536, 4 x (1 x 8) | 471 | 370 to 800 | 1.27 to 0.59 |
+| weekly, 1,048,576, 3 x (1 x 8) | 2,970 | 2,996 | 0.99 |
+| weekly, 65,536, 16 x (1 x 2) | 320 | 414 | 0.77 |
+| weekly, 65,536, one host, 1 x 24 | 181 | 247 | 0.73 |
+| dense, 4,096, 16 x (1 x 2) | 195 | 288 | 0.68 |
+| dense, 65,536, 16 x (1 x 2) | 572 | 1,036 | **0.55** |
+| dense, 65,536, 4,096 and 100, one host, 1 x 16 | 555, 52, 18 | 496, 69, 24 | 1.12, 0.75, 0.75 |
+| 5m, 4,096, 999 x (1 x 1) | 166 | 150 | 1.11 |
+
+The earlier model missed the one bad row by as much (555 ms). Predictions made before any run of this code, for the weekly job:
+510 ms at batch 2,097,152 on 64 x (1 x 8), 450 ms at 1,048,576 on 512 x (1 x 1), and 593 ms at 262,144 on 5 x (1 x 8).

@@ -13,7 +13,7 @@ it had, and each of its eight workers wrote, checksummed and packed all 10M sums
 | Wire format | Rows of samples; or the GEMM's packed quads | Quads. The backward pass needed no change, and the receiver only sorts quads by exponent. Padding rows are zeros, which cost a mask bit each. |
 | Masking zeros | A new byte codec; or the codec of the differences | The existing one, which masks zeros and drops unused bits. |
 | Workers of one machine | Shared memory; or local links | Links. A worker gets about 1 MB a step from its siblings, under 1 ms, so shared memory had little to gain and was not built. |
-| Prime counts | A partition per group size; or one for all groups | One. The extra machine of a larger group has no tiles, which wastes at most 1/g, and the rings run over equal parts. |
+| Prime counts | A partition per group size; or one for all groups | One. Later changed; see [group-sizes.md](group-sizes.md). The extra machine of a larger group has no tiles, which wastes at most 1/g, and the rings run over equal parts. |
 | Tile shares that follow speed | | Not built: it needs a new task graph for each change. Slices follow speed, and with sampling the tiles are a tenth of the multiplications. |
 
 Python touched every chunk of every frame before. Factor frames have up to several hundred parts, so parts now live in a table of
