@@ -209,6 +209,58 @@ Each change since `2dec89c` was compared with the old test by a reviewer who wro
 | Model check | Stricter: the old configurations keep their invariants, and there are 13 more, with 4 more weakened rules. |
 | Fuzzing, packing, transport, the disk inspector | As strict: imports, renames, the listing's encoding and the tensors of version 2. |
 
+### Tests changed with overlapped steps, zones and the quarantine policy
+
+Each deletion and change since `38c67b3` was compared with the old test by a reviewer who wrote none of the product.
+
+| Test | Verdict |
+|---|---|
+| The next forward pass waits for a slow worker (deleted with the shared weights) | **Weaker, restored.** Overlapped steps have the same hazard within one worker, and no test delayed a worker's differences. `test_late_weights.py` does. Releasing each wave's units one wave early fails both of its overlapped cases, and also the eight existing ones. |
+| A capped link | **Weaker, restored.** It killed the evicted machine, so nothing showed that one can return. It now returns with an empty directory. That it stays out while the cap lasts is gone by design, with the link probe; the doubling of its quarantine is asserted instead. |
+| A machine that runs a tenth of the time | As strict: instead of a second probe's reason, it requires no generation until 2T after the quarantine's end, and still the return. |
+| Eviction of a slow disk; the other tests of shared weights, shared memory and their routes | Deleted with their features. `test_voters.py` still blocks a disk, and the gather routes must still reach every computing worker. |
+| `ring.share` replaced by `recovery.connect` | Narrower by design: the same number of faults, but before the weights are compared, not after. No worker writes another's weights any more. |
+| A worker fails in each phase of a save, on rotating machines | As strict for the phases: each must still fire. One machine's six failures in a row are now a quarantine, which the simulator tests. |
+| Doubled differences and changed fetched rows fail the next step, also on four workers | Later, and safe: both change only what the next step reads. The tests require the right digest from the earlier step, and an error on every worker in the one that has read them. |
+| Two holders lost, with `--spare-copies 0` | As strict: the option keeps the case without any copy. |
+| `BOUNDED_DISK` allows the record's spare saves | Wider by the two documented checkpoints, and only those that the record names. |
+| The summary's table of reports | As strict: it checks each worker's flag and its assigned slice through the real pipeline. |
+| A directory's reader names `until_step` | Required by the fix of stale directory reads; `test_directory_reader.py` has the new rule. |
+| Simulator, model check | Stricter: zones, notices, deleted saves no longer count as copies, and the last checkpoint must exist. |
+| `prepare`: a `Source:` footer, ISO weeks, the warning for an allowed column | They follow documented changes: the first two are now read, and other unreadable spellings took their place. |
+| Fuzzing, planted bugs, scoring, object store | As strict: renames and moves. |
+
+## Commands as readers
+
+The recorder read only HTTP. So it could not see that `status` on a restored directory returned an old step, and it knew nothing of exports, zones or
+backups. A second reader now runs the commands, one at a time. Its reads enter the same real-time order as the others, and a bundle's chunks are hashed by the
+checker's own parser. A resumed backup may legitimately move the head back, so the record is cut there, and the backup's step is the bound across the cut.
+
+A command takes one to three seconds to start, so a scenario has only 20 to 30 of them beside 3,000 HTTP reads. Calling the product's reader in the
+recorder's process would give more, but would skip the exit codes and the files.
+
+One busy host, at `1389da7` and `851ceb7`, one run each:
+
+| Scenario | Runs | Reads | Violations | Longest time without a new saved step |
+|---|---|---|---|---|
+| Three zones through every fault and a total loss, both versions | 2 | 6,102 | 0 | 7.0 s |
+| Dataset and backup in a failing object store, both versions | 2 | 5,275 | 0 | 9.2 s |
+| Overlapped forward pass: 3 workers of 4 threads, 10 faults | 1 | 4,677 | 0 | 3.4 s |
+| 8 handovers each, interrupted by a crash, a pause or a partition; every archive exported | 2 | 7,230 | 0 | 7.8 s |
+| Power loss during four switches of the job; a parallel replay with four kills | 2 | Not counted | 0 | |
+| `test_many_machines.py`, both versions | 5 | 51,396 | 0 | 14.8 s |
+
+Of 70 bit flips in the arrays of the overlapped job, 54 were harmless and 16 repaired.
+
+Found, none of them a wrong answer:
+
+- `export` on the coordinator of a parallel replay failed with a bare 404. It now names the cause.
+- When every copy of a chunk is lost, `export` waits only once the state is `recovering`. Before that, while the job is `paused` or a finished one
+  waits 2T for its machines, it exits with code 1. This was left: a later `export` succeeds.
+
+Wrong guesses in the new tests: a coordinator with an empty directory and the *same* job continues the machines' run, so a switch needs another job.
+A `worker` that is still importing its modules dies of SIGTERM, with nothing to hand over. A replay of intervals runs on one machine by design.
+
 ## More machines than voters
 
 The scenarios had at most 18 machines, and the only one with non-voters stopped the job before its fault. The default
