@@ -54,9 +54,11 @@ The betas, `input_epsilon` and the threshold of backward sampling were not varie
 | Narrow, 4 | 0.0007, 0.0042, 0.125 | +0.013% | 88% (55%) |
 | Narrow, 4 | 0.0007, 0.0056, 0.06; warm-up 100 | +0.001% | 85% |
 | Narrow, 4 | 0.002, 0.008, 0.06; warm-up 100 | -0.010% | 78% |
+| Narrow, 1 (10 million records) | **0.000707, 0.004, 0.0625** | **+0.087%**, standard error 0.006 | 87% (63%) |
 | 512 x 256 with the rates of `init`, 32 | 0.0014, 0.008, 0.25 | -0.103% | 97% (92%) |
 
-The gap grows with the samples, because the small batch's noise matters less. The weight decay is halved because the first layer's decay
+The gap grows with the samples, because the small batch's noise matters less. From S = 32 and 4 the guess for S = 1 was +0.03%, and it was wrong: **the
+narrow model misses the 0.05% at full scale.** The wide model was about 0.04% more favourable than the narrow one, but was not run at full scale here. The weight decay is halved because the first layer's decay
 grows with its rate: without decay, a wide trial at S = 256 kept 90% of its units, and its neighbours 82 to 88%.
 
 | Other factors | Loss | Active |
@@ -78,4 +80,5 @@ Narrow, S = 32, 40,000 steps. It had nine trials, and the large batch about 25 a
 | 0.0007 | Warm-up 2,000, embedding rate 0.004 | -0.003% | 35% |
 | 0.0005; 0.00025; 0.000125 | Warm-up 2,000, input rate 0.001 | -0.047%; -0.065%; **-0.075%** | 51%; 76%; **91%** |
 
-At S = 4, the rate 0.001 is 0.042% better than the default, with 34% active. Against that run the rule loses 0.04 to 0.055%.
+So the new key helps the small batch too. At S = 4, the last setting is 0.040% better than the default with 87% active, and the rate 0.001 is 0.042% better
+with 34%. Against a small batch that is tuned like the large one, each gap above is about 0.04 to 0.07% larger.

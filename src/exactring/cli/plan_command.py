@@ -112,8 +112,8 @@ def _advise_batch(job: "Job", worker_count: int, as_json: bool) -> dict[str, obj
     advice = f"keep the batch: at equal quality, no larger one is faster on {worker_count} workers"
     if factor > 1:
         advice = (
-            f"on {worker_count} workers, {factor} times the batch reaches equal quality sooner; "
-            "the advised keys make it another job, with other hashes"
+            f"on {worker_count} workers, {factor} times the batch is faster at similar quality; "
+            "the advised keys make it another job, so compare the two models once"
         )
     lines = [f"{name} = {value}" for name, value in keys.items()]
     return {"advice": advice, "advised_keys": keys if as_json else lines}
