@@ -22,7 +22,8 @@ from benchmarks.generation_changes import print_changes
 from benchmarks.observation import read_events, wait_until
 from benchmarks.workloads import WORKLOADS, get_workload, write_job_file
 from exactring.cluster.client import CoordinatorClient
-from tests.support.etcd_servers import EtcdServers, find_free_ports
+from tests.support.etcd_servers import EtcdServers
+from tests.support.ports import find_free_ports
 
 SETTLED_AFTER_S = 1.5
 COORDINATOR_COUNT = 3

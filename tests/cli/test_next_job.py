@@ -20,7 +20,7 @@ from tests.support.commands import (
     wait_for_status,
     write_job_file,
 )
-from tests.support.etcd_servers import find_free_ports
+from tests.support.ports import find_free_ports
 from tests.support.waiting import wait_until
 
 

@@ -17,7 +17,7 @@ from tests.support.commands import (
     wait_for_progress,
     write_job_file,
 )
-from tests.support.etcd_servers import find_free_ports
+from tests.support.ports import find_free_ports
 
 pytestmark = pytest.mark.slow
 SCRIPT = Path(__file__).parents[2] / "examples" / "train.sbatch"

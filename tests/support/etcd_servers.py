@@ -1,25 +1,16 @@
 """An etcd cluster on loopback."""
 
 import shutil
-import socket
 import subprocess
-from contextlib import ExitStack
 
 import httpx
 import pytest
 
 from exactring.cluster.network.credentials import load_client_context
+from tests.support.ports import find_free_ports
 from tests.support.waiting import wait_until
 
 requires_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not installed")
-
-
-def find_free_ports(port_count):
-    with ExitStack() as stack:
-        listeners = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(port_count)
-        ]
-        return [listener.getsockname()[1] for listener in listeners]
 
 
 def build_etcd_command(name, data_directory, client_url, peer_urls):

@@ -1,9 +1,7 @@
 """A SeaweedFS S3 server on loopback, behind a proxy that counts requests and injects faults."""
 
 import json
-import secrets
 import shutil
-import socket
 import subprocess
 import threading
 from contextlib import closing, suppress
@@ -17,6 +15,7 @@ import pytest
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
+from tests.support.ports import find_free_ports
 from tests.support.waiting import wait_until
 
 requires_s3 = pytest.mark.skipif(not shutil.which("weed"), reason="SeaweedFS is not installed")
@@ -94,16 +93,6 @@ class _Proxy(ThreadingHTTPServer):
     request_queue_size = 256
 
 
-def _find_unused_ports(port_count):
-    """Return ports below the ephemeral range, where no outgoing connection can take them."""
-    ports = set()
-    while len(ports) < port_count:
-        port = 20_000 + secrets.randbelow(12_000)
-        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            ports.add(port)
-    return list(ports)
-
-
 class S3Server:
     """A context manager. Clients that use self.environment go through the proxy."""
 
@@ -147,7 +136,7 @@ class S3Server:
         (self._directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
         services = ("s3", "master", "volume", "filer")
         names = [f"{service}.port{suffix}" for suffix in ("", ".grpc") for service in services]
-        ports = _find_unused_ports(len(names))
+        ports = find_free_ports(len(names))
         self.s3_port = ports[0]
         command = ["weed", "server", "-s3", "-s3.config=s3.json", "-dir=.", "-ip=127.0.0.1"]
         command += ["-ip.bind=127.0.0.1", "-master.telemetry=false", "-s3.port.iceberg=0"]
