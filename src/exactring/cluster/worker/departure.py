@@ -5,7 +5,7 @@ import time
 
 from exactring.cluster import protocol
 from exactring.cluster.worker.resources import Resources, Send
-from exactring.cluster.worker.saving import Vote
+from exactring.cluster.worker.saving import SaveFlags
 from exactring.cluster.worker.training_thread import TrainingThread
 
 SAVE_TIMEOUT_IN_TIMEOUTS = 4
@@ -45,8 +45,10 @@ class Departure:
             if generation and not generation.has_ended:
                 is_training = now_s < save_deadline_s
                 is_saved |= generation.saver.published_started_at_s > requested_at_s
-                vote = generation.extra_vote
-                generation.extra_vote = vote & ~Vote.OVERDUE if is_saved else vote | Vote.OVERDUE
+                if is_saved:
+                    generation.extra_flags &= ~SaveFlags.OVERDUE
+                else:
+                    generation.extra_flags |= SaveFlags.OVERDUE
             waits_for_leader = self.is_announced and not self._is_released
             waits_for_leader &= is_training or resources.is_connected
             if not (waits_for_leader or (is_training and not is_saved)):

@@ -24,7 +24,7 @@ from exactring.cluster.worker.prefetch import Prefetch
 from exactring.cluster.worker.reporter import Reporter
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.retained_state import RetainedTrainingState
-from exactring.cluster.worker.saving import Saver, Vote
+from exactring.cluster.worker.saving import SaveFlags, Saver
 from exactring.cluster.worker.step_loop import StepLoop
 from exactring.collective.plan import RingMember, RingPlan
 from exactring.errors import CorruptionError, ExactringError, MismatchError
@@ -54,16 +54,16 @@ class WorkerGeneration:
         self.saver = Saver(
             resources, self._reporter.send, self.cancellation, self.plan.save_interval_s
         )
-        self.extra_vote = Vote(0)
+        self.extra_flags = SaveFlags(0)
         self.has_ended = False
-        self.ring: StepExecutor | None = None  # while it exists
+        self.executor: StepExecutor | None = None  # while it exists
         self.step_loop: StepLoop | None = None
 
     def describe(self) -> RunningGeneration | None:
         """Return what a new leader needs to take this generation over, if it can."""
         report = self.saver.report
-        votes_to_end = bool(self.extra_vote & (Vote.HALT | Vote.END))
-        is_ending = self.has_ended or self.cancellation.is_cancelled or votes_to_end
+        requests_end = bool(self.extra_flags & (SaveFlags.HALT | SaveFlags.END))
+        is_ending = self.has_ended or self.cancellation.is_cancelled or requests_end
         if is_ending or report is None or not self.saver.published_started_at_s:
             return None
         return RunningGeneration(
@@ -91,7 +91,7 @@ class WorkerGeneration:
             self._report_failure(error)
         finally:
             self._prefetch.close()
-            self.ring = self.step_loop = None
+            self.executor = self.step_loop = None
             self.has_ended = True
 
     def _run_training(
@@ -111,7 +111,7 @@ class WorkerGeneration:
         if isinstance(engine.source, PagePrefetcher):
             peers = Peers(plan.members, start.rank, resources.tls, self.cancellation)
             engine.source.begin_generation(peers)
-        self.ring = ring = StepExecutor(
+        self.executor = executor = StepExecutor(
             endpoint,
             ring_plan,
             start.rank,
@@ -121,7 +121,7 @@ class WorkerGeneration:
             held_state,
             resources.pool,
         )
-        self.cancellation.add_callback(ring.abort)
+        self.cancellation.add_callback(executor.abort)
         self.step_loop = loop = StepLoop(
             resources,
             start,
@@ -130,15 +130,15 @@ class WorkerGeneration:
             held_state=held_state,
             retained_state=retained_state,
             engine=engine,
-            ring=ring,
+            executor=executor,
             saver=self.saver,
             send=self._reporter.send,
-            cast_vote=lambda: self.saver.cast_vote() | self.extra_vote,
+            get_save_flags=lambda: self.saver.get_save_flags() | self.extra_flags,
         )
         try:
             failpoints.hit("recovery.connect")
             with resources.watchdog.declare_wait("peers"):  # each dial has its own timeout
-                ring.connect()
+                executor.connect()
             loader = ChunkLoader(resources, start, plan, self.cancellation)
             with resources.watchdog.declare_wait("peers"):  # and so has each fetch
                 loader.load_chunks(layout, held_state, retained_state.loaded_chunks, self._prefetch)
@@ -146,10 +146,10 @@ class WorkerGeneration:
             retained_state.release_chunks(chunks)
             loop.run_steps()
         finally:
-            ring.close()
+            executor.close()
             loop.close()
             entries = retained_state.entries
-            if entries and ring.is_update_complete(entries[-1].step + 1):
+            if entries and executor.is_update_complete(entries[-1].step + 1):
                 retained_state.pending_generation = self.number
 
     def _install_detours(self) -> None:
@@ -209,7 +209,7 @@ class WorkerGeneration:
             _logger.debug("generation %d ended: %s", self.number, error)
         exit_code = error.exit_code if isinstance(error, ExactringError) else 1
         failure = Failure(exit_code, str(error) if is_expected else repr(error))
-        silent_ranks = sorted(self.ring.silent_peers if self.ring else ())
+        silent_ranks = sorted(self.executor.silent_peers if self.executor else ())
         self._reporter.send(
             GenerationFailed(
                 self.number,

@@ -40,7 +40,7 @@ class HealthMeter:
         self._thread_times_s: dict[int, float] = {}
         self._stolen_s = _read_stolen_time_s() or 0.0
         self._suspended_s = 0.0  # since the last heartbeat
-        self._waits = WaitTimer()  # of the last heartbeat's ring, with its totals at that time
+        self._waits = WaitTimer()  # of the last heartbeat's executor, with its totals at that time
         self._wait_totals: tuple[float, int, dict[int, float]] = (0.0, 0, {})
 
     async def measure_suspensions(self) -> NoReturn:
@@ -62,16 +62,18 @@ class HealthMeter:
     def create_heartbeat(self) -> Heartbeat:
         now_s, watchdog = time.monotonic(), self._resources.watchdog
         generation = self._training.generation
-        ring, loop = (generation.ring, generation.step_loop) if generation else (None, None)
+        executor, loop = (generation.executor, generation.step_loop) if generation else (None, None)
         duration_s, self._sampled_at_s = now_s - self._sampled_at_s, now_s
-        activity = self._get_activity(ring)
-        counts = watchdog.progress_count, ring.finished_task_count if ring else 0
+        activity = self._get_activity(executor)
+        counts = watchdog.progress_count, executor.finished_task_count if executor else 0
         if counts != self._progress_counts:
             self._progress_counts, self._progressed_at_s = counts, now_s
         is_computing = self._measure_compute_time_s() > _MIN_COMPUTING_SHARE * duration_s
         if activity != "working" or is_computing or self._progressed_at_s == now_s:
             self._unblocked_at_s = now_s
-        frames = ring.list_missing_frames() if ring and self._progressed_at_s < now_s else []
+        frames = (
+            executor.list_missing_frames() if executor and self._progressed_at_s < now_s else []
+        )
         prefetcher = self._training.page_prefetcher
         return Heartbeat(
             disk_stall_s=watchdog.measure_stall_s(),
@@ -83,15 +85,15 @@ class HealthMeter:
             lacks_descriptors=_lacks_descriptors(),
             lacks_pages=prefetcher is not None and prefetcher.is_waiting_for_store,
             store_problem=prefetcher.store_problem if prefetcher else None,
-            usage=self._measure_usage(ring, duration_s),
+            usage=self._measure_usage(executor, duration_s),
         )
 
-    def _get_activity(self, ring: StepExecutor | None) -> Activity:
+    def _get_activity(self, executor: StepExecutor | None) -> Activity:
         if not self._training.is_busy:
             return "idle"
         if (generation := self._training.generation) and generation.cancellation.is_cancelled:
             return "working"  # it has nobody left to wait for
-        if ring and ring.is_waiting_for_peers:
+        if executor and executor.is_waiting_for_peers:
             return "peers"
         return self._resources.watchdog.find_wait_reason() or "working"
 
@@ -106,10 +108,10 @@ class HealthMeter:
                     self._thread_times_s[thread.native_id] = time.clock_gettime(clock_id)
         return sum(time_s - previous.get(key, 0.0) for key, time_s in self._thread_times_s.items())
 
-    def _measure_usage(self, ring: StepExecutor | None, duration_s: float) -> TimeUsage:
+    def _measure_usage(self, executor: StepExecutor | None, duration_s: float) -> TimeUsage:
         watchdog = self._resources.watchdog
-        if ring and ring.waits is not self._waits:
-            self._waits, self._wait_totals = ring.waits, (0.0, 0, {})
+        if executor and executor.waits is not self._waits:
+            self._waits, self._wait_totals = executor.waits, (0.0, 0, {})
         waited_s, byte_count, transit_times_s = self._wait_totals
         waits = self._waits
         self._wait_totals = waits.total_s, waits.received_byte_count, dict(waits.transit_times_s)

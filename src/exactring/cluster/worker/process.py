@@ -33,7 +33,7 @@ from exactring.cluster.worker.machine_requests import (
     restart_for_switch,
 )
 from exactring.cluster.worker.resources import Resources, Send
-from exactring.cluster.worker.saving import Vote
+from exactring.cluster.worker.saving import SaveFlags
 from exactring.cluster.worker.threads import RESTART_EXIT_CODE, SerialThread
 from exactring.cluster.worker.training_thread import TrainingThread
 from exactring.data.bitmap_cache import BITMAP_DIRECTORY
@@ -199,9 +199,9 @@ class _WorkerProcess:
             case protocol.Adopt(number, step) if generation and generation.number == number:
                 generation.follow_leader(step, send)
             case protocol.EndGeneration(number) if generation and generation.number == number:
-                generation.extra_vote |= Vote.END
+                generation.extra_flags |= SaveFlags.END
             case protocol.Halt() if generation:
-                generation.extra_vote |= Vote.HALT
+                generation.extra_flags |= SaveFlags.HALT
             case protocol.Published(number) if generation and generation.number == number:
                 generation.saver.receive_publication(message)
             case protocol.CopyHistory():

@@ -27,8 +27,8 @@ COMPUTE_COST_FACTOR = 60  # saving takes about 1/60 of a worker's processor time
 DISK_COST_FACTOR = 4  # and keeps the disk busy for at most a quarter of the time
 
 
-class Vote(enum.IntFlag):
-    """A worker's say in whether a step is saved. Votes ride the ring, so all decide alike."""
+class SaveFlags(enum.IntFlag):
+    """A worker's input to the decision to save. The summary ORs the flags, so all decide alike."""
 
     BUSY = enum.auto()  # its last save is not published yet
     EARLY = enum.auto()  # another save would cost too much
@@ -37,8 +37,10 @@ class Vote(enum.IntFlag):
     END = enum.auto()  # end the generation without a save
 
 
-def is_save_due(votes: Vote) -> bool:
-    return Vote.BUSY not in votes and (Vote.OVERDUE in votes or Vote.EARLY not in votes)
+def is_save_due(flags: SaveFlags) -> bool:
+    return SaveFlags.BUSY not in flags and (
+        SaveFlags.OVERDUE in flags or SaveFlags.EARLY not in flags
+    )
 
 
 @dataclass
@@ -70,22 +72,22 @@ class Saver:
         cancellation.add_callback(self._is_published.set)
 
     def continue_schedule(self, previous: "Saver") -> None:
-        """Vote as previous would have, until this generation's first save."""
+        """Return the save flags that previous would have, until this generation's first save."""
         self.started_at_s = previous.published_started_at_s or previous.started_at_s
         self._adaptive_interval_s = previous._adaptive_interval_s
         self._min_interval_s = previous._min_interval_s
 
-    def cast_vote(self) -> Vote:
-        elapsed_s, vote = time.monotonic() - self.started_at_s, Vote(0)
+    def get_save_flags(self) -> SaveFlags:
+        elapsed_s, flags = time.monotonic() - self.started_at_s, SaveFlags(0)
         fixed_s = self._fixed_interval_s
         if not self._is_published.is_set():
-            vote |= Vote.BUSY
+            flags |= SaveFlags.BUSY
         adaptive_s = max(self._adaptive_interval_s, self._min_interval_s)
         if elapsed_s < (adaptive_s if fixed_s is None else fixed_s):
-            vote |= Vote.EARLY
+            flags |= SaveFlags.EARLY
         if elapsed_s >= (MAX_INTERVAL_S if fixed_s is None else fixed_s):
-            vote |= Vote.OVERDUE
-        return vote
+            flags |= SaveFlags.OVERDUE
+        return flags
 
     def receive_publication(self, message: Published) -> None:
         def delete_checkpoints() -> None:

@@ -19,7 +19,7 @@ from exactring.cluster.protocol import (
 from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.retained_state import RetainedTrainingState
-from exactring.cluster.worker.saving import Saver, Vote, is_save_due
+from exactring.cluster.worker.saving import SaveFlags, Saver, is_save_due
 from exactring.errors import MismatchError
 from exactring.job.layout import Layout
 from exactring.ledger.comparison import describe_mismatch
@@ -43,17 +43,19 @@ class StepLoop:
         held_state: HeldState,
         retained_state: RetainedTrainingState,
         engine: Engine,
-        ring: StepExecutor,
+        executor: StepExecutor,
         saver: Saver,
         send: Send,
-        cast_vote: Callable[[], Vote],
+        get_save_flags: Callable[[], SaveFlags],
     ) -> None:
         self._resources, self._start, self._plan, self._layout = resources, start, plan, layout
         self._held_state, self._retained_state = held_state, retained_state
-        self._ring = ring
-        self._saver, self._send, self._cast_vote = saver, send, cast_vote
+        self._executor = executor
+        self._saver, self._send, self._get_save_flags = saver, send, get_save_flags
         is_recomputed = functools.partial(_is_recomputed_step, plan)
-        self._pipeline = StepPipeline(ring, engine, plan.last_step, plan.slice_sizes, is_recomputed)
+        self._pipeline = StepPipeline(
+            executor, engine, plan.last_step, plan.slice_sizes, is_recomputed
+        )
         self._step_durations_s: list[float] = []
         self._reported_byte_count = 0
         self.recent_step_s = 0.0  # a maximum of the steps' durations that decays
@@ -65,7 +67,7 @@ class StepLoop:
         """With all other workers, repair the compute weights and check the master weights."""
         job, entries = self._plan.job, self._retained_state.entries
         self._held_state.verify_checksums(self._resources.pool)
-        digest = self._ring.synchronize_weights(entries[-1].step if entries else 0)
+        digest = self._executor.synchronize_weights(entries[-1].step if entries else 0)
         actual = LedgerEntry(
             step=0, weights_hash=digest.weights_hash, tensor_hashes=digest.tensor_hashes
         )
@@ -95,7 +97,7 @@ class StepLoop:
             self._pipeline.prepare_first_step(step + 1, cursor)
         while not is_last:
             step += 1
-            overflow, votes = self._run_step(step)
+            overflow, flags = self._run_step(step)
             if step == plan.step + 1 and self._start.rank == 0:
                 self._send(FirstStepCompleted(self._start.generation))
             previous_s, started_at_s = started_at_s, time.monotonic()
@@ -103,21 +105,21 @@ class StepLoop:
                 _STEP_TIME_DECAY * self.recent_step_s, started_at_s - previous_s
             )
             self._step_durations_s += [] if overflow else [round(started_at_s - previous_s, 5)]
-            is_last = overflow is not None or step == plan.last_step or Vote.HALT in votes
+            is_last = overflow is not None or step == plan.last_step or SaveFlags.HALT in flags
             if overflow is not None:  # the compute weights keep the step, so they cannot be checked
                 self._save(is_last, overflow)
-            elif Vote.END in votes and not (is_last or plan.archives.includes_step(step)):
-                self._ring.wait_for_peers(step)
+            elif SaveFlags.END in flags and not (is_last or plan.archives.includes_step(step)):
+                self._executor.wait_for_peers(step)
                 if self._start.rank == 0:
                     self._send(GenerationEnded(self._start.generation))
                 return
-            elif is_last or plan.archives.includes_step(step) or is_save_due(votes):
+            elif is_last or plan.archives.includes_step(step) or is_save_due(flags):
                 self.check_weights()
                 self._save(is_last, check_time_s=time.monotonic() - started_at_s)
 
     def _save(self, is_last: bool, overflow: str | None = None, check_time_s: float = 0.0) -> None:
         step = self._retained_state.entries[-1].step
-        sent_byte_count = self._ring.remote_sent_byte_count
+        sent_byte_count = self._executor.remote_sent_byte_count
         timings = Timings(self._step_durations_s)
         report = Saved(
             generation=self._start.generation,
@@ -136,16 +138,16 @@ class StepLoop:
         if is_last or self._plan.archives.includes_step(step):
             self._saver.wait_until_published()
 
-    def _run_step(self, step: int) -> tuple[str | None, Vote]:
+    def _run_step(self, step: int) -> tuple[str | None, SaveFlags]:
         """Apply step, or leave the state as it was and return why the step overflows."""
         job, previous = self._plan.job, self._retained_state.entries[-1]
-        outcome = self._pipeline.run_step(step, previous.data_cursor, self._cast_vote)
+        outcome = self._pipeline.run_step(step, previous.data_cursor, self._get_save_flags)
         samples = outcome.samples
         failpoints.hit("step.before_commit")
         summary = summarize_step(job, self._layout, step, outcome.statistics, outcome.update_counts)
         if summary.overflow is not None:
             self._held_state.rollback()
-            return summary.overflow, Vote(0)
+            return summary.overflow, SaveFlags(0)
         entry = LedgerEntry(
             step=step,
             weights_hash=outcome.digest.weights_hash,
@@ -160,7 +162,7 @@ class StepLoop:
         )
         self._retained_state.commit_step(link_entry(job, previous, entry), self._start.generation)
         self._retained_state.slice_size = len(self._pipeline.positions)
-        return None, Vote(outcome.flags)
+        return None, SaveFlags(outcome.flags)
 
 
 def _is_recomputed_step(plan: Plan, step: int) -> bool:
