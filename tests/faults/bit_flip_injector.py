@@ -87,10 +87,11 @@ def serve_requests(directory, loops):
 
 
 def install_injector(directory):
-    from exactring.cluster.control import failed_checks
+    from exactring.cluster.control.quarantine_policy import RULES
     from exactring.cluster.worker.step_loop import StepLoop
 
-    failed_checks.MAX_BLAME_COUNT = sys.maxsize  # the machine must stay for the next flip
+    # The machine must stay for the next flip.
+    RULES["wrong_result"] = RULES["wrong_result"]._replace(tolerance=sys.maxsize)
     real_run_steps, loops = StepLoop.run_steps, []
     start_thread_once = functools.cache(
         lambda: threading.Thread(

@@ -88,7 +88,7 @@ def test_machines_are_killed_and_paused_at_random_times(start_cluster, shape, se
     finish_without_errors(cluster)
 
 
-def test_run_ahead_is_discarded_when_the_slices_change(start_cluster):
+def test_speculative_pass_is_discarded_when_the_slices_change(start_cluster):
     """A forward pass over the whole batch must not carry over into a generation with two slices."""
     cluster = start_cluster(
         PARALLEL, machine_count=3, thread_count=2, holder_only_machines=("machine-2",)
@@ -102,7 +102,7 @@ def test_run_ahead_is_discarded_when_the_slices_change(start_cluster):
     finish_without_errors(cluster)
 
 
-def test_run_ahead_over_several_micro_batches_is_discarded(create_train_run):
+def test_speculative_pass_over_several_micro_batches_is_discarded(create_train_run):
     """All micro-batches but the last are summed in the forward pass, so an abort leaves sums."""
     workload = Workload(batch_size=140_000, record_count=1_000_003, hidden_sizes=(32,))
     run = create_train_run(workload)
