@@ -101,6 +101,33 @@ def test_broken_column_is_refused(trained, name, change, message):
     assert warning.startswith(f"column '{name}': ")
 
 
+@pytest.mark.parametrize(("name", "fill_value"), [("score", -1), ("score", 999), ("job", "none")])
+def test_fill_value_instead_of_missing_values_is_refused(preparer, name, fill_value):
+    def draw_table(seed, value):
+        columns = draw_columns(5000, seed) | {
+            "job": ["clerk", "nurse", "chef", None, "chef"] * 1000
+        }
+        cells = [value if cell is None else cell for cell in columns[name]]
+        return pa.table(columns | {name: cells})
+
+    preparer.prepare_inputs(draw_table(0, None))
+    filled = draw_table(1, fill_value)
+    for inputs in (filled, [filled.slice(start, 100) for start in range(0, 5000, 100)]):
+        with pytest.raises(InputError, match=f"^column '{name}': .* and 0 are missing"):
+            preparer.encode_inputs(inputs)
+    assert len(preparer.encode_inputs(filled, allow_unknown=[name]).labels) == 5000
+
+
+@pytest.mark.parametrize(
+    "change",
+    [lambda row, value: value or 851 + row, lambda row, value: value if row % 30 else 900],
+    ids=["varied values instead of the missing ones", "one value beside the missing ones"],
+)
+def test_few_other_values_outside_the_range_are_a_warning(trained, change):
+    (warning,) = list_warnings(trained, change_column("score", change))
+    assert "outside the range" in warning
+
+
 @pytest.mark.parametrize("name", ["score", "home"])
 def test_newly_missing_column_is_refused_if_the_share_of_training_is_recorded(trained, name):
     table = change_column(name, lambda row, value: None if row % 100 else value)

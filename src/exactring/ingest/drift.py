@@ -1,7 +1,8 @@
 """Comparing each column of new rows with its distribution in training (journal/drift.md).
 
-A difference that a broken file explains best is refused: far more missing or unknown values, or
-another unit. Any other significant difference is a warning, because a segment has one too.
+A difference that a broken file explains best is refused: far more missing or unknown values, a
+fill value instead of the missing ones, or another unit. Any other significant difference is a
+warning, because a segment has one too.
 """
 
 import math
@@ -116,7 +117,7 @@ class DriftCheck:
     # What a checkpoint of `prepare` keeps: all that add_rows changes.
     STATE_FIELDS = (
         *("_histograms", "_statistics", "_first_values", "_is_varied", "_has_only_new_periods"),
-        "_row_count",
+        *("_extremes", "_extreme_counts", "_row_count"),
     )
 
     def __init__(
@@ -144,6 +145,9 @@ class DriftCheck:
         self._statistics = np.zeros((_MAGNITUDE_SUM + 1, numeric_count), np.int64)
         self._first_values = np.full(numeric_count, np.nan, np.float32)
         self._is_varied = np.zeros(numeric_count, np.bool_)
+        # Row 0 has each column's negated minimum and row 1 its maximum, if outside the known range.
+        self._extremes = np.full((2, numeric_count), -np.inf, np.float32)
+        self._extreme_counts = np.zeros((2, numeric_count), np.int64)
         self._has_only_new_periods = np.ones(len(preprocessing.categorical_columns), np.bool_)
         self._compared_count = numeric_count if are_keys_renumbered else len(profile.names)
         self._row_count = 0
@@ -161,6 +165,9 @@ class DriftCheck:
             keys = features.keys.take(np.unique(codes)[:_MAX_INSPECTED_KEY_COUNT])
             if not are_period_keys(keys.to_pylist()):
                 self._has_only_new_periods[column] = False
+        has_missing = self._profile.missing_shares[: self._numeric_count] > 0
+        for column in np.flatnonzero(has_missing & (statistics[_OUTSIDE] > 0)):
+            self._count_extremes(column, values[column])
         with self._lock:
             self._histograms.counts += histograms.counts
             self._statistics += statistics
@@ -175,6 +182,7 @@ class DriftCheck:
         findings: dict[int, _Finding] = {}
         for column, finding in (
             *self._compare_missing_shares(),
+            *self._find_fill_values(),
             *self._compare_unknown_shares(),
             *self._compare_magnitudes(),
             *self._compare_histograms(),
@@ -193,6 +201,42 @@ class DriftCheck:
                 f"{'. '.join(problems)}. Check the spelling, type and unit against the training "
                 "files, or pass --allow-unknown COLUMN"
             )
+
+    def _count_extremes(self, column: np.intp, values: Float32Array) -> None:
+        _, low, high, _ = self._profile.limits[column]
+        for side, (signed_values, limit) in enumerate(((-values, -low), (values, high))):
+            if (extreme := np.fmax.reduce(signed_values)) > limit:
+                index, count = (side, column), np.count_nonzero(signed_values == extreme)
+                with self._lock:
+                    if extreme > self._extremes[index]:
+                        self._extremes[index], self._extreme_counts[index] = extreme, 0
+                    self._extreme_counts[index] += count * (extreme == self._extremes[index])
+
+    def _find_fill_values(self) -> Iterator[tuple[int, _Finding]]:
+        """Find the columns whose missing values have become one unknown value, as after fillna."""
+        profile, counts, total = self._profile, self._histograms.counts, self._row_count
+        if profile.histograms is None:
+            return
+        expected_counts = profile.missing_shares * total
+        lacks_missing = 4 * counts[:, MISSING_BIN] < expected_counts
+        for column in np.flatnonzero(lacks_missing & (expected_counts >= MIN_REFUSED_COUNT)):
+            if column < self._numeric_count:
+                side = self._extreme_counts[:, column].argmax()
+                count = excess_count = self._extreme_counts[side, column]
+                value = self._extremes[side, column] * (1 if side else -1) + 0
+                is_date = profile.preprocessing.numeric_columns[column].kind == "date"
+                state = f"{'one date' if is_date else f'{value:g}'}, outside the range of training"
+            else:
+                count, state = counts[column, OTHER_CATEGORY], "unknown keys"
+                excess_count = count - 2 * profile.unknown_shares[column] * total
+            expected_count = expected_counts[column]
+            if max(expected_count / 2, MIN_REFUSED_COUNT) <= excess_count <= 2 * expected_count:
+                text = (
+                    f"{_describe_count(count, total, state)}, and {counts[column, MISSING_BIN]} "
+                    f"are missing; training expects {profile.missing_shares[column]:.1%} missing, "
+                    "so leave missing values empty instead of filling them"
+                )
+                yield int(column), _Finding(text, is_refused=True)
 
     def _compare_missing_shares(self) -> Iterator[tuple[int, _Finding]]:
         profile, counts, total = self._profile, self._histograms.counts, self._row_count
