@@ -77,6 +77,12 @@ def test_number_has_its_value(preparer, use_small_buffers, cells, expected):
     assert fit_column(preparer, cells).value_range == pytest.approx(expected)
 
 
+@pytest.mark.parametrize("text", ["np.float64(1.5)", "Decimal('1.5')", "\u200e1500"])
+def test_number_in_a_notation_of_a_program_is_refused(preparer, text):
+    with pytest.raises(InputError, match=r"column 'x'.*not a number"):
+        fit_column(preparer, [text] * 2)
+
+
 def test_segmented_code_is_a_category(preparer):
     result = preparer.prepare_text(build_text(x=["101_001", "102_001"]))
     assert len(result.manifest.preprocessing.categorical_columns) == 1
@@ -95,7 +101,10 @@ def test_new_rows_keep_the_marks_of_training(preparer):
 @pytest.mark.parametrize(
     ("day", "texts"),
     [
-        (date(2024, 4, 1), "2Q2024|2024 Q2|2024/Q2|Q22024|Q2_2024|Quarter 2 2024|2. Quartal 2024"),
+        (
+            date(2024, 4, 1),
+            "2Q2024|2024 Q2|2024:Q2|2024/Q2|Q22024|Q2_2024|Quarter 2 2024|2. Quartal 2024",
+        ),
         (date(2024, 4, 1), "2024M4|2024-M04|M04 2024|2024-4|April, 2024|2024Apr"),
         (date(2024, 7, 1), "2024H2|H2 2024|2H2024"),
         (date(2024, 1, 29), "2024-W05|2024W051|KW 5/2024|2024-01-29/2024-02-04"),
@@ -120,6 +129,10 @@ def test_period_is_its_first_day(preparer, day, texts):
         "2023/24",
         "2023/2024",
         "T1 2024",
+        "2024K1",
+        "2024:1",
+        "/Date(1706659200000)/",
+        "#1/31/2024#",
         "2024-P03",
         "Okt-24",
         "2024 wk 5",

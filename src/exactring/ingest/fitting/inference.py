@@ -29,6 +29,11 @@ _NUMBER = (
     rf"|(?i:inf|infinity)){AFFIX}"
 )
 _UNDERSCORED = rf"{AFFIX}[1-9]\d{{0,2}}(?:_\d{{3}})+(?:[.,]\d+)?{AFFIX}"
+# No reader accepts these, so their column is refused instead of being taken for categories.
+_PRINTED_NUMBER = (
+    r"np\.(?:float|u?int)\d+\([-+.\w]+\)|Decimal\('[-+.\w]+'\)"
+    rf"|[\x{{200b}}\x{{200e}}\x{{200f}}\x{{202a}}-\x{{202e}}]+{_NUMBER}\x{{202c}}?"
+)
 _QUANTITIES = (
     rf"{_NUMBER}(?P<unit>[^\d]{{1,12}})",
     # Before a plain integer, a word makes a code, like "Branch 12".
@@ -51,7 +56,7 @@ def _list_classes(reader_version: int) -> list[tuple[str, tuple[str, ...]]]:
         (r"0[1-9](?:19|20)\d\d", ("number", "digits", "code", "month", "later month")),
         (r"1[0-2](?:19|20)\d\d", ("number", "digits", "month")),
         (r"\d{3}(?:_\d{3})+", ("number", "segments")),
-        (f"{_UNDERSCORED}|{ACCOUNTING_ZERO}", ("number",)),
+        (f"{_UNDERSCORED}|{ACCOUNTING_ZERO}|{_PRINTED_NUMBER}", ("number",)),
     ]
     # 2024.10 would be the number 2024.1.
     unpadded_months = [
@@ -83,7 +88,9 @@ def _list_classes(reader_version: int) -> list[tuple[str, tuple[str, ...]]]:
 @functools.cache
 def _build_any_pattern(reader_version: int) -> str:
     patterns = "true|false", build_date_like_pattern(reader_version), _NUMBER, _UNDERSCORED
-    return "|".join((*patterns, ACCOUNTING_ZERO, *_QUANTITIES)).replace("P<unit>", ":")
+    return "|".join((*patterns, ACCOUNTING_ZERO, _PRINTED_NUMBER, *_QUANTITIES)).replace(
+        "P<unit>", ":"
+    )
 
 
 class KindProfiles:

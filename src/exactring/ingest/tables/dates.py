@@ -58,7 +58,7 @@ _SPELLINGS = (
     rf"q(?P<quarter>[1-4])[-/ ]{_RECENT_YEAR}",
 )
 # Reader version 1 took the spellings of _PERIODS and _OTHER_PERIODS for categories or numbers.
-_GAP = r"(?: ?[-/._,'] ?| )?"
+_GAP = r"(?: ?[-/._,:'] ?| )?"
 _PARTS_OF_YEAR = (
     r"(?:q|qtr\.?|quarter|quartal) ?0?(?P<quarter>[1-4])",
     r"(?P<quarter>[1-4])(?:st|nd|rd|th|\.)? ?(?:q|qtr|quarter|quartal)",
@@ -95,7 +95,7 @@ _OTHER_SPELLINGS = (
     rf"{_ANY_MONTH}[- ](?:{_ANY_DAY},? (?:[\d:]+ (?:\S+ )?)?)?(?:19|20)\d\d",
 )
 _ANY_YEAR = r"(?:[fc]y ?)?(?:19|20)\d\d(?:[-/](?:19|20)?\d\d)?"
-_PERIOD_WORD = r"(?:[qhstmpw]|[qh][jy]|qtr|wk|kw|cw|quart[a-z]*|trim[a-z]*|sem[a-z]*|half|halbjahr"
+_PERIOD_WORD = r"(?:[qhkstmpw]|[qh][jy]|qtr|wk|kw|cw|quart[a-z]*|trim[a-z]*|sem[a-z]*|half|halbjahr"
 _PERIOD_WORD += r"|month|monat|week|woche|period[a-z]*|季度)\.?"
 _ANY_PART = rf"(?:{_PERIOD_WORD} ?\d\d?|\d\d?(?:st|nd|rd|th|er|e|\.)? ?{_PERIOD_WORD}|{_ANY_MONTH})"
 _SHORT_YEAR, _SHORT_PART = r"(?:[fc]y ?)?\d\d", r"(?:q[1-4]|h[12])"
@@ -104,7 +104,8 @@ _OTHER_PERIODS = (
     rf"{_SHORT_YEAR}{_GAP}{_SHORT_PART}|(?:[1-4]q|[12]h){_GAP}{_SHORT_YEAR}",
     rf"{_SHORT_PART}(?:[-/._' ]'?|fy){_SHORT_YEAR}|{_ANY_MONTH}[-/ ']'?\d\d",
     r"[fc]y ?(?:19|20)?\d\d(?:[-/](?:19|20)?\d\d)?|(?:19|20)\d\d(?:[-/]|/19|/20)\d\d",
-    r"[1-9]\.(?:19|20)\d\d|(?:0?[1-9]|1[0-2])[_ ](?:19|20)\d\d|(?:19|20)\d\d[_ ]\d\d?",
+    r"[1-9]\.(?:19|20)\d\d|(?:0?[1-9]|1[0-2])[_ ](?:19|20)\d\d|(?:19|20)\d\d[_ :]\d\d?",
+    r"\\?/date\(-?\d+(?:[-+]\d{4})?\)\\?/|#\d{1,4}[-/]\d\d?[-/]\d{1,4}#",  # of .NET and Access
 )
 
 
