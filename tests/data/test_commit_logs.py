@@ -69,6 +69,14 @@ def test_a_file_with_a_temporary_name_is_skipped(tmp_path, suffix):
     assert list_names(tmp_path, tmp_path) == ["a.parquet"]
 
 
+@pytest.mark.parametrize("suffix", [".bak", "~", ".part", ".crdownload", ".6eF5b5da"])
+def test_a_backup_or_download_is_skipped_unless_it_is_named(tmp_path, suffix):
+    kept_names = ["a.parquet", "b.parquet.gzip", "c.parquet.20240131"]
+    write_files(tmp_path, *kept_names, f"a.parquet{suffix}")
+    assert list_names(tmp_path, tmp_path) == kept_names
+    assert list_names(tmp_path, tmp_path / f"a.parquet{suffix}") == [f"a.parquet{suffix}"]
+
+
 def test_a_file_that_is_replaced_after_it_was_listed_is_refused(tmp_path):
     write_files(tmp_path, "a.parquet", "b.parquet")
     sources = list_sources(tmp_path / "a.parquet", lambda _: None)

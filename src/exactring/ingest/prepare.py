@@ -139,6 +139,7 @@ def prepare_dataset(
         manifest = _write_dataset(data, schema, stored, checkpoints, root)
         selector.finish_dataset(hash_manifest(manifest), directory)
         if format_version > 1:
+            recorder.warn_of_copies(warnings.add)
             lineage = recorder.encode_lineage(hash_manifest(manifest), options, dialect)
             write_durably(directory / LINEAGE_NAME, lineage)
     return PrepareResult(

@@ -20,6 +20,13 @@ _SPARK_FILE_NAME = re.compile(r"part-\d{5}-.+")
 _TRANSACTION_ID = re.compile(r"-tid-(\d+)-")
 # Writers such as Flume, Flink and `hadoop fs -put` rename a file when they commit it.
 _TEMPORARY_NAME = re.compile(r".+\.(tmp|pending|in-?progress(\.[\w-]+)?|_COPYING_)", re.IGNORECASE)
+# Editors add a suffix to the name of a previous version, and download tools to an unfinished file.
+# The AWS CLI's suffix is 8 hexadecimal digits; a date like 20240131 is not taken for it.
+_COPY_NAME = re.compile(
+    r".+\.(parquet|parq|pq)(~|\.(bak|backup|old|orig|temp|(file)?part|partial|(cr)?download"
+    r"|(?!\d+$)[0-9a-f]{8}))",
+    re.IGNORECASE,
+)
 
 Entry = TypeVar("Entry")
 
@@ -46,6 +53,8 @@ class CommitLogs:
         """Return why path is not part of its table, or None. is_named: it is itself an input."""
         if not is_named and _TEMPORARY_NAME.fullmatch(path.name):
             return "its name marks it as not committed by its writer"
+        if not is_named and _COPY_NAME.fullmatch(path.name):
+            return "its name marks it as a backup or an unfinished download"
         file = path.parent.resolve() / path.name
         if match := _TRANSACTION_ID.search(path.name):
             started_ids, transactions, removed_names = self._read_markers(file.parent)

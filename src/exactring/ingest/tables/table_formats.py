@@ -27,6 +27,8 @@ _FORMATS = (
     _TableFormat("Iceberg", "metadata", "*.metadata.json*", r"data/(.+/)?\d{5}-\d+-[^/]+"),
     _TableFormat("Paimon", "snapshot", "snapshot-*", r"(.+/)?bucket-\d+/data-[^/]+"),
 )
+# A transactional Hive table has its metadata in the metastore, and its write IDs in these names.
+_HIVE_DIRECTORY = re.compile(r"(base_0\d{6}|(delete_)?delta_0\d{6}_\d{7}(_\d{4})?)(_v\d+)?")
 
 
 def check_table_formats(paths: Iterable[Path], listings: Listings) -> None:
@@ -41,17 +43,15 @@ def check_table_formats(paths: Iterable[Path], listings: Listings) -> None:
         for directory in file.parents
     }
     for directory, (file, path) in directories.items():
+        if _HIVE_DIRECTORY.fullmatch(directory.name):
+            raise _build_table_error(path, "transactional Hive", directory.parent)
         for table_format in _FORMATS:
             metadata = directory / table_format.metadata_directory
             if directory in listings and metadata not in listings[directory]:
                 continue
             try:
                 if any(metadata.glob(table_format.metadata_pattern)):
-                    raise InputError(
-                        f"{path} belongs to the {table_format.name} table {directory}, whose files "
-                        "include deleted and superseded rows; export the table to plain Parquet, "
-                        "or read it with its own library and pass the Arrow table to the Python API"
-                    )
+                    raise _build_table_error(path, table_format.name, directory)
             except AccessDeniedError as error:
                 if _is_possible_data_file(table_format, file.relative_to(directory), path):
                     raise InputError(
@@ -59,6 +59,14 @@ def check_table_formats(paths: Iterable[Path], listings: Listings) -> None:
                         f"files include deleted rows; allow s3:ListBucket for {metadata}/, so "
                         "that this can be checked"
                     ) from error
+
+
+def _build_table_error(path: Path, format_name: str, root: Path) -> InputError:
+    return InputError(
+        f"{path} belongs to the {format_name} table {root}, whose files include deleted and "
+        "superseded rows; export the table to plain Parquet, or read it with its own library and "
+        "pass the Arrow table to the Python API"
+    )
 
 
 def _is_possible_data_file(table_format: _TableFormat, relative_path: Path, path: Path) -> bool:
