@@ -81,9 +81,9 @@ def serve_requests(directory, loops):
             kind = flip_buffer_bit(loops[0], generator)
         except (FileNotFoundError, LookupError, AttributeError, TypeError, ValueError):
             continue  # no request or no generation, or the step has replaced a buffer meanwhile
-        (directory / "request").rename(directory / "served")
-        (directory / "served").write_text(kind)
-        (directory / "served").rename(directory / "response")
+        # The flip may crash this process at any line, so one rename both consumes and answers.
+        (directory / "kind").write_text(kind)
+        (directory / "request").rename(directory / "response")
 
 
 def install_injector(directory):

@@ -101,7 +101,7 @@ class InjectedRun:
         (self._directory / "seed").write_text(str(generator.random()))
         (self._directory / "seed").rename(self._directory / "request")
         self._poll_until(response.exists)
-        return response.read_text()
+        return (self._directory / "kind").read_text()
 
     def flip_address_bit(self, generator):
         def try_flip():
