@@ -101,6 +101,17 @@ def test_non_voter_copies_only_published_entries_that_it_lacks(store, non_voter)
     assert non_voter.read_history(is_published=True) == store.read_history(is_published=True)
 
 
+def test_non_voter_keeps_old_chunks_but_no_superseded_lone_manifest(store, non_voter):
+    """A quarantined machine copies records for days, and gets no publication."""
+    non_voter.checkpoints.write_chunks(4, [ChunkState(0, hash_chunk_state(b"state"), b"state")])
+    for step in range(5, 11):
+        assert non_voter.store_delta(store.read_delta(0, "", ()), "leader")
+        assert commit_entries(store, step, [LEDGER[step]])
+        store.mark_published((1, step))
+    names = sorted(path.name for path in non_voter.checkpoints.directory.iterdir())
+    assert names == ["step-000000004", "step-000000009"]
+
+
 def test_non_voter_refuses_a_damaged_or_stale_copy(store, non_voter):
     delta = store.read_delta(0, "", ())
     damaged_ledger = delta.ledger.replace(b'"sample_count":0', b'"sample_count":1', 1)

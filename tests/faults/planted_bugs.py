@@ -31,6 +31,7 @@ def postpone_every_join():
     from exactring.cluster.control import admission
 
     admission.MIN_PAYBACK_IN_TIMEOUTS, admission.MAX_POSTPONEMENT_IN_TIMEOUTS = 0, 1000
+    admission.MAX_POSTPONEMENT_S = 2000
 
 
 def keep_one_copy():

@@ -16,6 +16,7 @@ from exactring.cluster.control.roster import Roster, Worker, is_copying_ledger
 MIN_PAYBACK_IN_TIMEOUTS = 12
 # and for at most this long after the last failure, since failures tend to follow each other.
 MAX_POSTPONEMENT_IN_TIMEOUTS = 18
+MAX_POSTPONEMENT_S = 90.0  # a longer failure timeout does not spread the failures further
 
 
 class Admission:
@@ -108,7 +109,8 @@ class Admission:
 
     def _is_join_postponed(self, generation: Generation, joiners: list[Worker]) -> bool:
         context = self._context
-        if context.now_s - self._failed_at_s > MAX_POSTPONEMENT_IN_TIMEOUTS * context.timeout_s:
+        limit_s = min(MAX_POSTPONEMENT_IN_TIMEOUTS * context.timeout_s, MAX_POSTPONEMENT_S)
+        if context.now_s - self._failed_at_s > limit_s:
             return False
         member_ratio = len(generation.workers) / max(1, len(joiners))
         payback_s = self._roster.policy.change_duration_s * member_ratio

@@ -212,7 +212,7 @@ class HistoryStore:
                 self._write_state(
                     self._extend(state, commit.record, commit.job, entries, commit.manifests)
                 )
-                self._delete_superseded_manifests(state, commit.record)
+                self._delete_superseded_manifests(state, commit.record, state.published)
 
     def mark_published(self, order: tuple[int, int], frees_checkpoints: bool = True) -> None:
         with wait_for_lock(self._lock_path):
@@ -229,7 +229,7 @@ class HistoryStore:
         """Store a published record as leader_id's commit would; return whether it was accepted.
 
         later_blocks continue delta.ledger, and are consumed only as far as the record needs them.
-        It deletes no checkpoint, because it may arrive long after the record's publication.
+        It deletes no chunks, because it may arrive long after the record's publication.
         """
         with closing(LedgerSpool(self._directory.parent)) as entries:
             blocks = itertools.chain([delta.ledger], later_blocks)
@@ -244,13 +244,14 @@ class HistoryStore:
             return False
         commit = Commit(record, leader_id, delta.job, delta.manifests)
         with wait_for_lock(self._lock_path):
-            state = self._read_state()
+            state = old_state = self._read_state()
             if state.record != record:
                 if not accepts_commit(_describe_state(state), commit, entries):
                     return False
                 state = self._extend(state, record, delta.job, entries, delta.manifests)
             self._write_state(replace(state, published=record))
             self._delete_unused_files(state)
+            self._delete_superseded_manifests(old_state, record, record)
         return True
 
     def delete_checkpoints(self, retention: Retention) -> None:
@@ -317,11 +318,13 @@ class HistoryStore:
             state = replace(state, ledger=self._append_blob(state.ledger, _encode_blocks(entries)))
         return replace(state, record=record)
 
-    def _delete_superseded_manifests(self, old_state: _State, record: CommitRecord) -> None:
-        """A voter in a crash loop stores records, but never learns of their publication."""
-        published = old_state.published.checkpoints if old_state.published else ()
-        kept_steps = {item.step for item in (*published, *record.checkpoints)}
-        for item in old_state.record.checkpoints if old_state.record else ():
+    def _delete_superseded_manifests(
+        self, old_state: _State, record: CommitRecord, published: CommitRecord | None
+    ) -> None:
+        """A voter in a crash loop and a quarantined machine store records, but get no Published."""
+        kept_steps = {*record.retention.steps, *(published.retention.steps if published else ())}
+        old_records = filter(None, (old_state.record, old_state.published))
+        for item in (item for old_record in old_records for item in old_record.checkpoints):
             if item.step not in kept_steps and item.step < record.retention.first_step:
                 self.checkpoints.delete_lone_manifest(item.step, item.manifest_hash)
 
