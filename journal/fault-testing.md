@@ -254,6 +254,9 @@ Of 70 bit flips in the arrays of the overlapped job, 54 were harmless and 16 rep
 
 Found, none of them a wrong answer:
 
+- `BOUNDED_DISK` failed once for a quarantined joiner. A machine outside the generation copies records, with their manifests, but gets no `Published`,
+  so it never deleted one: a directory for each copied save, for as long as the quarantine lasts. A copy now deletes superseded manifests that have no chunks.
+- A join was postponed for 18T, which is 540 s in the test of 512 workers with T = 30 s. It is now at most 90 s.
 - `export` on the coordinator of a parallel replay failed with a bare 404. It now names the cause.
 - When every copy of a chunk is lost, `export` waits only once the state is `recovering`. Before that, while the job is `paused` or a finished one
   waits 2T for its machines, it exits with code 1. This was left: a later `export` succeeds.
@@ -315,6 +318,29 @@ In four minutes, both jobs met:
 In each job, only the generation after the outage started from disk. No integrity check failed, and no process logged an
 error. The waves chose their victims by each machine's own, possibly old, record. No disk was audited between the faults, and
 no machine came back with an old disk. Two later changes of the leader, `e47a9df` and `15f0aef`, were read but were not in this run.
+
+### 64 real machines in three zones
+
+One job of each numerics version ran at the same time on 64 one-core virtual machines, with one worker each and T = 5 s. One more
+one-core machine had both coordinators and all readers. The batch was 4,096. The references were one-worker runs on another host.
+There was no violation in 18,140 and 17,873 reads, among them 11 exports each, nor in the audit of the 43 remaining disks after a last power loss.
+
+| At | Fault | Longest time without a new saved step, version 1 | Version 2 |
+|---|---|---|---|
+| | None yet | 6.1 s | 4.7 s |
+| 40 s | 5% loss and 20 ms between two zones; the third zone's clocks 90 s ahead | 6.4 s | 6.5 s |
+| 75 s | A machine paused for 10 s | 7.6 s | 6.6 s |
+| 95 s | A zone cut off for 15 s | 8.9 s | 8.9 s |
+| 135 s | SIGTERM to a zone; its handover took 2.5 s | 2.4 s | 2.4 s |
+| 149 s | That zone starts again | 7.9 s | 11.7 s |
+| 180 s | The coordinator killed, and started 3 s later | 20.9 s | 17.8 s |
+| 205 s | Power loss of all workers, which start 5 s later | 33.9 s | 30.6 s |
+| 260 s | A zone destroyed | 9.5 s | 7.1 s |
+
+No saved step was recomputed. Only the generation after the power loss started from disk, at the last published steps, 897 and 874. The destroyed zone
+was noticed after T, and a new step was saved 2 s later. The two long gaps are mostly the start of two jobs' processes on one core. No process logged
+a warning, and no check failed. One machine was evicted for running "only 20% of the time" while the zone restarted; the two jobs shared each core.
+The run had no backup, object store, bit flip or old disk.
 
 ## Not covered
 
