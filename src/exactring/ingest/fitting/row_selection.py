@@ -65,7 +65,7 @@ class RowSelector:
             (normalize_name(item.column), matcher)
             for item, matcher in zip(options.excluded_filters, self._filter_matchers, strict=True)
         ]
-        self._matchers += [(item.column, StoredMatcher(item)) for item in carried]
+        self._matchers += [(normalize_name(item.column), StoredMatcher(item)) for item in carried]
         # Then a matcher that parses cells sees no row that another one excludes by its text.
         self._matchers.sort(key=lambda item: item[1].interprets_cells)
         self.column_names = [name for name, _ in self._matchers]  # that the exclusions read
