@@ -50,3 +50,14 @@ Real processes (three coordinators, three etcd members and four workers on four 
 | `leader` | 4.24 s | 4.60 s | 0 |
 | `leader-pause` | 4.85 s | 5.27 s | 0 |
 | `leader-and-etcd` | 4.70 s | 6.42 s | 0 |
+
+## The end of a job
+
+On 64 machines, some `worker --exit-when-done` kept retrying after `coordinator --exit-when-done` had exited. The leader sent `Done` only to
+the workers in its roster, and the process exited at the next tick. So a worker missed it if it had been dropped for late heartbeats, was
+reconnecting, or had not connected yet. Which of these happened on those machines is not known.
+
+Flushing the sockets helps none of them. A worker that gives up after some time would also give up during a coordinator's outage.
+So workers answer with `DoneReceived`, and the coordinator keeps serving until each worker that it heard in the last 6T has answered
+and no machine has joined for 0.5T, for at most 6T. A machine that was lost just before the end delays the exit by that much. One that first
+connects later than that still waits, as it would for a coordinator that has not started. `train` terminates its workers, and does not wait.

@@ -128,6 +128,24 @@ def test_supervisor_locks_restarts_and_takes_its_workers_with_it(tmp_path, stack
     assert "belongs to run" in run_command(*wrong_start, exit_code=2).stderr
 
 
+@pytest.mark.slow
+def test_worker_that_is_disconnected_at_the_end_of_the_job_exits(tmp_path, stack):
+    job = write_job_file(tmp_path / "job.toml", steps=ENDLESS_STEP_COUNT)
+    coordinator, url = start_coordinator(stack, job, tmp_path / "run", "--exit-when-done")
+    machines = [start_machine(stack, url, tmp_path / name, "--exit-when-done") for name in "abcd"]
+    wait_for_status(url, lambda status: status.state == "running" and status.machine_count == 4)
+    wait_for_progress(url)
+    (worker,) = psutil.Process(machines[3].pid).children()
+    worker.suspend()
+    try:
+        wait_for_status(url, lambda status: status.machine_count == 3)
+        assert run_json_command("stop", url)["state"] == "stopped"
+        assert [process.wait(120) for process in machines[:3]] == [0] * 3
+    finally:
+        worker.resume()
+    assert [process.wait(60) for process in (machines[3], coordinator)] == [0, 0]
+
+
 @requires_etcd
 @pytest.mark.slow
 def test_three_coordinators_with_mutual_tls_fail_over_stop_and_exit(tmp_path, stack):

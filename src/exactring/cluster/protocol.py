@@ -316,7 +316,7 @@ class Release(Message, frozen=True):
 
 
 class Done(Message, frozen=True):
-    """The job has reached a final state."""
+    """The job has reached a final state. Answered by DoneReceived."""
 
     exit_code: int
 
@@ -490,6 +490,10 @@ class Leaving(Message, frozen=True):
     """The worker has received SIGTERM. Answered by Release."""
 
 
+class DoneReceived(Message, frozen=True):
+    """The coordinator may exit without leaving this worker waiting."""
+
+
 class RequestPlan(Message, frozen=True):
     """The source of a RelayedStart has failed. Answered by PlanContent."""
 
@@ -542,6 +546,7 @@ WorkerMessage = (
     | ChunksUploaded
     | HistoryCopied
     | Leaving
+    | DoneReceived
     | RequestPlan
 )
 

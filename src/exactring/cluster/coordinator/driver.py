@@ -13,6 +13,7 @@ from aiohttp import web
 from exactring.cluster.control import events
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.backups import BackupScheduler
+from exactring.cluster.coordinator.done_delivery import DoneDelivery
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.worker_connection import WorkerConnection
 from exactring.cluster.protocol import CoordinatorMessage, Done, WorkerMessage, encode_message
@@ -56,6 +57,7 @@ class LeaderDriver:
         self._reads: dict[int, Callable[[bool | None], None]] = {}
         self._ticker = asyncio.create_task(self._send_ticks())
         self._recorder: asyncio.Task[None] | None = None
+        self.done_delivery = DoneDelivery(self._failure_timeout_s, self._send_message)
         self._backups = BackupScheduler(settings, leader, event_log, self._send_message)
         self._backup_task = asyncio.create_task(self._backups.run_backups())
 
@@ -108,6 +110,7 @@ class LeaderDriver:
             return await connection.serve(request, partial(self._deliver, connection_id))
         finally:
             del self._connections[connection_id]
+            self.done_delivery.remove_connection(connection_id)
 
     def end_term(self, reason: str) -> None:
         if self.has_ended:
@@ -123,6 +126,7 @@ class LeaderDriver:
 
     def _deliver(self, connection_id: int, message: WorkerMessage | None) -> None:
         self._backups.observe_message(connection_id, message)
+        self.done_delivery.observe_message(connection_id, message)
         if message is None:
             self.dispatch(events.Disconnected(connection_id))
         else:

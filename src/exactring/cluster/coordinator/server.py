@@ -27,6 +27,7 @@ from exactring.cluster.disk.run_directory import (
 from exactring.cluster.network.addresses import choose_advertised_host, format_url, open_listener
 from exactring.cluster.network.credentials import check_listen_host, load_http_server_context
 from exactring.cluster.processes import raise_open_file_limit
+from exactring.cluster.protocol import Done
 from exactring.cluster.run_checks import check_archive_count, check_run_settings
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
@@ -127,7 +128,20 @@ async def _serve_requests(
         for task in tasks:
             stack.callback(task.cancel)
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        return done.pop().result()
+        status = done.pop().result()
+        if not settings.run.expected_machines:  # `train` terminates its own workers
+            await _deliver_done(candidate, status, stop_signals)
+        return status
+
+
+async def _deliver_done(candidate: Candidate, status: Status, stop_signals: list[int]) -> None:
+    """After a stop signal or a refused job file, the workers wait for another coordinator."""
+    if (driver := candidate.driver) is None or stop_signals:
+        return
+    if driver.leader.published or status.exit_code != InputError.exit_code:
+        await driver.done_delivery.deliver_done(
+            Done(status.exit_code), lambda: bool(stop_signals) or driver.has_ended
+        )
 
 
 async def _wait_for_end(

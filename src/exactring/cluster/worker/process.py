@@ -222,6 +222,7 @@ class _WorkerProcess:
                 disk_id = self._machine.disk_id
                 self._history_thread.submit(lambda: restart_for_switch(resources, disk_id, message))
             case protocol.Done():
+                send(protocol.DoneReceived())
                 self._history_thread.submit(lambda: record_job_end(resources))
                 if resources.settings.exit_when_done:
                     self._departure.receive_release(protocol.Release(is_handed_over=False))

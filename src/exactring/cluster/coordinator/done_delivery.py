@@ -1,0 +1,65 @@
+"""Delivering Done before the coordinator exits, after which no worker could learn of the end."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+
+from exactring.cluster import protocol
+from exactring.cluster.control.events import TICK_INTERVAL_S
+from exactring.cluster.record import MachineId
+
+# In failure timeouts. A worker that is silent for longer counts as lost.
+ACKNOWLEDGEMENT_TIMEOUT = 6
+# After the last new worker. It exceeds the retry interval of one that has never connected.
+JOIN_TIMEOUT = 0.5
+
+_logger = logging.getLogger(__name__)
+
+WorkerId = tuple[MachineId, int]  # with the worker index
+
+
+class DoneDelivery:
+    """Tracks the workers of one term that have not acknowledged Done, connected or not."""
+
+    def __init__(
+        self, failure_timeout_s: float, send: Callable[[int, protocol.Done], None]
+    ) -> None:
+        self._failure_timeout_s, self._send = failure_timeout_s, send
+        self._worker_ids: dict[int, WorkerId] = {}  # by connection id
+        self._heard_at_s: dict[WorkerId, float] = {}  # of the workers that must acknowledge
+        self._machine_ids: set[MachineId] = set()
+        self._joined_at_s = time.monotonic()
+
+    def observe_message(self, connection_id: int, message: protocol.WorkerMessage | None) -> None:
+        now_s = time.monotonic()
+        if isinstance(message, protocol.Hello):
+            self._worker_ids[connection_id] = message.machine, message.worker_index
+            self._heard_at_s[message.machine, message.worker_index] = now_s
+            if message.machine not in self._machine_ids:
+                self._machine_ids.add(message.machine)
+                self._joined_at_s = now_s
+        elif (worker_id := self._worker_ids.get(connection_id)) in self._heard_at_s:
+            if isinstance(message, protocol.DoneReceived | protocol.Leaving):
+                del self._heard_at_s[worker_id]
+            elif message is not None:
+                self._heard_at_s[worker_id] = now_s
+
+    def remove_connection(self, connection_id: int) -> None:
+        self._worker_ids.pop(connection_id, None)
+
+    async def deliver_done(self, done: protocol.Done, is_cancelled: Callable[[], bool]) -> None:
+        """Send done on each connection, new ones too, until all workers acknowledge or time out."""
+        timeout_s = ACKNOWLEDGEMENT_TIMEOUT * self._failure_timeout_s
+        deadline_s = time.monotonic() + timeout_s
+        notified_ids: set[int] = set()
+        while (now_s := time.monotonic()) < deadline_s and not is_cancelled():
+            for connection_id in self._worker_ids.keys() - notified_ids:
+                notified_ids.add(connection_id)
+                self._send(connection_id, done)
+            is_joining = now_s < self._joined_at_s + JOIN_TIMEOUT * self._failure_timeout_s
+            if not is_joining and all(now_s > t + timeout_s for t in self._heard_at_s.values()):
+                break
+            await asyncio.sleep(TICK_INTERVAL_S)
+        if names := sorted({machine.name for machine, _ in self._heard_at_s}):
+            _logger.info("machines %s did not acknowledge the end of the job", names)
