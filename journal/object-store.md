@@ -38,8 +38,10 @@ Tests from outside showed that the first choice was wrong. Our own tests had inj
 | Rows of two versions of a source | Ranged reads named no version | `If-Match` with the ETag of the listing |
 | A warm start downloaded 47 times the model | A buffer of 1 MiB for each chunk, and whole rows for each tile | One exact read for each band of tiles |
 
-A warm start of a 13.4 MB model on three machines now takes 266 requests and reads 9 times the model: once for each replica, twice to verify it, and the
-bundle's checkpoint twice. That verification grows with the archives, which a warm start does not use.
+A warm start of a 13.4 MB model on three machines then took 266 requests and read 9 times the model: once for each replica, twice to verify it, and the
+bundle's checkpoint twice. That verification grew with the archives, which a warm start does not use. It now checks only the documents and the
+model, in one pass that also hashes step 0 for changed vocabularies (`ModelStream`); ranged reads for that hash would have been a second
+pass. Each replica still reads its own chunks.
 
 A `VersionId` would let a read go on after a replacement, but needs a versioned bucket and another permission, and listings do not return it.
 `s3fs` wraps the same requests in an event loop, and caches listings, which a backup must not do.

@@ -14,7 +14,8 @@ from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.audit.run_settings import load_job_or_bundle
 from exactring.audit.verify import verify_bundle
-from exactring.checkpoint.model_file import write_model_file
+from exactring.checkpoint.model_file import ModelFile, write_model_file
+from exactring.checkpoint.model_stream import ModelStream
 from exactring.checkpoint.parent_model import NEW_ROW, ParentModel, build_row_map
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import ColumnFilter
@@ -167,8 +168,47 @@ def test_rebuild_pairs_blanked_parquet_files_with_their_originals(tmp_path):
     assert rebuild_dataset(bundle, paths, tmp_path / "rebuilt").dataset_hash == expected
 
 
+@pytest.fixture(params=["same vocabularies", "other vocabularies"])
+def copied_parent(request, weeks, tmp_path):
+    """A copy of the first bundle without its checkpoints, and a job file that starts from it."""
+    bundle = shutil.copytree(weeks[0] / "bundle", tmp_path / "bundle")
+    dataset = weeks[1] / "dataset"
+    if request.param == "same vocabularies":
+        dataset = weeks[0] / "dataset"
+    text = JOB.replace('"dataset"', json.dumps(str(dataset)))
+    text = text.replace("dropout = 0.05", 'warm_start = "bundle"')
+    (tmp_path / "job.toml").write_text(text)
+    shutil.rmtree(bundle / "checkpoints")
+    return bundle, tmp_path / "job.toml"
+
+
+def test_warm_start_reads_the_model_once_and_no_checkpoint(copied_parent, monkeypatch):
+    bundle, job_path = copied_parent
+    value_counts, read_rows = [], ModelFile.read_rows
+
+    def count_rows(*arguments):
+        rows = read_rows(*arguments)
+        value_counts.append(rows.size)
+        return rows
+
+    monkeypatch.setattr(ModelFile, "read_rows", count_rows)
+    load_job_or_bundle(job_path)
+    assert sum(value_counts) == sum(Layout(load_job_or_bundle(bundle)[0]).chunk_value_counts)
+
+
+@pytest.mark.parametrize("name", ["model.safetensors", "ledger.jsonl", "lineage.json"])
+def test_warm_start_refuses_an_altered_file_that_it_uses(copied_parent, name):
+    bundle, job_path = copied_parent
+    content = bytearray((bundle / name).read_bytes())
+    content[-4] ^= 1
+    (bundle / name).write_bytes(content)
+    with pytest.raises(MismatchError, match=name):
+        load_job_or_bundle(job_path)
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
 @pytest.mark.parametrize("seed", range(4))
-def test_parent_model_moves_each_row_to_its_new_chunk(tmp_path, seed):
+def test_parent_model_moves_each_row_to_its_new_chunk(tmp_path, seed, is_streamed):
     generator = np.random.default_rng(seed)
     kept = np.flatnonzero(
         (generator.random(700) < (0.1, 0.5, 0.99, 1)[seed]) | (np.arange(700) < 2)
@@ -181,7 +221,8 @@ def test_parent_model_moves_each_row_to_its_new_chunk(tmp_path, seed):
     parent_layout, layout = Layout(parent_job), Layout(job)
     masters = [generator.integers(99, size=n, dtype="i4") for n in parent_layout.chunk_value_counts]
     write_model_file(tmp_path, parent_layout, masters)
-    model = ParentModel(tmp_path, job, layout, [build_row_map(parent_rows, 700)])
+    source = ModelStream(parent_layout, iter(masters)) if is_streamed else tmp_path
+    model = ParentModel(source, job, layout, [build_row_map(parent_rows, 700)])
     table = np.concatenate(masters[layout.dense_chunk_count :]).reshape(700, -1)
     expected = table[np.where(parent_rows == NEW_ROW, 1, parent_rows)].ravel()
     np.testing.assert_array_equal(

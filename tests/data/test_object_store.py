@@ -178,6 +178,12 @@ def test_every_command_works_on_objects_under_throttling(server, directory, tmp_
     assert status["weights_hash"].encode() in server.read_object("report.html")
 
     job.write_text(job.read_text() + f'model.warm_start = "{bundle}"\n')
+    model_bytes = len(server.read_object("bundle/model.safetensors"))
+    server.reset_faults()
+    run_command("plan", job)
+    assert model_bytes <= server.count_read_bytes("model.safetensors") < 1.1 * model_bytes
+    assert not [item for item in server.requests if "/checkpoints/" in item.key]
+    server.throttle_interval = 20
     run_command("train", job, "--run-dir", tmp_path / "warm", "--until-step", 1)
     first_entry = run_command("ledger", tmp_path / "warm", "--json").stdout.splitlines()[0]
     assert json.loads(first_entry)["weights_hash"] == status["weights_hash"]

@@ -1,7 +1,8 @@
 """Checking a bundle offline, without recomputing any step."""
 
+import itertools
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -12,7 +13,9 @@ from exactring.audit.signatures import check_signature
 from exactring.checkpoint.model_file import MODEL_FILE_NAME
 from exactring.data.bitmaps import get_bitmap_name
 from exactring.data.manifest import list_preprocessing_files, read_data_summary, read_manifest
+from exactring.data.stored_lineage import LINEAGE_NAME
 from exactring.errors import InputError, MismatchError
+from exactring.job.arrays import Int32Array
 from exactring.job.constraints import describe_constraints
 from exactring.job.job_file import summarize_synthetic
 from exactring.job.layout import Layout
@@ -83,13 +86,12 @@ def check_contents(bundle: Bundle) -> Verification:
     _check_job(bundle, entries[0])
     _check_weights(bundle, entries, steps)
     if bundle.job.model.monotonic:
-        _prove_constraints(bundle, steps)
+        # The model file has the weights hash of the last checkpoint, so that proof covers it.
+        layout = Layout(bundle.job)
+        _prove_constraints(bundle, {s: read_checkpoint_masters(bundle, layout, s) for s in steps})
     require_file(directory / EVENTS_NAME)
     decode_lineage(bundle.read_lineage(), bundle.job)
-    checksums_content, signer = encode_checksums(bundle.checksums), None
-    if SIGNER_NAME in bundle.checksums:
-        public_key = bundle.read_file(SIGNER_NAME)
-        signer = check_signature(directory / CHECKSUMS_NAME, checksums_content, public_key)
+    signer = _find_signer(bundle)
     return Verification(
         step=summary.step,
         total_steps=summary.total_steps,
@@ -104,6 +106,34 @@ def check_contents(bundle: Bundle) -> Verification:
         signer=signer,
         monotonic=describe_constraints(bundle.job.model.monotonic or ()),
     )
+
+
+def read_verified_model(bundle: Bundle) -> Iterator[Int32Array]:
+    """Check the bundle's documents, and return the chunks of its model. Reads no checkpoint.
+
+    The iterator checks the weights hash after the last chunk, so the caller must exhaust it.
+    """
+    job, step = bundle.job, bundle.summary.step
+    entries = {item.step: item for item in bundle.read_entries() if item.step in (0, step)}
+    _check_job(bundle, entries[0])
+    if LINEAGE_NAME in bundle.checksums or (bundle.directory / LINEAGE_NAME).exists():
+        decode_lineage(bundle.read_file(LINEAGE_NAME), job)
+    _find_signer(bundle)
+    layout = Layout(job)
+    masters = read_bundle_masters(bundle, layout, entries[step])
+    if not job.model.monotonic:
+        return masters
+    dense_masters = list(itertools.islice(masters, layout.dense_chunk_count))
+    _prove_constraints(bundle, {step: iter(dense_masters)})
+    return itertools.chain(dense_masters, masters)
+
+
+def _find_signer(bundle: Bundle) -> str | None:
+    """Raises MismatchError if the bundle is signed, but the signature is invalid."""
+    if SIGNER_NAME not in bundle.checksums:
+        return None
+    content, public_key = encode_checksums(bundle.checksums), bundle.read_file(SIGNER_NAME)
+    return check_signature(bundle.directory / CHECKSUMS_NAME, content, public_key)
 
 
 def _check_expected_hash(actual: Verification, expected_hash: str) -> None:
@@ -143,16 +173,14 @@ def _check_preprocessing(bundle: Bundle) -> None:
             raise InputError(f"{directory / name} is not the file that the dataset hash covers")
 
 
-def _prove_constraints(bundle: Bundle, steps: list[int]) -> None:
-    """The model file has the weights hash of the last checkpoint, so that proof covers it."""
+def _prove_constraints(bundle: Bundle, masters_by_step: dict[int, Iterator[Int32Array]]) -> None:
     from exactring.audit import monotonic_proof  # loads the kernels of the level tables
 
     job, layout = bundle.job, Layout(bundle.job)
     if job.synthetic is None:
         manifest = read_manifest(bundle.directory / PREPROCESSING_NAME, job.data.dataset_hash)
         monotonic_proof.check_constrained_columns(job, manifest.preprocessing)
-    for step in steps:
-        masters = read_checkpoint_masters(bundle, layout, step)
+    for step, masters in masters_by_step.items():
         monotonic_proof.prove_constraints(job, layout, masters, f"step {step}")
 
 

@@ -1,12 +1,15 @@
 """How a bundle's weights become step 0 of another job, and when they cannot."""
 
 import logging
+from collections import deque
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
 
-from exactring.audit.verify import verify_bundle
+from exactring.audit.verify import read_verified_model
+from exactring.checkpoint.model_stream import ModelStream
 from exactring.checkpoint.parent_model import NEW_ROW, ParentModel, build_row_map
 from exactring.data.manifest import (
     OTHER_CATEGORY,
@@ -21,8 +24,8 @@ from exactring.data.stored_exclusions import (
     read_bundle_exclusions,
     read_dataset_exclusions,
 )
-from exactring.errors import InputError
-from exactring.job.arrays import Int64Array
+from exactring.errors import InputError, MismatchError
+from exactring.job.arrays import Int32Array, Int64Array
 from exactring.job.constraints import describe_constraints
 from exactring.job.layout import Layout
 from exactring.job.spec import Job, JobPaths, RowMap, WarmStart
@@ -50,29 +53,37 @@ def resolve_warm_start(
     bundle = Bundle(paths.warm_start)
     _check_inputs(bundle, job, paths.dataset)
     _check_model(bundle, job)
-    verify_bundle(bundle.directory, job.model.warm_start_hash)
-    if job.synthetic is not None or paths.dataset is None:
-        return job, paths
-    _check_exclusions(bundle, exclusions)
-    column = find_dropped_column(exclusions, read_dataset_exclusions(paths.dataset))
-    if column and job.data.categorical_names:
-        _logger.warning(
-            f"the job skips records by column {column!r}, but their keys keep the embedding rows "
-            f"of {bundle.directory}; an exclusion of `prepare` also erases those rows"
-        )
-    if not (row_maps := _map_tables(bundle, paths.dataset)):
-        return job, paths
-    layout = Layout(job)
-    masters = ParentModel(bundle.directory, job, layout, row_maps).read_chunks(
-        range(layout.chunk_count)
-    )
+    if job.model.warm_start_hash != bundle.summary.weights_hash:
+        raise MismatchError(f"{bundle.directory} was replaced while the job was being loaded")
+    parent_masters = read_verified_model(bundle)
+    if job.synthetic is None and paths.dataset is not None:
+        _check_exclusions(bundle, exclusions)
+        column = find_dropped_column(exclusions, read_dataset_exclusions(paths.dataset))
+        if column and job.data.categorical_names:
+            _logger.warning(
+                f"the job skips records by column {column!r}, but their keys keep the embedding "
+                f"rows of {bundle.directory}; an exclusion of `prepare` also erases those rows"
+            )
+        if row_maps := _map_tables(bundle, paths.dataset):
+            job = _hash_mapped_model(bundle, parent_masters, job, row_maps)
+            paths = replace(paths, row_maps=row_maps)
+    deque(parent_masters, maxlen=0)  # checks the weights hash
+    return job, paths
+
+
+def _hash_mapped_model(
+    bundle: Bundle, parent_masters: Iterator[Int32Array], job: Job, row_maps: tuple[RowMap, ...]
+) -> Job:
+    """Return job with the weights hash that step 0 has after row_maps are applied."""
+    layout, stream = Layout(job), ModelStream(Layout(bundle.job), parent_masters)
+    masters = ParentModel(stream, job, layout, row_maps).read_chunks(range(layout.chunk_count))
     digests = np.frombuffer(b"".join(map(hash_master_chunk, masters)), np.uint8)
     model = replace(
         job.model,
         warm_start_hash=combine_digests(layout, digests).weights_hash,
         parent_weights_hash=bundle.summary.weights_hash,
     )
-    return replace(job, model=model), replace(paths, row_maps=row_maps)
+    return replace(job, model=model)
 
 
 def _check_inputs(bundle: Bundle, job: Job, dataset: Path | None) -> None:

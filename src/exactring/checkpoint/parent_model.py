@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactring.checkpoint.model_file import ModelFile
+from exactring.checkpoint.model_stream import ModelStream
 from exactring.data.manifest import OTHER_CATEGORY
 from exactring.job.arrays import Int32Array, Int64Array
 from exactring.job.layout import Layout
@@ -32,21 +33,22 @@ def _list_runs(rows: Int64Array, other_rows: Int64Array) -> Int64Array:
 
 
 class ParentModel:
-    """Reads the chunks of layout, which is that of job, from the bundle in directory. Thread-safe.
+    """Reads the chunks of layout, which is that of job, from source.
 
+    source is the bundle's directory, with which reads are thread-safe, or a stream of its model.
     row_maps has one item for each embedding table, or none if the vocabularies are the parent's.
     A new key starts as a copy of the unknown keys' row, so step 0 scores it as the parent does.
     """
 
     def __init__(
-        self, directory: Path, job: Job, layout: Layout, row_maps: Sequence[RowMap]
+        self, source: Path | ModelStream, job: Job, layout: Layout, row_maps: Sequence[RowMap]
     ) -> None:
         self._layout, parent_layout = layout, layout
         if row_maps:
             counts = tuple(item.parent_row_count for item in row_maps)
             data = replace(job.data, categorical_cardinalities=counts)
             parent_layout = Layout(replace(job, data=data))
-        self._file = ModelFile(directory, parent_layout)
+        self._file = ModelFile(source, parent_layout) if isinstance(source, Path) else source
         self._runs = [
             [unpack_pairs(runs, item.parent_row_count) for runs in (item.runs, item.parent_runs)]
             for item in row_maps
