@@ -105,7 +105,7 @@ for minutes and a few faults hit idle machines. In the second, the event logs ha
 first, 136 from memory, and one from disk, after the outage. The disks were audited after the outage and at
 the end, not after each fault.
 
-The third run was made by a reviewer who wrote neither the product nor the checker, with the fault seeds of
+The third run was made independently of the work on the product and on the checker, with the fault seeds of
 the second. A drawn fault counts even if it hit a follower or a quarantined machine.
 
 - Of eight leader changes before the outage, five logged `generation_adopted`. The other three started a
@@ -120,7 +120,7 @@ the second. A drawn fault counts even if it hit a follower or a quarantined mach
 
 ### After the rewrite of the data plane
 
-A reviewer who wrote none of the product repeated the check at `52a8e83`, after kernels got helper
+An independent review repeated the check at `52a8e83`, after kernels got helper
 threads and the direct exchange replaced the rings. The batch was 4,096. Two runs shared the three
 coordinators' machines and etcd, because rings of up to three workers use other threads than larger ones:
 
@@ -192,7 +192,7 @@ of the altered data, as it should.
 
 ### Tests changed with voters, striped rings and fetched rows
 
-Each change since `2dec89c` was compared with the old test by a reviewer who wrote none of the product.
+Each change since `2dec89c` was compared with the old test in an independent review.
 
 | Test | Verdict |
 |---|---|
@@ -211,7 +211,7 @@ Each change since `2dec89c` was compared with the old test by a reviewer who wro
 
 ### Tests changed with overlapped steps, zones and the quarantine policy
 
-Each deletion and change since `38c67b3` was compared with the old test by a reviewer who wrote none of the product.
+Each deletion and change since `38c67b3` was compared with the old test in an independent review.
 
 | Test | Verdict |
 |---|---|
