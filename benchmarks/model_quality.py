@@ -15,7 +15,7 @@ import numpy as np
 import pandas as pd
 from sklearn.metrics import log_loss, roc_auc_score
 
-from benchmarks import lightgbm_peer
+from benchmarks import lightgbm_peer, weak_columns
 from exactring import api
 from exactring.ingest.synthetic_files import LABEL_NAME, write_synthetic_loans
 from exactring.job.spec import SyntheticSpec
@@ -32,6 +32,8 @@ def read_table(name: str, directory: Path) -> pd.DataFrame:
     if name == "cards":
         table = pd.read_csv(SHARED_DATA / "credit_cards.csv", header=1).drop(columns="ID")
         return table.rename(columns={"default payment next month": LABEL})
+    if name in weak_columns.SHAPES:
+        return weak_columns.build_table(name)
     if not name.isdigit():
         return pd.read_parquet(name)
     spec = SyntheticSpec(record_count=int(name), categorical_cardinalities=SYNTHETIC_CARDINALITIES)
@@ -85,7 +87,8 @@ def main() -> None:
     parser.add_argument(
         "tables",
         nargs="+",
-        help=f"hmeq, cards, a count of synthetic rows, or a Parquet file with a column {LABEL}",
+        help=f"hmeq, cards, {', '.join(weak_columns.SHAPES)}, a count of synthetic rows, "
+        f"or a Parquet file with a column {LABEL}",
     )
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--trials", type=int, default=30)

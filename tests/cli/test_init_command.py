@@ -1,17 +1,19 @@
 import tomllib
+from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
 from exactring import api
+from exactring.data.manifest import read_data_summary
 from exactring.errors import InputError
 from exactring.ingest.job_loading import load_job
 from exactring.job.job_file import ModelSection, OptimizerSection
 from exactring.job.layout import Layout
 from exactring.job.spec import DataSummary, hash_job
 from exactring.numerics.model.bounds import prove_bounds
-from exactring.tuning import trials
+from exactring.tuning import job_writer, trials
 from exactring.tuning.settings import build_job, choose_settings
 
 
@@ -85,3 +87,19 @@ def test_the_settings_are_valid_for_any_size(record_count, numeric_count, cardin
     job = build_job(choose_settings(data), data)
     assert min(prove_bounds(job, Layout(job)).values()) >= 0
     assert job.steps * job.global_batch_size >= min(record_count, 6 * 10**10)
+
+
+def test_settings_whose_job_learns_nothing_are_replaced_by_the_next_best(tmp_path):
+    api.prepare(build_loans(600), dataset := tmp_path / "dataset", label="default")
+    data = read_data_summary(dataset)
+    start = choose_settings(data)._replace(steps=100)
+    second = start._replace(steps=120)
+    collapsing = start._replace(
+        hidden_sizes=(8, 8, 8), learning_rate=Decimal("0.06"), weight_decay=Decimal(16)
+    )
+    scores = {start: (0.6, 0.7), collapsing: (0.4, 0.8), second: (0.5, 0.75)}
+    scores = {settings: trials.Score(*score) for settings, score in scores.items()}
+    records = job_writer._read_included_records(build_job(start, data), dataset)
+    validation = trials.CrossValidation(data, records)
+    result = job_writer._confirm_settings(collapsing, scores, validation, dataset)
+    assert result == (second, build_job(second, data))

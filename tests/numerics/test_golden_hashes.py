@@ -60,7 +60,13 @@ RUNS |= {
     "monotonic": ({"steps": 300, **ALL_VERSION_2_OPTIONS, **MONOTONIC}, 1000),
     "wide_monotonic": ({"steps": 200, **VERSION_2, **WIDE, **MONOTONIC}, None),
 }
+COLUMNS = {"columns": ("numeric_0", "numeric_1", "numeric_6", "category_1")}
+RUNS |= {
+    "columns": ({"steps": 300, **ALL_VERSION_2_OPTIONS, **MONOTONIC, **COLUMNS}, 1000),
+    "wide_columns": ({"steps": 200, **VERSION_2, **WIDE, **COLUMNS}, None),
+}
 QUICK_RUNS = ("plain", "all_options", "plain_2", "all_options_2", "monotonic", "input_rate_2")
+QUICK_RUNS += ("columns",)
 
 # name: (SHA-256 over every step's weights hash, loss and counters; the last weights hash)
 GOLDEN_HASHES = {
@@ -119,6 +125,14 @@ GOLDEN_HASHES = {
     "monotonic": (
         "aaa4a5a429844a7a6058efea9389d0e3c6702b0edc8d2530c0513630dd167412",
         "a69030127424c296d5460f86b3f875b6ab7ec4e10900e8dee87a3c8c6664666f",
+    ),
+    "columns": (
+        "e0fce990812759428eaaec7a2eb13d30b25993a90e73e50d4dab35a139190234",
+        "405fd89500883eb7c8c27014d0e7fc09225b1367837f170ee47794b92825f042",
+    ),
+    "wide_columns": (
+        "c8249c0a2a2106574e96a7f2d975d267fb6dd3e52c1317046bcc987505bdba0a",
+        "7b846afb644672e54bb5e9d597eb57433c643074d3aa8e166067e3852773006a",
     ),
     "wide_monotonic": (
         "ffda9080bbdf0f41431df96af72e7f856b43a5026548f42ef65736de0dedb40d",

@@ -76,6 +76,22 @@ CASES |= {
         },
         None,
     ),
+    "columns": (
+        {"numerics_version": 2, "level_table_width": 3, "columns": ("numeric_1", "category_1")},
+        999,
+    ),
+    "columns_monotonic_several_tiles": (
+        {
+            "numerics_version": 2,
+            "numeric_column_count": 259,
+            "columns": tuple(f"numeric_{index}" for index in (*range(0, 259, 2), 127)),
+            "monotonic": {"numeric_127": "increasing"},
+            "hidden_sizes": (5,),
+            "steps": 2,
+            "optimizer": HIGH_RATE,
+        },
+        None,
+    ),
     "input_learning_rate": (
         {"numerics_version": 2, "optimizer": OptimizerSpec(input_learning_rate=Decimal("0.07"))},
         None,

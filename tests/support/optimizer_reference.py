@@ -35,6 +35,27 @@ def get_master_limit(tensor):
     return tensor.compute_limit << (28 - tensor.compute_fraction)
 
 
+def list_ignored_inputs(job):
+    """Return for each input of layer 0 whether model.columns omits its column."""
+    widths = [job.model.level_table_width or 2] * job.data.numeric_column_count
+    widths += job.model.embedding_sizes
+    selected = [item.index for item in job.model.columns or ()] or range(len(widths))
+    return [column not in selected for column, width in enumerate(widths) for _ in range(width)]
+
+
+def count_active_inputs(job, tensor):
+    is_first = tensor.name == "hidden.0.weight"
+    return tensor.column_count - (sum(list_ignored_inputs(job)) if is_first else 0)
+
+
+def find_ignored_weights(job, tensor):
+    """Return the row-major indices of the masters that stay zero."""
+    if tensor.name != "hidden.0.weight":
+        return set()
+    is_ignored = list_ignored_inputs(job) * tensor.row_count
+    return {index for index, flag in enumerate(is_ignored) if flag}
+
+
 def build_initial_masters(job, tensor_index, tensor):
     """Return the tensor's masters as a flat row-major list."""
     value_count = tensor.row_count * tensor.column_count
@@ -50,11 +71,13 @@ def build_initial_masters(job, tensor_index, tensor):
         variance_bits = 52
     elif job.numerics_version == 2 and tensor_index > 0 and not job.model.residual:
         variance_bits = 57
-    bound = math.isqrt((3 << variance_bits) // tensor.column_count)
+    bound = math.isqrt((3 << variance_bits) // count_active_inputs(job, tensor))
     if tensor.kind == "embedding":
         bound = 1 << 24 if job.numerics_version == 1 else 1 << 25
     key = derive_key(job.seed, 1, tensor_index)
     draws = [((draw_bits(key, i) >> 32) * 2 * bound >> 32) - bound for i in range(value_count)]
+    for index in find_ignored_weights(job, tensor):
+        draws[index] = 0
     if tensor.kind == "embedding" or not job.model.monotonic:
         return draws
     return [constrain_draw(job, tensor, i, draw, bound) for i, draw in enumerate(draws)]
@@ -133,7 +156,7 @@ def choose_scales(job, tensor):
     count = data.record_count - sum(stop - start for start, stop in data.excluded_ranges)
     weight_bits = (sum(data.weight_sums) // count).bit_length() - 9 if data.weight_sums else 0
     if tensor.kind == "weight":
-        scale, epsilon_bits = min(1, Fraction(256, tensor.column_count)), None
+        scale, epsilon_bits = min(1, Fraction(256, count_active_inputs(job, tensor))), None
         if tensor.name == "hidden.0.weight":
             scale *= input_factor
         if tensor.name == "hidden.0.weight" and options.input_epsilon:
@@ -229,6 +252,7 @@ class ReferenceState:
         constrained_count = 0
         for tensor, values, tensor_totals in zip(self.tensors, self.values, totals, strict=True):
             update = ReferenceUpdate(self.job, tensor, step)
+            ignored_indices = find_ignored_weights(self.job, tensor)
             for start in range(0, len(values), tensor.column_count):
                 stop = start + tensor.column_count
                 if tensor.kind != "embedding" or any(tensor_totals[start:stop]):
@@ -236,7 +260,7 @@ class ReferenceState:
                         master, *moments = update.update_value(*values[index], tensor_totals[index])
                         if self.job.model.monotonic:
                             master = clamp(master, *get_monotonic_bounds(self.job, tensor, index))
-                        values[index] = master, *moments
+                        values[index] = 0 if index in ignored_indices else master, *moments
                         constrained_count += abs(values[index][0]) == update.master_limit
         return constrained_count
 

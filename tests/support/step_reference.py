@@ -15,6 +15,7 @@ from tests.support.optimizer_reference import (
     clamp,
     derive_key,
     draw_bits,
+    list_ignored_inputs,
     round_shift,
 )
 
@@ -29,7 +30,8 @@ def describe_tensors(job):
     numeric_count, width = job.data.numeric_column_count, job.model.level_table_width
     fan_in = (width or 2) * numeric_count + sum(job.model.embedding_sizes)
     for index, fan_out in enumerate(job.model.hidden_sizes):
-        weight_format = (fan_in.bit_length() - 1) // 2 + 4, 127, 12 + (5 if index else 6)
+        active_count = fan_in - (0 if index else sum(list_ignored_inputs(job)))
+        weight_format = (active_count.bit_length() - 1) // 2 + 4, 127, 12 + (5 if index else 6)
         tensors.append(Tensor(f"hidden.{index}.weight", "weight", fan_out, fan_in, *weight_format))
         tensors.append(Tensor(f"hidden.{index}.bias", "bias", 1, fan_out, 28, 2**31 - 1, 12))
         fan_in = fan_out

@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from exactring.audit.lineage import decode_lineage
+from exactring.audit.selection_proof import check_selected_names, prove_selection
 from exactring.audit.signatures import check_signature
 from exactring.checkpoint.model_file import MODEL_FILE_NAME
 from exactring.data.bitmaps import get_bitmap_name
@@ -89,6 +90,8 @@ def check_contents(bundle: Bundle) -> Verification:
         # The model file has the weights hash of the last checkpoint, so that proof covers it.
         layout = Layout(bundle.job)
         _prove_constraints(bundle, {s: read_checkpoint_masters(bundle, layout, s) for s in steps})
+    if bundle.job.model.columns:
+        _prove_selection(bundle, steps[-1])
     require_file(directory / EVENTS_NAME)
     decode_lineage(bundle.read_lineage(), bundle.job)
     signer = _find_signer(bundle)
@@ -182,6 +185,14 @@ def _prove_constraints(bundle: Bundle, masters_by_step: dict[int, Iterator[Int32
         monotonic_proof.check_constrained_columns(job, manifest.preprocessing)
     for step, masters in masters_by_step.items():
         monotonic_proof.prove_constraints(job, layout, masters, f"step {step}")
+
+
+def _prove_selection(bundle: Bundle, step: int) -> None:
+    job, layout = bundle.job, Layout(bundle.job)
+    if job.synthetic is None:
+        manifest = read_manifest(bundle.directory / PREPROCESSING_NAME, job.data.dataset_hash)
+        check_selected_names(job, manifest.preprocessing.list_feature_names())
+    prove_selection(layout, read_checkpoint_masters(bundle, layout, step), f"step {step}")
 
 
 def _check_weights(bundle: Bundle, entries: dict[int, LedgerEntry], steps: list[int]) -> None:

@@ -26,6 +26,7 @@ from exactring.data.stored_exclusions import (
 )
 from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Int32Array, Int64Array
+from exactring.job.column_selection import list_selected_names
 from exactring.job.constraints import describe_constraints
 from exactring.job.layout import Layout
 from exactring.job.spec import Job, JobPaths, RowMap, WarmStart
@@ -135,6 +136,12 @@ def _check_model(bundle: Bundle, job: Job) -> None:
         raise InputError(
             f"model.warm_start: model.monotonic is {directions[0]}, but {bundle.directory} has "
             f"{directions[1]}; other constraints need a cold start"
+        )
+    names, parent_names = (set(list_selected_names(item)) for item in (job, bundle.job))
+    if names != parent_names:
+        raise InputError(
+            f"model.warm_start: model.columns and that of {bundle.directory} differ in "
+            f"{sorted(names ^ parent_names)}; another selection needs a cold start"
         )
 
 

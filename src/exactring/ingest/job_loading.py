@@ -140,11 +140,11 @@ def _format_value(value: object) -> str:
 
 
 def _normalize_column_names(job_file: JobFile) -> JobFile:
-    tables = {}
+    tables: dict[str, object] = {"columns": tuple(map(normalize_name, job_file.model.columns))}
     for key in ("embedding_sizes", "monotonic"):
         table = getattr(job_file.model, key)
-        tables[key] = {normalize_name(name): value for name, value in table.items()}
-        if len(tables[key]) < len(table):
+        tables[key] = normalized = {normalize_name(name): value for name, value in table.items()}
+        if len(normalized) < len(table):
             raise InputError(f"model.{key} names a column twice, ignoring case")
     return replace(job_file, model=replace(job_file.model, **tables))
 

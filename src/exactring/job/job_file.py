@@ -12,6 +12,7 @@ import msgspec
 from msgspec import Meta
 
 from exactring.errors import InputError
+from exactring.job.column_selection import list_selected_names, resolve_columns
 from exactring.job.constraints import (
     describe_constraints,
     index_synthetic_columns,
@@ -86,6 +87,9 @@ class ModelSection(Spec, frozen=True, kw_only=True):
     level_table_width: Annotated[int, Meta(ge=2, le=MAX_LEVEL_TABLE_WIDTH)] | None = None
     column_dropout: Decimal | None = None
     monotonic: dict[str, Direction] = msgspec.field(default_factory=dict)
+    # Among many weak columns a selection gains up to 0.02 AUC. Empty selects all, because the right
+    # count needs validation: `init` sets it where its trials gain (journal/column-selection.md).
+    columns: tuple[str, ...] = ()
 
 
 class OptimizerSection(Spec, frozen=True, kw_only=True):
@@ -152,13 +156,13 @@ def resolve_job(
 ) -> Job:
     """Return the canonical job, so that equal settings have equal hashes however written.
 
-    numeric_indices locates a dataset's columns by name, at least those of model.monotonic.
+    numeric_indices locates a dataset's columns by name, at least those that the model names.
     """
     version = 1 if job_file.numerics_version is None else job_file.numerics_version
     check_numerics_version(version, "the job")
     if job_file.seed >= 2**63:
         raise InputError(f"seed = {job_file.seed} must be below 2**63")
-    if data.numeric_column_count + len(data.categorical_names) == 0:
+    if data.column_count == 0:
         raise InputError("the data has no numeric and no categorical column")
     synthetic = job_file.data.synthetic
     if synthetic is not None:
@@ -189,6 +193,8 @@ def describe_job_file(job: Job) -> dict[str, Any]:
     )
     if job.model.monotonic:
         model["monotonic"] = describe_constraints(job.model.monotonic)
+    if job.model.columns:
+        model["columns"] = list_selected_names(job)
     for name in ("warm_start_hash", "parent_weights_hash"):
         model.pop(name, None)
     table["data"] = {name: table.pop(name) for name in ("synthetic", "block_size")}
@@ -231,18 +237,23 @@ def _resolve_model(
         warm_start_hash=warm_hash,
     )
     if version == 1:
-        _refuse_version_2_keys("model", model, ("level_table_width", "column_dropout", "monotonic"))
+        names = "level_table_width", "column_dropout", "monotonic", "columns"
+        _refuse_version_2_keys("model", model, names)
         return spec
     column_dropout = model.column_dropout or Decimal(0)
     constraints = resolve_constraints(model.monotonic.items(), numeric_indices)
     indices = [item.index for item in constraints]
     if len(set(indices)) < len(indices) or max(indices, default=-1) >= data.numeric_column_count:
         raise InputError(f"model.monotonic has the invalid column indices {indices}")
+    columns = resolve_columns(model.columns, numeric_indices, data)
+    if columns and (omitted := sorted(set(model.monotonic) - set(model.columns))):
+        raise InputError(f"model.monotonic names {omitted}, which model.columns omits")
     return msgspec.structs.replace(
         spec,
         level_table_width=model.level_table_width or DEFAULT_LEVEL_TABLE_WIDTH,
         column_dropout=_check_decimal("model.column_dropout", column_dropout, "0", "0.9"),
         monotonic=constraints or msgspec.UNSET,
+        columns=columns or msgspec.UNSET,
     )
 
 

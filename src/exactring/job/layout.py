@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from exactring.errors import InputError
 from exactring.job.arrays import Int64Array
@@ -40,6 +41,12 @@ class Tensor(NamedTuple):
     compute_limit: int  # largest magnitude of a compute value
     compute_width: int  # bytes of a compute value
     sum_fraction: int  # fraction bits of the gradient sum
+    ignored_input_count: int = 0  # inputs of layer 0 whose column model.columns omits
+
+    @property
+    def fan_in(self) -> int:
+        """The inputs of a weight tensor that can have a weight other than zero."""
+        return self.column_count - self.ignored_input_count
 
 
 class Chunk(NamedTuple):
@@ -68,7 +75,9 @@ class Layout:
         self.numeric_input_size = (job.model.level_table_width or 2) * job.data.numeric_column_count
         self.input_size = self.numeric_input_size + sum(job.model.embedding_sizes)
         self.layer_count = len(job.model.hidden_sizes) + 1
-        dense_tensors = list(_describe_layers([self.input_size, *job.model.hidden_sizes]))
+        self.is_input_ignored = _mark_ignored_inputs(job)
+        input_sizes = [self.input_size, *job.model.hidden_sizes]
+        dense_tensors = list(_describe_layers(input_sizes, int(self.is_input_ignored.sum())))
         self.level_tensors = _describe_level_tables(job)
         dense_tensors += self.level_tensors
         tables = list(_describe_embeddings(job))
@@ -111,15 +120,25 @@ class Layout:
         )
 
 
-def _describe_layers(input_sizes: list[int]) -> Iterator[Tensor]:
+def _mark_ignored_inputs(job: Job) -> NDArray[np.bool_]:
+    """Return for each input of layer 0 whether model.columns omits its column."""
+    widths = [job.model.level_table_width or 2] * job.data.numeric_column_count
+    widths += job.model.embedding_sizes
+    is_ignored = np.full(len(widths), bool(job.model.columns))
+    is_ignored[[item.index for item in job.model.columns or ()]] = False
+    return is_ignored.repeat(widths)
+
+
+def _describe_layers(input_sizes: list[int], ignored_input_count: int) -> Iterator[Tensor]:
     for index, (fan_in, fan_out) in enumerate(zip(input_sizes, [*input_sizes[1:], 1], strict=True)):
         is_output = index == len(input_sizes) - 1
         name = "output" if is_output else f"hidden.{index}"
         delta_fraction = ERROR_FRACTION if is_output else DELTA_FRACTION
         input_fraction = ACTIVATION_FRACTION if index else INPUT_FRACTION
-        fraction = (fan_in.bit_length() - 1) // 2 + (12 if is_output else 4)
+        ignored_count = 0 if index else ignored_input_count
+        fraction = ((fan_in - ignored_count).bit_length() - 1) // 2 + (12 if is_output else 4)
         limit, width = (INT16_LIMIT, 2) if is_output else (INT8_LIMIT, 1)
-        weight_format = fraction, limit, width, delta_fraction + input_fraction
+        weight_format = fraction, limit, width, delta_fraction + input_fraction, ignored_count
         yield Tensor(f"{name}.weight", "weight", index, fan_out, fan_in, *weight_format)
         bias_format = MASTER_FRACTION, INT32_LIMIT, 4, delta_fraction
         yield Tensor(f"{name}.bias", "bias", index, 1, fan_out, *bias_format)

@@ -84,6 +84,10 @@ class DataSummary(Spec, frozen=True, kw_only=True):
         return _get_bitmap_hash(self.excluded_records)
 
     @property
+    def column_count(self) -> int:
+        return self.numeric_column_count + len(self.categorical_names)
+
+    @property
     def included_count(self) -> int:
         if self.excluded_records is not UNSET:
             return self.record_count - self.excluded_records.count
@@ -124,6 +128,11 @@ class Constraint(Spec, frozen=True, kw_only=True):
         return 1 if self.direction == "increasing" else -1
 
 
+class SelectedColumn(Spec, frozen=True, kw_only=True):
+    column: str
+    index: Index  # the numeric columns come first, and then the categorical ones
+
+
 class ModelSpec(Spec, frozen=True, kw_only=True):
     hidden_sizes: tuple[int, ...]
     embedding_sizes: tuple[int, ...]  # one per categorical column
@@ -135,6 +144,7 @@ class ModelSpec(Spec, frozen=True, kw_only=True):
     level_table_width: int | UnsetType = UNSET  # inputs per numeric column
     column_dropout: Decimal | UnsetType = UNSET
     monotonic: tuple[Constraint, ...] | UnsetType = UNSET  # by index; UNSET instead of empty
+    columns: tuple[SelectedColumn, ...] | UnsetType = UNSET  # by index; UNSET instead of all
 
 
 class OptimizerSpec(Spec, frozen=True, kw_only=True):

@@ -191,5 +191,6 @@ def _resolve_again(job: Job) -> Job:
         raise InputError("categorical_cardinalities and categorical_names differ in length")
     job_file, model = msgspec.convert(describe_job_file(job), JobFile), job.model
     indices = index_constraints(model.monotonic or ())  # `verify` checks them against the manifest
+    indices |= {item.column: item.index for item in model.columns or ()}
     job = resolve_job(job_file, job.data, job.exclusions, model.warm_start_hash, indices)
     return replace(job, model=replace(job.model, parent_weights_hash=model.parent_weights_hash))

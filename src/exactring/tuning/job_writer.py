@@ -15,6 +15,7 @@ from exactring.data.source import open_source
 from exactring.errors import InputError
 from exactring.ingest.options import normalize_name
 from exactring.job.arrays import Batch
+from exactring.job.column_selection import list_selected_names
 from exactring.job.constraints import describe_constraints, resolve_constraints
 from exactring.job.layout import Layout
 from exactring.job.spec import Constraint, Direction, Job, JobPaths, hash_job
@@ -22,12 +23,14 @@ from exactring.numerics.sampling.excluded_records import collect_excluded_record
 from exactring.object_store import S3Path
 from exactring.saved_state.outputs import write_output_file
 from exactring.tuning.large_batch import choose_batch_factor, scale_job
-from exactring.tuning.search import LocalSearch
+from exactring.tuning.search import MAX_UNSELECTED_COLUMN_COUNT, LocalSearch
 from exactring.tuning.settings import LARGE_RECORD_COUNT, Settings, build_job, choose_settings
 from exactring.tuning.trials import FOLD_COUNT, CrossValidation, Score
 
 DEFAULT_TRIAL_COUNT = 20
+WIDE_TRIAL_COUNT = 30  # with the trials that select columns
 
+_MAX_CONFIRMATION_COUNT = 4
 _MAX_TRIAL_BYTES = 1 << 30  # of records; each running fold holds a copy
 _MIN_CLASS_COUNT = 2 * FOLD_COUNT  # with fewer records of a class, trials would compare noise
 
@@ -73,8 +76,9 @@ def write_job_file(
     if trial_count := _choose_trial_count(job, trial_count):
         validation = CrossValidation(data, _read_included_records(job, dataset))
         search = LocalSearch(validation, trial_count, record_trial)
-        settings = search.find_settings(settings, bool(data.categorical_names))
-        job = build_job(settings, data)
+        settings = search.find_settings(settings, data)
+        if scores:
+            settings, job = _confirm_settings(settings, scores, validation, dataset)
     job = scale_job(job, target_worker_count)
     with write_output_file(output_path) as file:
         file.write(_format_job(job, settings, format_relative_path(dataset, output_path)).encode())
@@ -87,6 +91,27 @@ def write_job_file(
         validation_log_loss=scores[settings].log_loss if scores else None,
         validation_auc=scores[settings].auc if scores else None,
     )
+
+
+def _confirm_settings(
+    best: Settings, scores: dict[Settings, Score], validation: CrossValidation, dataset: Path
+) -> tuple[Settings, Job]:
+    """Return best and its job, or the next best trial if that job learns less than its folds."""
+    data, names = (
+        read_data_summary(dataset),
+        read_manifest(dataset).preprocessing.list_feature_names(),
+    )
+
+    def build_candidate(settings: Settings) -> tuple[Settings, Job]:
+        columns = {names[index]: index for index in validation.choose_columns(settings).tolist()}
+        return settings, build_job(settings, data, columns)
+
+    ranking = sorted(scores, key=lambda settings: (settings != best, scores[settings].error))
+    for settings, job in map(build_candidate, ranking[:_MAX_CONFIRMATION_COUNT]):
+        source, bitmaps = open_source(job, dataset), open_bitmaps(job, JobPaths(dataset))
+        if validation.reaches_score(job, source, bitmaps, scores[settings]):
+            return settings, job
+    return build_candidate(next(iter(scores)))  # the settings by size
 
 
 def read_constraints(
@@ -138,7 +163,10 @@ def _choose_trial_count(job: Job, requested_count: int | None) -> int:
         return requested_count
     has_both_classes = min(data.positive_count, count - data.positive_count) >= _MIN_CLASS_COUNT
     is_small = count < LARGE_RECORD_COUNT and byte_count <= _MAX_TRIAL_BYTES
-    return DEFAULT_TRIAL_COUNT if is_small and has_both_classes else 0
+    if not is_small or not has_both_classes:
+        return 0
+    is_wide = data.column_count > MAX_UNSELECTED_COLUMN_COUNT
+    return WIDE_TRIAL_COUNT if is_wide else DEFAULT_TRIAL_COUNT
 
 
 def _read_included_records(job: Job, dataset: Path) -> Batch:
@@ -177,6 +205,7 @@ residual = {json.dumps(model.residual)}
 dropout = {model.dropout:f}
 column_dropout = {model.column_dropout:f}
 monotonic = {format_toml_value(describe_constraints(settings.monotonic))}
+columns = {format_toml_value(list_selected_names(job))}
 
 [optimizer]
 learning_rate = {optimizer.learning_rate:f}

@@ -1,19 +1,28 @@
 """A local search over settings: change one at a time, and keep what lowers the validation error."""
 
+import math
 from collections.abc import Callable
 from decimal import Decimal
+from fractions import Fraction
 
+from exactring.job.spec import DataSummary
 from exactring.tuning.settings import Settings
 from exactring.tuning.trials import CrossValidation, Score
 
 Move = Callable[[Settings], Settings]
 ReportTrial = Callable[[Settings, Score], None]
 
+MAX_UNSELECTED_COLUMN_COUNT = 32  # a dataset with at most this many keeps all its columns
+
+_FIRST_COLUMN_COUNT = 12
+_MIN_COLUMN_COUNT = 4
 _COST_PER_TRIAL = 200 * 10**9  # the mean that trials may cost; about 3 s of one core
 _MAX_WEIGHT_DECAY = Decimal(16)
 _MAX_LEARNING_RATE = Decimal("0.04")
 _MIN_STEPS = 60
 _MIN_GAIN = 0.002  # of the error; smaller gains are mostly noise, and often cost steps
+# The same for dropping columns, which changes a model more, times the root of the minority count.
+_MIN_SELECTION_GAIN = 0.5
 
 
 def _scale_weight_decay(factor: str) -> Move:
@@ -42,6 +51,16 @@ def _add_column_dropout(amount: str) -> Move:
     )
 
 
+def _scale_column_count(factor: Fraction, total_count: int) -> Move:
+    def move(s: Settings) -> Settings:
+        if s.column_count is None:
+            return s
+        count = max(round(s.column_count * factor), _MIN_COLUMN_COUNT)
+        return s._replace(column_count=count if count < total_count else None)
+
+    return move
+
+
 def _add_layer(s: Settings) -> Settings:
     return s._replace(hidden_sizes=(*s.hidden_sizes[:2], 128))
 
@@ -59,15 +78,16 @@ def _damp_rare_inputs(s: Settings) -> Settings:
     )
 
 
-def _list_axes(has_embeddings: bool) -> list[list[Move]]:
+def _list_axes(data: DataSummary) -> list[list[Move]]:
     """Return the moves by their usual gain. Those of one axis undo each other."""
     embedding_axis = [_scale_embedding_rate("0.25"), _scale_embedding_rate("4")]
     return [
         [_scale_weight_decay("0.4"), _scale_weight_decay("2.5")],
+        [_scale_column_count(Fraction(n, 5 - n), data.column_count) for n in (3, 2)],
         [_damp_rare_inputs],
         [_add_layer],
         [_scale_steps("2.5"), _scale_steps("0.4")],
-        embedding_axis if has_embeddings else [],
+        embedding_axis if data.categorical_names else [],
         [_scale_learning_rate("2"), _scale_learning_rate("0.5")],
         [lambda s: s._replace(dropout=Decimal(0))],
         [_add_column_dropout("0.1"), _add_column_dropout("-0.1")],
@@ -81,23 +101,42 @@ class LocalSearch:
         self._remaining_cost = trial_count * _COST_PER_TRIAL
         self.scores: dict[Settings, Score] = {}
 
-    def find_settings(self, start: Settings, has_embeddings: bool) -> Settings:
+    def find_settings(self, start: Settings, data: DataSummary) -> Settings:
         """Follow each move as long as it pays, until no move does or the trials are used up."""
         best, previous = start, None
         self._run_trial(start)
+        axes = _list_axes(data)
+        if self.scores and data.column_count > MAX_UNSELECTED_COLUMN_COUNT:
+            # With too little weight decay, any selection beats all columns, even if all are useful.
+            best = self._scan_column_counts(self._follow_axis(axes[0], best), data.column_count)
         while self.scores and best != previous:
             previous = best
-            for axis in _list_axes(has_embeddings):
-                axis_start = best
-                for move in axis:
-                    while self._is_better(move(best), best):
-                        best = move(best)
-                    if best != axis_start:
-                        break
+            for axis in axes:
+                best = self._follow_axis(axis, best)
         return best
 
+    def _follow_axis(self, axis: list[Move], start: Settings) -> Settings:
+        best = start
+        for move in axis:
+            while self._is_better(move(best), best):
+                best = move(best)
+            if best != start:
+                break
+        return best
+
+    def _scan_column_counts(self, start: Settings, total_count: int) -> Settings:
+        """Double a small selection as long as that pays. Return it if it beats all columns."""
+        best = start._replace(column_count=_FIRST_COLUMN_COUNT)
+        if not self._run_trial(best):
+            return start
+        best = self._follow_axis([_scale_column_count(Fraction(2), total_count)], best)
+        return best if self._is_better(best, start) else start
+
     def _is_better(self, candidate: Settings, best: Settings) -> bool:
-        limit = self.scores[best].error * (1 - _MIN_GAIN)
+        min_gain = _MIN_GAIN
+        if (candidate.column_count or math.inf) < (best.column_count or math.inf):
+            min_gain = _MIN_SELECTION_GAIN / math.sqrt(self._validation.minority_count)
+        limit = self.scores[best].error * (1 - min_gain)
         return self._run_trial(candidate) and self.scores[candidate].error < limit
 
     def _run_trial(self, settings: Settings) -> bool:

@@ -1,6 +1,7 @@
 """The settings that `init` varies, their values by the dataset's size, and their job."""
 
 import math
+from collections.abc import Mapping
 from decimal import Decimal
 from fractions import Fraction
 from typing import NamedTuple
@@ -39,6 +40,7 @@ class Settings(NamedTuple):
     backward_sampling: bool = False
     block_size: int = 1
     monotonic: tuple[Constraint, ...] = ()
+    column_count: int | None = None  # the best columns, besides the constrained ones; None: all
 
 
 def choose_settings(data: DataSummary) -> Settings:
@@ -79,7 +81,10 @@ def choose_settings(data: DataSummary) -> Settings:
     )
 
 
-def build_job(settings: Settings, data: DataSummary) -> Job:
+def build_job(
+    settings: Settings, data: DataSummary, columns: Mapping[str, int] | None = None
+) -> Job:
+    """columns has the names and indices of model.columns, which settings only counts."""
     epoch_count = Fraction(settings.steps * settings.batch_size, data.included_count)
     embedding_rate = choose_embedding_rate(settings.learning_rate, epoch_count)
     job_file = JobFile(
@@ -94,6 +99,7 @@ def build_job(settings: Settings, data: DataSummary) -> Job:
             dropout=settings.dropout,
             column_dropout=settings.column_dropout,
             monotonic=describe_constraints(settings.monotonic),
+            columns=tuple(columns or ()),
         ),
         optimizer=OptimizerSection(
             learning_rate=settings.learning_rate,
@@ -105,4 +111,4 @@ def build_job(settings: Settings, data: DataSummary) -> Job:
             input_epsilon=settings.input_epsilon,
         ),
     )
-    return resolve_job(job_file, data, (), None, index_constraints(settings.monotonic))
+    return resolve_job(job_file, data, (), None, columns or index_constraints(settings.monotonic))

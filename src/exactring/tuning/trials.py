@@ -1,6 +1,5 @@
 """The cross-validated score of some settings. It is the same on every machine."""
 
-import hashlib
 import math
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
@@ -9,6 +8,8 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from exactring.data.bitmaps import Bitmaps
+from exactring.data.source import RecordSource
 from exactring.errors import OverflowRefusal
 from exactring.job.arrays import Batch, Int32Array, Int64Array
 from exactring.job.layout import Layout
@@ -21,6 +22,13 @@ from exactring.numerics.model.loss import SOFTPLUS_TABLE
 from exactring.resources import count_available_cores
 from exactring.scoring.metrics import ScoreHistogram
 from exactring.step.local_trainer import LocalTrainer
+from exactring.tuning.column_ranking import rank_columns
+from exactring.tuning.records import (
+    draw_sort_keys,
+    select_columns,
+    select_records,
+    summarize_columns,
+)
 from exactring.tuning.settings import Settings, build_job
 
 FOLD_COUNT = 5
@@ -28,6 +36,7 @@ _VALIDATION_MINORITY_COUNT = 1500  # records of the rarer class that make furthe
 _SMALLEST_RANKING_ERROR = 0.001  # lets the log loss decide if the classes are separable
 _STEP_OVERHEAD_PRODUCTS = 25_000_000  # what a step's fixed costs are worth
 _PRODUCTS_PER_UPDATE = 100  # the same for updating one dense parameter
+_MAX_AUC_SHORTFALL = 0.02  # of the training AUC, below the validation AUC
 
 
 class Score(NamedTuple):
@@ -44,11 +53,7 @@ class _MemorySource(NamedTuple):
     records: Batch
 
     def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
-        return _select_records(self.records, indices)
-
-
-def _select_records(records: Batch, indices: Int64Array) -> Batch:
-    return Batch._make(array.take(indices, axis=0) for array in records)
+        return select_records(self.records, indices)
 
 
 class CrossValidation:
@@ -58,18 +63,30 @@ class CrossValidation:
         """records are the included records of the dataset that data describes."""
         self._data, self._records = data, records
         # Dealing out each class in a random order gives every fold the same base rate.
-        order = np.lexsort((_draw_sort_keys(len(records.labels)), records.labels))
+        order = np.lexsort((draw_sort_keys(len(records.labels)), records.labels))
         self._folds = np.empty(len(order), np.int64)
         self._folds[order] = np.arange(len(order)) % FOLD_COUNT
-        minority_count = max(1, int(np.bincount(records.labels, minlength=2).min()))
+        self.minority_count = max(1, int(np.bincount(records.labels, minlength=2).min()))
         self._fold_count = min(
-            FOLD_COUNT, math.ceil(FOLD_COUNT * _VALIDATION_MINORITY_COUNT / minority_count)
+            FOLD_COUNT, math.ceil(FOLD_COUNT * _VALIDATION_MINORITY_COUNT / self.minority_count)
         )
         self._weight_sum = max(1, int(records.weights[self._folds < self._fold_count].sum()))
+        self._rankings: dict[int | None, Int64Array] = {}
+
+    def choose_columns(self, settings: Settings, fold: int | None = None) -> Int64Array:
+        """Return the sorted indices of the columns of settings, ranked without fold's records."""
+        if settings.column_count is None:
+            return np.arange(self._data.column_count)
+        if fold not in self._rankings:
+            indices = np.flatnonzero(self._folds != fold)
+            self._rankings[fold] = rank_columns(select_records(self._records, indices))
+        constrained = np.array([item.index for item in settings.monotonic], np.int64)
+        return np.union1d(self._rankings[fold][: settings.column_count], constrained)
 
     def estimate_cost(self, settings: Settings) -> int:
         """Return the work of measure_score, in products of a forward pass."""
-        parameter_count = Layout(build_job(settings, self._data)).dense_parameter_count
+        job = _build_narrow_job(settings, self._data, self.choose_columns(settings, 0))
+        parameter_count = Layout(job).dense_parameter_count
         step_cost = parameter_count * (settings.batch_size + _PRODUCTS_PER_UPDATE)
         return self._fold_count * settings.steps * (step_cost + _STEP_OVERHEAD_PRODUCTS)
 
@@ -85,17 +102,26 @@ class CrossValidation:
         log_loss = sum(loss_sums) / (self._weight_sum << LOSS_FRACTION)
         return Score(log_loss, math.fsum(aucs) / len(aucs))
 
+    def reaches_score(self, job: Job, source: RecordSource, bitmaps: Bitmaps, score: Score) -> bool:
+        """Train job itself, and return whether it ranks its own records about as well as score.
+
+        Near the weight decay at which all units turn off, the folds can succeed and job fail.
+        """
+        try:
+            logits = _train_and_predict(job, source, self._records, bitmaps)
+        except OverflowRefusal:
+            return False
+        return _compute_auc(logits, self._records) >= score.auc - _MAX_AUC_SHORTFALL
+
     def _run_fold(self, settings: Settings, fold: int) -> tuple[int, float]:
         """Return the integer loss sum and the AUC of fold."""
+        columns = self.choose_columns(settings, fold)
         training, validation = (
-            _select_records(self._records, np.flatnonzero(mask))
+            select_columns(select_records(self._records, np.flatnonzero(mask)), columns)
             for mask in (self._folds != fold, self._folds == fold)
         )
-        job, pool = self._build_fold_job(settings, training, fold), ThreadPool(1)
-        trainer = LocalTrainer(job, _MemorySource(training), pool)
-        for _ in range(job.steps):
-            trainer.run_step()
-        logits = compute_logits(job, trainer.layout, trainer.weights, validation, pool)
+        job = self._build_fold_job(settings, training, fold)
+        logits = _train_and_predict(job, _MemorySource(training), validation)
         auc = _compute_auc(logits, validation)
         logits = np.where(validation.labels, -logits, logits).clip(-LOGIT_LIMIT, LOGIT_LIMIT)
         return int(SOFTPLUS_TABLE[LOGIT_LIMIT + logits] @ validation.weights.astype(np.int64)), auc
@@ -112,8 +138,30 @@ class CrossValidation:
         if data.weight_sums:
             sums = (int(training.weights[training.labels == label].sum()) for label in (0, 1))
             data = replace(data, weight_sums=tuple(sums))
-        batch_size = settings.batch_size * (FOLD_COUNT - 1) // FOLD_COUNT
-        return replace(build_job(settings._replace(batch_size=batch_size), data), seed=fold)
+        settings = settings._replace(
+            batch_size=settings.batch_size * (FOLD_COUNT - 1) // FOLD_COUNT
+        )
+        return replace(
+            _build_narrow_job(settings, data, self.choose_columns(settings, fold)), seed=fold
+        )
+
+
+def _build_narrow_job(settings: Settings, data: DataSummary, columns: Int64Array) -> Job:
+    """Return a job for data with only those columns. It trains like model.columns, but faster."""
+    constraints = tuple(
+        replace(item, index=int(columns.searchsorted(item.index))) for item in settings.monotonic
+    )
+    return build_job(settings._replace(monotonic=constraints), summarize_columns(data, columns))
+
+
+def _train_and_predict(
+    job: Job, source: RecordSource, records: Batch, bitmaps: Bitmaps | None = None
+) -> Int32Array:
+    pool = ThreadPool(1)
+    trainer = LocalTrainer(job, source, pool, bitmaps=bitmaps)
+    for _ in range(job.steps):
+        trainer.run_step()
+    return compute_logits(job, trainer.layout, trainer.weights, records, pool)
 
 
 def _compute_auc(logits: Int32Array, records: Batch) -> float:
@@ -124,8 +172,3 @@ def _compute_auc(logits: Int32Array, records: Batch) -> float:
     histogram.add_rows(compute_probabilities(logits), records.labels, records.weights)
     auc = histogram.compute_evaluation(0, "").metrics.auc
     return 0.5 if auc is None else auc
-
-
-def _draw_sort_keys(count: int) -> Int64Array:
-    """Return random keys that do not depend on a library's random streams."""
-    return np.frombuffer(hashlib.shake_128().digest(8 * count), "<i8")

@@ -71,7 +71,8 @@ def collect_model_facts(source: Source, model: SavedModel, sample: Batch | None)
                 ).row
             )
         directions = {item.index: item.direction for item in job.model.monotonic or ()}
-        others = [index for index in range(len(columns)) if index not in directions]
+        selected = [item.index for item in job.model.columns or ()] or range(len(columns))
+        others = [index for index in selected if index < len(columns) and index not in directions]
         indices = [*directions, *others][: max(MAX_CURVE_COUNT, len(directions))]
         row_cost = model.layout.dense_parameter_count * sum(len(columns[i].levels) for i in indices)
         row_count = min(CURVE_ROW_COUNT, max(1, _MAX_CURVE_PRODUCTS // max(1, row_cost)))

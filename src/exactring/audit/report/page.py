@@ -20,6 +20,7 @@ from exactring.data.stored_lineage import SourceRecord
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from exactring.ingest.tables.sources import Inputs
+from exactring.job.column_selection import list_selected_names
 from exactring.job.constraints import describe_constraints
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_job
@@ -311,6 +312,7 @@ def _build_job(facts: Facts) -> Iterator[Element]:
             "categorical columns": job.data.categorical_names,
             **msgspec.structs.asdict(job.model),
             "monotonic": [" ".join(item) for item in constraints.items()] or None,
+            "columns": list_selected_names(job) or None,
             **msgspec.structs.asdict(job.optimizer),
             "numerics_version": job.numerics_version,
         }

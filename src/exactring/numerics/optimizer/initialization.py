@@ -30,6 +30,8 @@ def initialize_master(job: Job, layout: Layout, chunk_index: int) -> Int32Array:
     elif tensor.layer_index == layout.layer_count - 1:
         limit = get_master_limit(tensor)
         master[:] = max(-limit, min(_compute_prior_logit(job.data), limit))
+    if tensor.ignored_input_count:
+        master[:, layout.is_input_ignored[chunk.slices[1]]] = 0
     if job.model.monotonic and tensor.kind == "weight":
         master = constrain_initial_weights(job, layout, chunk, master, bound)
     return master.reshape(-1)
@@ -43,7 +45,7 @@ def _get_uniform_bound(job: Job, tensor: Tensor) -> int:
         variance //= 16  # the first predictions are near the base rate
     elif job.numerics_version > 1 and tensor.layer_index and not job.model.residual:
         variance *= 2  # a ReLU halves it, and small activations in upper layers turn off
-    return math.isqrt(3 * variance // tensor.column_count)
+    return math.isqrt(3 * variance // tensor.fan_in)
 
 
 def _compute_prior_logit(data: DataSummary) -> int:

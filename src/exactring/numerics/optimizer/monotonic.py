@@ -2,6 +2,7 @@
 
 Each value of the network has a sign: 1 if it rises with the risk that the constraints declare, -1
 if it falls, and 0 if no constrained column reaches it. Weights must preserve these signs.
+The same bounds keep the weights of a column at zero if model.columns omits it.
 """
 
 from typing import NamedTuple
@@ -54,10 +55,16 @@ def build_bound_table(job: Job, layout: Layout) -> BoundTable:
 def build_bound_codes(job: Job, layout: Layout, chunk_index: int) -> Bytes | None:
     """Return the code of each value of the chunk, flat and row-major; None if all are free."""
     chunk = layout.chunks[chunk_index]
-    kind = layout.tensors[chunk.tensor_index].kind
-    if not job.model.monotonic or kind in ("bias", "embedding"):
+    tensor = layout.tensors[chunk.tensor_index]
+    if job.model.monotonic and tensor.kind not in ("bias", "embedding"):
+        build_codes = _build_weight_codes if tensor.kind == "weight" else _build_table_codes
+        codes = build_codes(job, layout, chunk)
+    elif tensor.ignored_input_count:
+        codes = np.zeros((chunk.row_count, chunk.column_count), np.uint8)
+    else:
         return None
-    codes = (_build_weight_codes if kind == "weight" else _build_table_codes)(job, layout, chunk)
+    if tensor.ignored_input_count:
+        codes[:, layout.is_input_ignored[chunk.slices[1]]] = NON_NEGATIVE | NON_POSITIVE
     return codes.reshape(-1) if codes.any() else None
 
 

@@ -38,7 +38,7 @@ def choose_tensor_rates(job: Job, tensor: Tensor) -> TensorRates:
     if tensor.kind == "weight":
         # Adam moves all weights of a unit by about the rate, and in one direction if the inputs
         # are non-negative. So the unit's sum moves with the fan-in, and wide layers would turn off.
-        scale = min(one, Fraction(_FULL_RATE_FAN_IN, tensor.column_count))
+        scale = min(one, Fraction(_FULL_RATE_FAN_IN, tensor.fan_in))
         scale *= one if tensor.layer_index else input_scale  # the first layer's inputs are signed
         epsilon = 0 if tensor.layer_index else Fraction(job.optimizer.input_epsilon or 0)
         epsilon_bits = (
