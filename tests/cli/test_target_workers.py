@@ -33,10 +33,10 @@ def test_the_advised_keys_give_the_scaled_job_which_needs_no_further_change(tmp_
         "steps": 2500,
         "global_batch_size": 1_048_576,
         "data.block_size": 16,
-        "optimizer.learning_rate": 0.000707,
-        "optimizer.input_learning_rate": 0.004,
-        "optimizer.embedding_learning_rate": 0.008,
-        "optimizer.weight_decay": 0.0625,
+        "optimizer.learning_rate": 0.001,
+        "optimizer.input_learning_rate": 0.008,
+        "optimizer.embedding_learning_rate": 0.016,
+        "optimizer.weight_decay": 0.0312,
         "optimizer.warmup_steps": 250,
     }
     assert [scale_job(job, count).steps for count in (8, 10, 16)] == [40_000, 40_000, 2500]

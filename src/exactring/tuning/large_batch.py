@@ -24,8 +24,8 @@ _MAX_ONE_MACHINE_WORKER_COUNT = 8  # their steps have no such floor
 _MIN_SPEEDUP = 1.2  # less is not worth another job
 # Each rate grows by the batch factor to this power. A higher rate above the first layer turns
 # units off, because their inputs are never negative.
-_RATE_EXPONENT, _INPUT_RATE_EXPONENT = Decimal("0.125"), Decimal("0.75")
-_DECAY_EXPONENT = Decimal("-0.25")  # the first layer's decay grows with its rate
+_RATE_EXPONENT, _INPUT_RATE_EXPONENT = Decimal("0.25"), Decimal("1")
+_DECAY_EXPONENT = Decimal("-0.5")  # the first layer's decay grows with its rate
 _MAX_RATE = Decimal("0.0625")  # a job with a higher one keeps it
 _WARMUP_DIVISOR = 10
 
@@ -57,9 +57,12 @@ def scale_job(job: Job, worker_count: int) -> Job:
     input_rate = optimizer.input_learning_rate or optimizer.learning_rate
     rate = _scale_rate(optimizer.learning_rate, factor, _RATE_EXPONENT)
     input_rate = _scale_rate(input_rate, factor, _INPUT_RATE_EXPONENT)
+    embedding_rate = optimizer.embedding_learning_rate
     optimizer = replace(
         optimizer,
         learning_rate=rate,
+        embedding_learning_rate=embedding_rate
+        and _scale_rate(embedding_rate, factor, _RATE_EXPONENT),
         input_learning_rate=UNSET if input_rate == rate else input_rate,
         weight_decay=_multiply_by_power(optimizer.weight_decay, factor, _DECAY_EXPONENT),
         warmup_steps=max(-(-optimizer.warmup_steps // factor), steps // _WARMUP_DIVISOR),
