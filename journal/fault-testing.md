@@ -254,6 +254,9 @@ Of 70 bit flips in the arrays of the overlapped job, 54 were harmless and 16 rep
 
 Found, none of them a wrong answer:
 
+- A handover was skipped after a partition of the leader. Two of the three voters had received SIGTERM. The leader saw too few other machines, which were
+  still reconnecting, took that for a shutdown, and let the two exit. With their disks gone, the job paused until `retire`. The leader now waits until no
+  machine has connected or been lost for T; before, only a new leader waited. One of four runs of the scenario showed it.
 - `BOUNDED_DISK` failed once for a quarantined joiner. A machine outside the generation copies records, with their manifests, but gets no `Published`,
   so it never deleted one: a directory for each copied save, for as long as the quarantine lasts. A copy now deletes superseded manifests that have no chunks.
 - A join was postponed for 18T, which is 540 s in the test of 512 workers with T = 30 s. It is now at most 90 s.
@@ -263,6 +266,7 @@ Found, none of them a wrong answer:
 
 Wrong guesses in the new tests: a coordinator with an empty directory and the *same* job continues the machines' run, so a switch needs another job.
 A `worker` that is still importing its modules dies of SIGTERM, with nothing to hand over. A replay of intervals runs on one machine by design.
+An outage right after a cache was damaged stops the steps, as documented, so the scenario now damages it after the last outage.
 
 ## More machines than voters
 

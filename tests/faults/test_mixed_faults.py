@@ -93,6 +93,11 @@ def resume_from_backup(cluster, backup):
     cluster.wait_for_all_machines()
 
 
+def has_cached_all_shards(cluster):
+    paths = list(cluster.directory.glob("machine-*/data/shards/[0-9]*"))
+    return {path.stem for path in paths} == {p.stem for p in paths if p.suffix == ".shard"}
+
+
 def count_switches(cluster, run_name):
     path = cluster.get_directory("coordinator-0").with_name(run_name) / "events.jsonl"
     return path.read_text().count('"run_switched"') if path.exists() else 0
@@ -165,6 +170,7 @@ def test_dataset_and_backup_in_a_failing_object_store(
             ("machine-0", faults.crash_hosts),
             ("machine-1", faults.pause_hosts),
         ):
+            wait_until(lambda: has_cached_all_shards(cluster), TIMEOUT_S)
             server.is_down = True
             cluster.log_fault("object store: down")
             hold_fault(cluster, generator, fault, machine)
@@ -175,7 +181,8 @@ def test_dataset_and_backup_in_a_failing_object_store(
             outcomes = [None] * 12 + ["drop_request", "drop_response", (503, "SlowDown")]
             server.inject_fault = lambda _, outcomes=outcomes: random.choice(outcomes)
             with faults.crash_hosts(cluster, "machine-2"):
-                damage_cache(cluster, "machine-2", generator)
+                if fault is faults.pause_hosts:  # a lost shard would stop a later outage's steps
+                    damage_cache(cluster, "machine-2", generator)
             step = cluster.wait_for_progress()["step"]
             cluster.wait_for_status(lambda status, step=step: (status["backup_step"] or 0) > step)
         resume_from_backup(cluster, backup)

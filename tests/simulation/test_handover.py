@@ -68,6 +68,21 @@ def test_finished_job_keeps_its_checkpoints_when_their_holders_leave():
     assert count_events(world, "generation_started") == 1
 
 
+def test_leaving_machines_wait_for_others_that_are_about_to_reconnect():
+    """After a partition of the leader, the leaving machines may be the first to be back."""
+    world = create_world(8, step_count=2000)
+    run_until_step(world, 10)
+    run_for(world, 2)
+    names = sorted(world.workers)
+    for name in names[2:]:
+        for worker in world.workers[name]:
+            worker.kill()
+        world.clock.call_later(0.5, world.start_workers, name)
+    run_for(world, 0.1)
+    assert terminate_machines(world, names[:2]) < NOTICE_S
+    assert count_events(world, "handover_finished") == 1
+
+
 def test_shutdown_of_all_machines_hands_nothing_over():
     world = create_world(8)
     run_until_step(world, 10)

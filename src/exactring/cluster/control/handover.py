@@ -12,7 +12,7 @@ from exactring.cluster.control.recovery import Recovery
 from exactring.cluster.control.roster import Roster, Worker
 
 BATCH_WAIT_IN_TIMEOUTS = 0.1  # for the notices of a machine's other workers, and of other machines
-RECONNECT_WAIT_IN_TIMEOUTS = 1  # before a new leader concludes that too few machines stay
+RECONNECT_WAIT_IN_TIMEOUTS = 1  # after a join or a loss, before too few machines are taken to stay
 
 
 class Handover:
@@ -28,10 +28,12 @@ class Handover:
         worker.is_leaving, self._noticed_at_s = True, self._context.now_s
         self._workers.add(worker)
 
-    def release_workers(self) -> None:
-        """Let the leaving workers exit without a handover."""
+    def release_workers(self, waits_for_others: bool = True) -> None:
+        """Let the leaving workers exit without a handover, unless others may be reconnecting."""
         context = self._context
-        if context.now_s < context.started_at_s + RECONNECT_WAIT_IN_TIMEOUTS * context.timeout_s:
+        since_s = self._roster.unplanned_change_at_s if waits_for_others else context.started_at_s
+        wait_s = RECONNECT_WAIT_IN_TIMEOUTS * context.timeout_s
+        if context.now_s < since_s + wait_s:
             return
         for worker in sorted(self._workers, key=lambda worker: worker.connection_id):
             context.send(worker.connection_id, protocol.Release(is_handed_over=False))
@@ -58,7 +60,7 @@ class Handover:
         elif not is_batch_complete:
             return
         elif not names:  # single workers of machines that stay
-            self.release_workers()
+            self.release_workers(waits_for_others=False)
         elif names != context.leaving_machines:
             if not context.leaving_machines.issuperset(names):
                 context.log("handover_started", machines=sorted(names))

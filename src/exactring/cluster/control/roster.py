@@ -124,6 +124,7 @@ class Roster:
         self.workers: dict[int, Worker] = {}  # by connection id
         self.machines: dict[str, Machine] = {}  # by name
         self.changed_at_s = context.now_s  # of the last join or closed connection
+        self.unplanned_change_at_s = context.now_s  # of the last join, or loss without a notice
         self.largest_ring_size = 0
         self.policy = QuarantinePolicy(context)
         self.heartbeats = Heartbeats(context)
@@ -157,7 +158,7 @@ class Roster:
         worker = Worker(connection_id, hello, context.now_s, machine.listing)
         self.workers[connection_id] = machine.workers[hello.worker_index] = worker
         machine.is_stale = True
-        self.changed_at_s = context.now_s
+        self.changed_at_s = self.unplanned_change_at_s = context.now_s
         self.largest_ring_size = max(self.largest_ring_size, hello.ring_size)
         context.send(connection_id, self.heartbeats.create_welcome())
 
@@ -171,6 +172,8 @@ class Roster:
     def remove(self, worker: Worker) -> None:
         machine = self.get_machine(worker)
         del self.workers[worker.connection_id], machine.workers[worker.hello.worker_index]
+        if not worker.is_leaving:
+            self.unplanned_change_at_s = self._context.now_s
         if machine.pending_request_worker is worker:
             machine.pending_request_worker, machine.is_stale = None, True
         if not machine.workers:
