@@ -286,9 +286,7 @@ class DriftCheck:
         """Compare count of total values with the share that training expects."""
         text = _describe_count(count, total, state)
         text += f"; training expects {share:.1%}" if self._profile.can_refuse else ""
-        # The square root is at least two standard deviations of the count.
-        limit = min(2 * share + 0.2, (1 + share) / 2) * total + math.sqrt(total)
-        if count >= MIN_REFUSED_COUNT and count > limit and share <= _MAX_CHECKED_SHARE:
+        if exceeds_refusal_limit(count, total, share) and share <= _MAX_CHECKED_SHARE:
             return _Finding(text, is_refused=True)
         highest_share = share + 4 * math.sqrt(share * (1 - share) / self._profile.sample_count)
         is_material = count / total > max(highest_share, min(1.5 * share, (1 + share) / 2) + 0.01)
@@ -332,6 +330,13 @@ class DriftCheck:
             if psi > LARGE_PSI + chi_squared * (1 / self._row_count + 1 / profile.sample_count):
                 text = f"the distribution differs from training's (stability index {psi:.2f})"
                 yield column, _Finding(text)
+
+
+def exceeds_refusal_limit(count: int, total: int, share: float) -> bool:
+    """Return whether count of total values is far more than the share that training expects."""
+    # The square root is at least two standard deviations of the count.
+    limit = min(2 * share + 0.2, (1 + share) / 2) * total + math.sqrt(total)
+    return count >= MIN_REFUSED_COUNT and count > limit
 
 
 def _describe_count(count: int, total: int, state: str) -> str:

@@ -4,7 +4,6 @@ A stored key that the input does not mention stays, because the input may hold o
 """
 
 import hashlib
-import math
 from pathlib import Path
 
 import msgspec
@@ -21,6 +20,7 @@ from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.calendar_ranges import are_period_keys
 from exactring.ingest.carried_exclusions import StoredMatcher, hash_column_keys
+from exactring.ingest.drift import exceeds_refusal_limit
 from exactring.ingest.encoding import read_vocabulary
 from exactring.ingest.fitting.key_counts import (
     CountedKeys,
@@ -39,7 +39,6 @@ from exactring.ingest.tables.text import build_text_array, encode_texts
 from exactring.job.arrays import Int32Array
 
 _LEADING_KEY_COUNT = 8  # a vocabulary starts with the most frequent keys of its cold start
-_MIN_RESPELLED_COUNT = 10
 
 
 class VocabularyUpdater:
@@ -137,12 +136,9 @@ class VocabularyUpdater:
     def _refuse_respelling(self, column: CategoricalColumn, added: pa.Table) -> None:
         """Many values with new keys, while a leading key is gone, suggest Rent for RENT."""
         count, total = int(added["count"].to_numpy().sum()), sum(self._included_counts)
-        share = column.unknown_share or 0.0
-        limit = min(2 * share + 0.2, (1 + share) / 2) * total + math.sqrt(total)
         is_allowed = column.name in map(normalize_name, self._data.options.allow_unknown)
         if (
-            count >= _MIN_RESPELLED_COUNT
-            and count > limit
+            exceeds_refusal_limit(count, total, column.unknown_share or 0.0)
             and not is_allowed
             and not are_period_keys(added["key"][:_LEADING_KEY_COUNT].to_pylist())
         ):
