@@ -10,7 +10,6 @@ import itertools
 import json
 import os
 import resource
-import socket
 import time
 from collections.abc import Callable
 
@@ -28,6 +27,7 @@ from exactring.data.synthetic import SyntheticSource
 from exactring.job.arrays import MISSING_LEVEL
 from exactring.job.layout import ERROR_FRACTION
 from exactring.numerics.model.keep_probability import compute_threshold
+from tests.support.ports import find_free_ports
 
 WARMUP_STEP_COUNT = 3
 MIN_STEP_COUNT = 3
@@ -218,11 +218,6 @@ def run_process(local_rank: int, options: argparse.Namespace) -> None:
     dist.destroy_process_group()
 
 
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
-
-
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload", choices=WORKLOADS)
@@ -249,7 +244,7 @@ def parse_options() -> argparse.Namespace:
         parser.error("--machine-count above 1 needs --master-port and --interface")
     is_cache_bound = options.threads == 1 and max(WORKLOADS[options.workload].hidden_sizes) <= 1024
     options.micro_batch_size = options.micro_batch_size or (1024 if is_cache_bound else 4096)
-    options.master_port = options.master_port or find_free_port()
+    options.master_port = options.master_port or find_free_ports(1)[0]
     return options
 
 

@@ -17,7 +17,6 @@ from exactring import api
 from exactring.audit import parallel_intervals
 from exactring.audit.replay import replay_bundle
 from exactring.audit.report.page import write_report
-from exactring.cluster.disk.run_directory import read_event_log
 from exactring.cluster.intervals.client import IntervalClient
 from exactring.cluster.intervals.loading import TrainerLoader
 from exactring.cluster.intervals.messages import MachineReport
@@ -28,6 +27,7 @@ from exactring.kernels.threads import ThreadPool
 from exactring.saved_state.bundle import Bundle
 from tests.support.bundles import forge_checkpoint, forge_ledger, train_and_export
 from tests.support.commands import (
+    list_events,
     list_pids,
     run_command,
     run_json_command,
@@ -55,11 +55,6 @@ def failpoint_directory(tmp_path, monkeypatch):
     (directory := tmp_path / "failpoints").mkdir()
     monkeypatch.setenv("EXACTRING_FAILPOINTS", str(directory))
     return directory
-
-
-def list_events(directory, name):
-    events = map(json.loads, read_event_log(directory).splitlines())
-    return [event for event in events if event["event"] == name]
 
 
 @pytest.mark.parametrize("count", [1, 2, 3])

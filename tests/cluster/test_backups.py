@@ -1,7 +1,6 @@
 """Backups outside the cluster: their files, their upload, and resuming from them."""
 
 import asyncio
-import json
 import random
 import shutil
 from contextlib import ExitStack
@@ -13,7 +12,6 @@ from exactring import api
 from exactring.cluster.backup.shards import list_files
 from exactring.cluster.backup.store import BackupStore
 from exactring.cluster.coordinator import checkpoint_upload
-from exactring.cluster.disk.run_directory import read_event_log
 from exactring.cluster.protocol import ChunksUploaded, UploadChunks
 from exactring.cluster.record import Shard
 from exactring.cluster.run_reader import open_run
@@ -22,6 +20,7 @@ from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.object_store import parse_path
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
+    list_events,
     run_command,
     run_json_command,
     start_coordinator,
@@ -32,11 +31,6 @@ from tests.support.commands import (
 )
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.tables import build_loan_columns
-
-
-def list_events(directory, name):
-    events = map(json.loads, read_event_log(directory).splitlines())
-    return [event for event in events if event["event"] == name]
 
 
 def train(job, run_directory, *options):

@@ -134,7 +134,7 @@ def forge_file(random, bundle, path):
         forge_ledger(bundle)
 
 
-@pytest.mark.parametrize("name", ["loans", "synthetic"])
+@pytest.mark.parametrize("name", ["loans", "synthetic", "version-2"])
 def test_an_edited_bundle_fails_with_a_message(fuzzer, tmp_path, name, monkeypatch):
     monkeypatch.setattr("os.fsync", lambda _: None)
     bundle = shutil.copytree(GOLDEN / name / "bundle", tmp_path / "bundle")

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 
 import psutil
 
-from exactring.cluster.disk.run_directory import read_cluster_info
+from exactring.cluster.disk.run_directory import read_cluster_info, read_event_log
 from exactring.cluster.run_reader import open_run
 from exactring.errors import ExactringError
 from tests.support.waiting import wait_until
@@ -15,6 +15,11 @@ from tests.support.waiting import wait_until
 COMMAND = [sys.executable, "-m", "exactring"]
 COMMAND_TIMEOUT_S = 900  # only ends a hang; a first run compiles the kernels
 ENDLESS_STEP_COUNT = 1_000_000
+
+
+def list_events(directory, name):
+    events = map(json.loads, read_event_log(directory).splitlines())
+    return [event for event in events if event["event"] == name]
 
 
 def write_job_file(path, steps=12, seed=7, extra=""):
