@@ -70,10 +70,11 @@ def test_workers_serve_four_weekly_jobs_and_return_to_one_that_was_not_exported(
     url, machine_directory = f"http://127.0.0.1:{port}", tmp_path / "a"
 
     @contextlib.contextmanager
-    def serve_week(week, steps=12):
+    def serve_week(week, steps=12, min_workers=6):
+        """With fewer than all workers, a short job may finish before the last machine joins."""
         job = write_job_file(tmp_path / f"week-{week}.toml", steps=steps, seed=week)
         arguments = ["--run-dir", tmp_path / f"week-{week}", "--listen", f"127.0.0.1:{port}"]
-        with start_command("coordinator", job, *arguments, "--min-workers", 4):
+        with start_command("coordinator", job, *arguments, "--min-workers", min_workers):
             yield
 
     def wait_for_end():
@@ -84,7 +85,7 @@ def test_workers_serve_four_weekly_jobs_and_return_to_one_that_was_not_exported(
 
     with contextlib.ExitStack() as stack:
         machines = [start_machine(stack, url, tmp_path / name, "--workers", 2) for name in "abc"]
-        with serve_week(1, ENDLESS_STEP_COUNT):
+        with serve_week(1, ENDLESS_STEP_COUNT, min_workers=4):
             wait_for_status(url, lambda status: status.machine_count == 3)
             wait_for_progress(url)
             machines[2].kill()  # it never learns that the job has ended
