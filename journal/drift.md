@@ -18,12 +18,17 @@ vintage stored as `202105`, and printed a line for every new employer, so that n
 ## What is refused
 
 The first plan was to refuse any large stability index. But one state's file, the declined applicants and a what-if table all have one, and are scored
-correctly. So only three differences are refused, and the index is a warning. A constant column is never taken for another unit, for the same reason,
+correctly. So only four differences are refused, and the index is a warning. A constant column is never taken for another unit, for the same reason,
 nor are larger values that all stay inside the range, as in a validator's even sweep of a skewed amount.
 
 A unit multiplies the geometric mean, whatever the shape. The bits of a float32 are a piecewise linear logarithm, so their integer sum
 gives it without a sample and in any order of the chunks. The limit is a factor of 8, plus four standard errors. A factor of 1.1, as between
 two currencies, is not detectable this way, and a segment of very small loans can be refused; `--allow-unknown` accepts it.
+
+The fourth was added after a trial on HMEQ, whose debt ratio is 21% missing. `fillna(-1)` moved the mean probability from 0.133 to 0.071 and
+`fillna(999)` to 0.224, with only a warning, because 20% of unknown values are below the limit. A lower limit would refuse a new maximum loan amount. So the
+check needs both signs: under a quarter of the expected missing values, and half to twice as many rows with one extreme value or with unknown keys.
+A fill value inside the range, such as the mean, still gets only the warning of the stability index.
 
 Warnings use Chernoff's bound at 1 in 1,000, so one row is reported only for a value that training practically never had. In
 tests/data/test_drift.py, 120 inputs of 1 to 5,000 ordinary rows print nothing.
