@@ -87,7 +87,7 @@ class ModelSection(Spec, frozen=True, kw_only=True):
     level_table_width: Annotated[int, Meta(ge=2, le=MAX_LEVEL_TABLE_WIDTH)] | None = None
     column_dropout: Decimal | None = None
     monotonic: dict[str, Direction] = msgspec.field(default_factory=dict)
-    # Among many weak columns a selection gains up to 0.02 AUC. Empty selects all, because the right
+    # Among many weak columns a selection gains about 0.015 AUC. Empty selects all: the right
     # count needs validation: `init` sets it where its trials gain (journal/column-selection.md).
     columns: tuple[str, ...] = ()
 
