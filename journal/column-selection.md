@@ -50,8 +50,8 @@ These runs call `init`'s search in one process, with bins from all rows, and ran
 - **Wrong guess: `Caravan` needs selection.** On the same 24 columns LightGBM has .766, our network .752 and logistic regression .729. A lower threshold for
   single levels' offsets gave .760, and slower increments .758. Neither is a job key; they are the next things to try.
 
-With the final ranking, through the commands, `Caravan` has .760 on those four splits, as without selection. On splits 1 to 4 `ad_data` has .871,
-against .885 in one process without selection and LightGBM's .884: there, selection may cost as much as it can gain.
+With the final ranking, through the commands, `Caravan` has .760 on those four splits, as without selection. Over five splits `ad_data` has .869,
+against .879 in one process without selection. Most of that loss is one split, so on a few hundred rows selection may cost more than it gains.
 
 ## A job that collapsed
 
