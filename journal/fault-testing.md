@@ -266,7 +266,11 @@ Found, none of them a wrong answer:
 
 Wrong guesses in the new tests: a coordinator with an empty directory and the *same* job continues the machines' run, so a switch needs another job.
 A `worker` that is still importing its modules dies of SIGTERM, with nothing to hand over. A replay of intervals runs on one machine by design.
-An outage right after a cache was damaged stops the steps, as documented, so the scenario now damages it after the last outage.
+An outage right after a cache was damaged stops the steps, as documented, so the scenario was changed to damage it only after the last outage.
+
+An independent review found the first version wrong, because `docs/object-store.md` promises only a wait for a page in no member's cache, and the
+replacement **weaker**: it damaged one cache instead of two, and no outage followed, so nothing required training from a rebuilt cache. That is restored: both rounds
+damage a cache, and each outage starts once all machines train and their shards equal the dataset's records, byte by byte.
 
 ## More machines than voters
 

@@ -93,9 +93,15 @@ def resume_from_backup(cluster, backup):
     cluster.wait_for_all_machines()
 
 
-def has_cached_all_shards(cluster):
-    paths = list(cluster.directory.glob("machine-*/data/shards/[0-9]*"))
-    return {path.stem for path in paths} == {p.stem for p in paths if p.suffix == ".shard"}
+def has_cached_all_shards(cluster, dataset):
+    """Return whether the caches together hold all records of dataset, and no damaged shard."""
+    records, shard_sizes = (dataset / "records.bin").read_bytes(), {}
+    for path in cluster.directory.glob("machine-*/data/shards/*.shard"):
+        with contextlib.suppress(FileNotFoundError):  # the shard has moved to another machine
+            if (shard := path.read_bytes()) not in records:
+                return False
+            shard_sizes[path.name] = len(shard)
+    return sum(shard_sizes.values()) == len(records)
 
 
 def count_switches(cluster, run_name):
@@ -170,7 +176,8 @@ def test_dataset_and_backup_in_a_failing_object_store(
             ("machine-0", faults.crash_hosts),
             ("machine-1", faults.pause_hosts),
         ):
-            wait_until(lambda: has_cached_all_shards(cluster), TIMEOUT_S)
+            cluster.wait_for_all_machines()
+            wait_until(lambda: has_cached_all_shards(cluster, dataset), TIMEOUT_S)
             server.is_down = True
             cluster.log_fault("object store: down")
             hold_fault(cluster, generator, fault, machine)
@@ -181,8 +188,7 @@ def test_dataset_and_backup_in_a_failing_object_store(
             outcomes = [None] * 12 + ["drop_request", "drop_response", (503, "SlowDown")]
             server.inject_fault = lambda _, outcomes=outcomes: random.choice(outcomes)
             with faults.crash_hosts(cluster, "machine-2"):
-                if fault is faults.pause_hosts:  # a lost shard would stop a later outage's steps
-                    damage_cache(cluster, "machine-2", generator)
+                damage_cache(cluster, "machine-2", generator)
             step = cluster.wait_for_progress()["step"]
             cluster.wait_for_status(lambda status, step=step: (status["backup_step"] or 0) > step)
         resume_from_backup(cluster, backup)
