@@ -53,12 +53,20 @@ def list_step_failpoints(shape):
     return failpoints + [f"{name}@machine-1" for name in holder_names]
 
 
-@pytest.mark.parametrize("action", ["kill", "pause"])
+@pytest.mark.parametrize(
+    ("action", "failpoint_slice"),
+    [
+        pytest.param("kill", slice(None), id="kill"),
+        # The quarantine of a machine that keeps timing out doubles: 400 s after its seventh pause.
+        *(pytest.param("pause", slice(start, None, 3), id=f"pause-{start}") for start in range(3)),
+        pytest.param("pause", slice(None), id="pause", marks=pytest.mark.scale),
+    ],
+)
 @pytest.mark.parametrize("shape", SHAPES)
-def test_worker_fails_in_each_phase_of_a_step(start_cluster, shape, action):
+def test_worker_fails_in_each_phase_of_a_step(start_cluster, shape, action, failpoint_slice):
     cluster = start_cluster(PARALLEL, **SHAPES[shape])
     start_processor_load(cluster)
-    for failpoint in list_step_failpoints(shape):
+    for failpoint in list_step_failpoints(shape)[failpoint_slice]:
         cluster.arm_failpoint(failpoint, f"{action} 2")
         cluster.wait_for_failpoint(failpoint)
         if action == "pause":
