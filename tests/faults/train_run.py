@@ -75,5 +75,7 @@ class TrainRun(Scenario):
         return status
 
     def _read_cluster_file(self):
-        path = self.run_directory / "cluster.json"
-        return json.loads(path.read_bytes()) if path.exists() else {"processes": []}
+        try:
+            return json.loads((self.run_directory / "cluster.json").read_bytes())
+        except FileNotFoundError:  # a starting launcher deletes the file of a killed one
+            return {"processes": []}
