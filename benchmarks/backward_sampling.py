@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from benchmarks import workloads
 from benchmarks.model_health import measure_active_shares
 from benchmarks.workloads import Workload
-from exactring.data.synthetic import SyntheticSource
+from exactring.datasets.synthetic import SyntheticSource
 from exactring.job.arrays import Batch, Int64Array
 from exactring.job.spec import Job, SyntheticSpec
 from exactring.kernels.threads import ThreadPool

@@ -61,7 +61,7 @@ def run_command(directory: Path, command: str) -> tuple[float, float]:
 
 
 def create_inputs(directory: Path, size: Size) -> None:
-    from exactring.ingest.synthetic_files import write_synthetic_loans
+    from exactring.data.synthetic_files import write_synthetic_loans
 
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)

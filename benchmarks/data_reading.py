@@ -9,8 +9,8 @@ import statistics
 import time
 from pathlib import Path
 
-from exactring.data.manifest import read_data_summary
-from exactring.data.source import open_source
+from exactring.datasets.manifest import read_data_summary
+from exactring.datasets.source import open_source
 from exactring.job.job_file import (
     DataSection,
     JobFile,

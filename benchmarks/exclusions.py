@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 import psutil
 
-from exactring.data.bitmaps import Bitmaps, open_bitmap
+from exactring.datasets.bitmaps import Bitmaps, open_bitmap
 from exactring.job.job_file import (
     DataSection,
     JobFile,

@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from torch.nn.functional import binary_cross_entropy_with_logits
 
 from benchmarks.float_model import FloatModel
-from exactring.data.source import RecordSource
+from exactring.datasets.source import RecordSource
 from exactring.job.arrays import MISSING_LEVEL, Batch
 from exactring.job.layout import INPUT_FRACTION, MASTER_FRACTION, Layout
 from exactring.job.spec import Job

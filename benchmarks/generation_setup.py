@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.workloads import WORKLOADS, write_job_file
-from exactring.cluster.control.placement import list_held_chunks, place_on_workers
+from exactring.cluster.control.copies.placement import list_held_chunks, place_on_workers
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
 from exactring.collective.plan import RingMember, RingPlan

@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.model_health import measure_active_shares
-from exactring.data.synthetic import SyntheticSource
+from exactring.datasets.synthetic import SyntheticSource
 from exactring.job.layout import Layout
 from exactring.job.spec import Job, hash_json
 from exactring.kernels.threads import ThreadPool

@@ -22,7 +22,7 @@ import numpy as np
 
 from benchmarks import workloads
 from benchmarks.model_health import average_final_losses, measure_active_shares
-from exactring.data.source import open_source
+from exactring.datasets.source import open_source
 from exactring.ingest.job_loading import load_job
 from exactring.job.arrays import Batch
 from exactring.job.layout import CHUNK_VALUE_COUNT

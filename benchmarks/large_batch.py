@@ -11,7 +11,7 @@ from dataclasses import replace
 
 from benchmarks.held_out_quality import compare_losses, score_held_out_records
 from benchmarks.workloads import WORKLOADS, build_job
-from exactring.data.source import open_source
+from exactring.datasets.source import open_source
 from exactring.kernels.threads import ThreadPool
 from exactring.step.local_trainer import LocalTrainer
 from exactring.tuning.large_batch import scale_job

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactring.data.source import RecordSource, open_source
+from exactring.datasets.source import RecordSource, open_source
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.buffers import allocate_arrays

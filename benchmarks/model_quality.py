@@ -17,7 +17,7 @@ from sklearn.metrics import log_loss, roc_auc_score
 
 from benchmarks import lightgbm_peer, weak_columns
 from exactring import api
-from exactring.ingest.synthetic_files import LABEL_NAME, write_synthetic_loans
+from exactring.data.synthetic_files import LABEL_NAME, write_synthetic_loans
 from exactring.job.spec import SyntheticSpec
 
 SHARED_DATA = Path(__file__).parents[2] / "shared/data"

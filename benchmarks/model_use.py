@@ -17,8 +17,8 @@ import pyarrow.parquet as pq
 
 from benchmarks.workloads import WORKLOADS, write_parquet
 from exactring import api
-from exactring.data.batches import allocate_batch
-from exactring.ingest.synthetic_files import write_synthetic_loans
+from exactring.data.synthetic_files import write_synthetic_loans
+from exactring.datasets.batches import allocate_batch
 from exactring.job.arrays import Batch
 from exactring.job.spec import SyntheticSpec
 from exactring.kernels.threads import ThreadPool

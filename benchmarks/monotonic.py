@@ -18,7 +18,7 @@ import numpy as np
 
 from benchmarks.workloads import build_job, get_workload
 from exactring import api
-from exactring.data.source import open_source
+from exactring.datasets.source import open_source
 from exactring.job.arrays import Batch
 from exactring.job.spec import Constraint
 from exactring.kernels.threads import ThreadPool

@@ -23,11 +23,11 @@ from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.protocol import Member
 from exactring.cluster.worker.allocator import configure_allocator
 from exactring.cluster.worker.cancellation import Cancellation
-from exactring.cluster.worker.page_exchange import Peers
-from exactring.cluster.worker.page_prefetch import PagePrefetcher
-from exactring.data.dataset import PageReader, PageTable
-from exactring.data.manifest import RECORDS_NAME, read_data_summary
-from exactring.data.source import open_source
+from exactring.cluster.worker.pages.page_exchange import Peers
+from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
+from exactring.datasets.dataset import PageReader, PageTable
+from exactring.datasets.manifest import RECORDS_NAME, read_data_summary
+from exactring.datasets.source import open_source
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import parse_path
 from exactring.step.work_split import WorkSplit

@@ -23,7 +23,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from benchmarks.float_model import FloatModel
 from benchmarks.workloads import EMBEDDING_SIZE, WORKLOADS, Workload, build_job, get_workload
-from exactring.data.synthetic import SyntheticSource
+from exactring.datasets.synthetic import SyntheticSource
 from exactring.job.arrays import MISSING_LEVEL
 from exactring.job.layout import ERROR_FRACTION
 from exactring.numerics.model.keep_probability import compute_threshold

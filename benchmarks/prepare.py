@@ -57,8 +57,8 @@ def build_table(shape: str | None, row_count: int, start: int, stop: int) -> Any
     import numpy as np
     import pyarrow as pa
 
-    from exactring.data.synthetic import SyntheticSource
-    from exactring.ingest.synthetic_files import build_synthetic_loans
+    from exactring.data.synthetic_files import build_synthetic_loans
+    from exactring.datasets.synthetic import SyntheticSource
 
     factor = 10 if shape == "wide" else 1
     spec = SyntheticSpec(

@@ -15,10 +15,10 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from exactring.data.synthetic import SyntheticSource
+from exactring.data.synthetic_files import LABEL_NAME, build_synthetic_loans
+from exactring.datasets.synthetic import SyntheticSource
 from exactring.ingest.options import ColumnFilter, PrepareOptions
 from exactring.ingest.prepare import prepare_dataset
-from exactring.ingest.synthetic_files import LABEL_NAME, build_synthetic_loans
 from exactring.ingest.tables.sources import Source
 from exactring.job.spec import SyntheticSpec
 

@@ -15,8 +15,8 @@ import torch
 from numpy.typing import NDArray
 
 from benchmarks.float_twin import FloatTwin
-from exactring.data.source import open_source
-from exactring.ingest.encoding import encode_inputs
+from exactring.data.encoding import encode_inputs
+from exactring.datasets.source import open_source
 from exactring.ingest.job_loading import load_job
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.prepare import prepare_dataset

@@ -8,8 +8,8 @@ import pytest
 from safetensors import safe_open
 
 from exactring import api
-from exactring.data.source import open_source
-from exactring.ingest.encoding import encode_inputs
+from exactring.data.encoding import encode_inputs
+from exactring.datasets.source import open_source
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.sources import open_saved_run
 from exactring.scoring.float_export import export_float_model

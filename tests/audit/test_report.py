@@ -11,8 +11,8 @@ import pytest
 from exactring import api
 from exactring.audit.replay import RESULT_NAME, replay_bundle
 from exactring.audit.report.page import write_report
-from exactring.data.batches import allocate_batch
-from exactring.data.stored_lineage import SourceRecord, redact_source
+from exactring.datasets.batches import allocate_batch
+from exactring.datasets.stored_lineage import SourceRecord, redact_source
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.histograms import ColumnHistograms
 from exactring.saved_state.bundle import Bundle

@@ -6,7 +6,7 @@ import pyarrow as pa
 import pytest
 
 from exactring import api
-from exactring.data.manifest import read_data_summary
+from exactring.datasets.manifest import read_data_summary
 from exactring.errors import InputError
 from exactring.ingest.job_loading import load_job
 from exactring.job.job_file import ModelSection, OptimizerSection

@@ -11,7 +11,7 @@ from exactring.cluster.capacity import (
     find_cheapest_hardware,
     find_fewer_machines,
 )
-from exactring.data.source import open_source
+from exactring.datasets.source import open_source
 from exactring.errors import InputError
 from exactring.job.layout import Layout
 from tests.support.jobs import build_job

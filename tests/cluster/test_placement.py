@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from exactring.cluster.control.placement import defer_moves, place_on_workers
+from exactring.cluster.control.copies.placement import defer_moves, place_on_workers
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
 from exactring.collective.plan import RingMember, RingPlan

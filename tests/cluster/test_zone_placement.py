@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.control.placement import defer_moves, place_copies, place_on_workers
+from exactring.cluster.control.copies.placement import defer_moves, place_copies, place_on_workers
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
 from exactring.collective.routes import NO_PEER

@@ -21,7 +21,7 @@ def use_small_buffers(monkeypatch):
         "ingest.fitting.key_counts.MAX_PENDING_KEY_COUNT": 150,
         "ingest.fitting.records_file._MIN_SEALED_BYTES": 2000,
         "ingest.fitting.schema.INFERENCE_ROW_COUNT": 120,
-        "data.pages.MAX_GROUP_COUNT": 3,
-        "data.pages.MAX_PAGE_BYTES": 64,
+        "datasets.pages.MAX_GROUP_COUNT": 3,
+        "datasets.pages.MAX_PAGE_BYTES": 64,
     }.items():
         monkeypatch.setattr(f"exactring.{name}", value)

@@ -9,9 +9,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from exactring.data.dataset import DatasetSource
+from exactring.data.encoding import encode_inputs
+from exactring.datasets.dataset import DatasetSource
 from exactring.errors import InputError
-from exactring.ingest.encoding import encode_inputs
 from tests.support.tables import assert_batches_equal, build_loan_columns
 
 
@@ -98,7 +98,7 @@ def test_altered_vocabulary_is_detected(preparer, table):
 @pytest.mark.parametrize(
     ("modules", "absent"),
     [
-        ("exactring.data.source, exactring.numerics.sampling.schedule", {"pyarrow"}),
+        ("exactring.datasets.source, exactring.numerics.sampling.schedule", {"pyarrow"}),
         ("exactring.ingest.job_loading, exactring.cli.data_commands", {"pyarrow", "numba"}),
     ],
 )

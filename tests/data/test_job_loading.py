@@ -5,7 +5,7 @@ from datetime import datetime, timedelta
 import pyarrow as pa
 import pytest
 
-from exactring.data.source import open_source
+from exactring.datasets.source import open_source
 from exactring.errors import InputError
 from exactring.ingest.job_loading import load_job
 from tests.support.commands import COMMAND

@@ -9,7 +9,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
-from exactring.data.stored_notation import NOTATION_NAME
+from exactring.datasets.stored_notation import NOTATION_NAME
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, Dialect
 from exactring.job.arrays import MISSING_LEVEL

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from exactring.data.manifest import OTHER_CATEGORY
+from exactring.datasets.manifest import OTHER_CATEGORY
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter
 from tests.support.tables import build_loan_columns

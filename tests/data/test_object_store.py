@@ -22,11 +22,11 @@ from exactring.cluster.network.chunk_transfer import receive_request
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S
 from exactring.cluster.worker.cancellation import Cancellation
-from exactring.cluster.worker.page_exchange import Peers, assign_shards
-from exactring.cluster.worker.page_prefetch import PagePrefetcher
-from exactring.data.source import open_source
+from exactring.cluster.worker.pages.page_exchange import Peers, assign_shards
+from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
+from exactring.data.synthetic_files import write_synthetic_loans
+from exactring.datasets.source import open_source
 from exactring.errors import InputError
-from exactring.ingest.synthetic_files import write_synthetic_loans
 from exactring.job.spec import SyntheticSpec
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import S3Path, join_path, parse_path

@@ -16,7 +16,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
-from exactring.data.manifest import list_preprocessing_files, read_manifest
+from exactring.datasets.manifest import list_preprocessing_files, read_manifest
 from exactring.errors import InputError
 from exactring.ingest.fitting.passes import Passes
 from exactring.ingest.options import ColumnFilter, PrepareOptions

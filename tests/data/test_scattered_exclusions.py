@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.audit.verify import verify_bundle
-from exactring.data.bitmap_cache import BitmapCache, read_bitmap_part
+from exactring.datasets.bitmap_cache import BitmapCache, read_bitmap_part
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import ColumnFilter
 from exactring.ingest.selected_records import SelectedRecords
@@ -143,7 +143,7 @@ def test_selection_becomes_a_bitmap_above_the_limit_for_any_chunks(seed, monkeyp
 
 
 def test_damaged_copy_of_a_bitmap_is_fetched_again(tmp_path, monkeypatch):
-    monkeypatch.setattr("exactring.data.bitmap_cache.BITMAP_PART_BYTES", 100)
+    monkeypatch.setattr("exactring.datasets.bitmap_cache.BITMAP_PART_BYTES", 100)
     bitmaps, source = {}, tmp_path / "source"
     records = build_bitmap(np.arange(10_007) % 3 == 0, bitmaps)
     job = build_job(exclusions=[Exclusion(start=0, stop=10_007, records=records)])

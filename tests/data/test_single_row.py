@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from exactring.data.stored_notation import read_notation
+from exactring.datasets.stored_notation import read_notation
 from exactring.errors import InputError
 from exactring.ingest.encoding import InputEncoder, get_reading_rules
 from exactring.ingest.parallel import OrderedPool

@@ -4,8 +4,8 @@ from decimal import Decimal
 import numpy as np
 import pytest
 
-from exactring.data.synthetic import SyntheticSource
-from exactring.ingest.synthetic_files import build_synthetic_loans, write_synthetic_loans
+from exactring.data.synthetic_files import build_synthetic_loans, write_synthetic_loans
+from exactring.datasets.synthetic import SyntheticSource
 from exactring.job.arrays import MISSING_LEVEL
 from exactring.job.spec import SyntheticSpec
 from tests.support.stream_reference import SPECIFICATION

@@ -87,7 +87,7 @@ def serve_requests(directory, loops):
 
 
 def install_injector(directory):
-    from exactring.cluster.control.quarantine_policy import RULES
+    from exactring.cluster.control.health.quarantine_policy import RULES
     from exactring.cluster.worker.step_loop import StepLoop
 
     # The machine must stay for the next flip.

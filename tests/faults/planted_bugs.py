@@ -21,22 +21,22 @@ def skip_fsync(name_part):
 
 
 def publish_fastest_copy():
-    from exactring.cluster.control import saves
+    from exactring.cluster.control.commit import saves
 
     saves.MIN_HOLDER_COUNT = 1
 
 
 def postpone_every_join():
     """Not a bug: it makes a small cluster admit joiners as a large one does."""
-    from exactring.cluster.control import admission
+    from exactring.cluster.control.membership import admission
 
     admission.MIN_PAYBACK_IN_TIMEOUTS, admission.MAX_POSTPONEMENT_IN_TIMEOUTS = 0, 1000
     admission.MAX_POSTPONEMENT_S = 2000
 
 
 def keep_one_copy():
-    from exactring.cluster.control import generation
-    from exactring.cluster.control.repair import Repair
+    from exactring.cluster.control.copies.repair import Repair
+    from exactring.cluster.control.membership import generation
 
     real_place = generation.place_on_workers
     generation.place_on_workers = lambda *arguments: real_place(*arguments)[:, :1].copy()
@@ -113,7 +113,7 @@ def keep_every_checkpoint():
 
 
 def ignore_min_workers():
-    from exactring.cluster.control import recovery
+    from exactring.cluster.control.membership import recovery
 
     recovery.find_shortage = lambda _, machines: None if len(machines) > 1 else "one machine"
 

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from exactring.cluster.control.placement import sort_into_holder_order
+from exactring.cluster.control.copies.placement import sort_into_holder_order
 from tests.faults.disks import list_events
 from tests.faults.planted_bugs import build_command
 from tests.faults.processes import PRODUCT
@@ -125,7 +125,7 @@ def test_no_step_waits_for_a_joiner_in_its_probation(start_cluster):
 LOW_MEMORY_PRODUCT = """
 import resource, sys, psutil
 from exactring.cli.main import main
-from exactring.cluster.worker import probation
+from exactring.cluster.worker.leader import probation
 
 def limit_memory():
     limit = psutil.Process().memory_info().vms + (48 << 20)

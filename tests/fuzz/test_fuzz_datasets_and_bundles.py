@@ -11,11 +11,11 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring.audit.verify import verify_bundle
-from exactring.data.dataset import DatasetSource
-from exactring.data.source import open_source
+from exactring.data.encoding import encode_inputs
+from exactring.datasets.dataset import DatasetSource
+from exactring.datasets.source import open_source
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError
-from exactring.ingest.encoding import encode_inputs
 from exactring.ingest.job_loading import load_job
 from exactring.job.spec import Job, hash_job
 from exactring.kernels.threads import ThreadPool

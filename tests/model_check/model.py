@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
-from exactring.cluster.control import acceptance, quorum, voters
+from exactring.cluster.control.commit import acceptance, quorum, voters
 from exactring.cluster.record import History, MachineId, continues_record
 from exactring.job.spec import Exclusion
 from tests.support.jobs import build_job

@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from exactring.cluster.control import quorum, voters
+from exactring.cluster.control.commit import quorum, voters
 from exactring.cluster.record import MachineId
 from tests.model_check import model
 from tests.model_check.model import Configuration, InvariantError, Record, search_states

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from benchmarks.workloads import WORKLOADS, build_job
-from exactring.data.source import open_source
+from exactring.datasets.source import open_source
 from exactring.errors import CorruptionError
 from exactring.job.arrays import SparseRows
 from exactring.kernels.threads import ThreadPool

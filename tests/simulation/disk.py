@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from exactring.checkpoint.manifest import hash_manifest
 from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import encode_listing
-from exactring.cluster.control.acceptance import accepts_commit
+from exactring.cluster.control.commit.acceptance import accepts_commit
 from exactring.cluster.record import find_first_missing_step
 
 

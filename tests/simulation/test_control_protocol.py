@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from exactring.cluster.control import quorum, reads
+from exactring.cluster.control.commit import quorum, reads
 from tests.simulation.faults import run_history
 from tests.simulation.world import Scenario, World
 

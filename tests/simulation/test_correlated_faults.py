@@ -4,7 +4,9 @@ from collections import Counter
 
 import pytest
 
-from exactring.cluster.control import events, saves, spare_saves
+from exactring.cluster.control import events
+from exactring.cluster.control.commit import saves
+from exactring.cluster.control.copies import spare_saves
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from tests.simulation.scaling import create_large_world, kill_machines, run_until_event
 from tests.simulation.test_large_clusters import get_leader, list_voters, restart_coordinator

@@ -2,7 +2,8 @@
 
 import pytest
 
-from exactring.cluster.control import admission, roster
+from exactring.cluster.control import roster
+from exactring.cluster.control.membership import admission
 from tests.simulation.scaling import (
     count_events,
     create_large_world,

@@ -2,7 +2,7 @@
 
 import pytest
 
-from exactring.cluster.control import generation
+from exactring.cluster.control.membership import generation
 from tests.simulation.faults import run_history
 from tests.simulation.meter import LeaderMeter
 from tests.simulation.scaling import (

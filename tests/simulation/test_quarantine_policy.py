@@ -6,8 +6,8 @@ import pytest
 
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Term
-from exactring.cluster.control.findings import Finding
-from exactring.cluster.control.quarantine_policy import (
+from exactring.cluster.control.health.findings import Finding
+from exactring.cluster.control.health.quarantine_policy import (
     MAX_STORED_BLAME_COUNT,
     RULES,
     QuarantinePolicy,

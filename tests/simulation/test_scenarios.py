@@ -1,6 +1,8 @@
 import pytest
 
-from exactring.cluster.control import history_copies, leader, plan_tree, voters
+from exactring.cluster.control import leader
+from exactring.cluster.control.commit import history_copies, voters
+from exactring.cluster.control.membership import plan_tree
 from tests.simulation.faults import run_history
 from tests.simulation.world import Scenario
 

@@ -7,10 +7,11 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.control import recovery_timers, roster
-from exactring.cluster.control.failure_policy import MAX_ERRORS_WITHOUT_PROGRESS
+from exactring.cluster.control import roster
+from exactring.cluster.control.health.failure_policy import MAX_ERRORS_WITHOUT_PROGRESS
+from exactring.cluster.control.membership import recovery_timers
 from exactring.cluster.record import MachineId
-from exactring.cluster.worker.connection import CONNECT_TIMEOUT
+from exactring.cluster.worker.leader.connection import CONNECT_TIMEOUT
 from exactring.job.spec import Exclusion, hash_job
 from tests.simulation.world import STEP_COUNT, Scenario, World, run_for
 

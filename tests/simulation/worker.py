@@ -8,9 +8,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
-from exactring.cluster.control.heartbeats import HEARTBEAT_INTERVAL
+from exactring.cluster.control.health.heartbeats import HEARTBEAT_INTERVAL
 from exactring.cluster.record import Failure, MachineId
-from exactring.cluster.worker.reporter import Reporter
+from exactring.cluster.worker.leader.reporter import Reporter
 from exactring.job.spec import hash_job
 from tests.simulation.clock import Pipe, Process
 

@@ -5,7 +5,7 @@ import pytest
 
 from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_tls_contexts
-from exactring.data.source import open_source
+from exactring.datasets.source import open_source
 from exactring.kernels.threads import ThreadPool
 from exactring.step.dense import flow as dense_flow
 from exactring.step.dense import waves

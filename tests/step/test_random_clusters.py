@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from exactring.data.source import open_source
+from exactring.datasets.source import open_source
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.step.local_trainer import LocalTrainer

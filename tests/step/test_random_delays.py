@@ -10,7 +10,7 @@ from decimal import Decimal
 import pytest
 
 from exactring.collective.dataflow import Dataflow
-from exactring.data.source import open_source
+from exactring.datasets.source import open_source
 from exactring.kernels.threads import ThreadPool
 from exactring.step.dense import waves
 from exactring.step.in_flight import InFlightStep

@@ -2,7 +2,7 @@
 
 import pytest
 
-from exactring.data.source import open_source
+from exactring.datasets.source import open_source
 from exactring.kernels.threads import ThreadPool
 from exactring.step.factors import flow as factor_flow
 from exactring.step.factors.tiling import choose_factor_replicated_chunks

@@ -7,7 +7,7 @@ from decimal import Decimal
 import numpy as np
 import pytest
 
-from exactring.data.source import open_source
+from exactring.datasets.source import open_source
 from exactring.job.layout import Layout
 from exactring.job.spec import OptimizerSpec
 from exactring.kernels.threads import ThreadPool

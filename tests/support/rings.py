@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from exactring.collective.plan import RingMember, RingPlan
-from exactring.data.source import open_source
+from exactring.datasets.source import open_source
 from exactring.job.layout import Layout
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState

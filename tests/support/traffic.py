@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from exactring.cluster.control.placement import place_on_machines
+from exactring.cluster.control.copies.placement import place_on_machines
 from exactring.collective.factor_routes import list_factor_frames, list_subgroups
 from exactring.collective.plan import RingPlan
 from exactring.collective.routes import NO_PEER, compute_routes

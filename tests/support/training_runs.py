@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 
-from exactring.data.source import open_source
+from exactring.datasets.source import open_source
 from exactring.kernels.threads import ThreadPool
 from exactring.step.local_trainer import LocalTrainer
 

@@ -16,7 +16,7 @@ from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.model_file import write_model_file
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.record import CheckpointId, History
-from exactring.data.stored_lineage import LINEAGE_NAME
+from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.errors import InputError
 from exactring.files import create_directory, replace_durably, write_durably
 from exactring.job.layout import Layout

@@ -5,8 +5,8 @@ from pathlib import Path
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from exactring.data.stored_exclusions import StoredExclusions
-from exactring.data.stored_lineage import (
+from exactring.datasets.stored_exclusions import StoredExclusions
+from exactring.datasets.stored_lineage import (
     LINEAGE_NAME,
     DatasetLineage,
     read_dataset_lineage,

@@ -10,7 +10,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from exactring.data.manifest import Preprocessing
+from exactring.datasets.manifest import Preprocessing
 from exactring.errors import MismatchError
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import Layout

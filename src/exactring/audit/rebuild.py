@@ -8,10 +8,10 @@ from typing import get_args
 import msgspec
 
 from exactring.audit.lineage import decode_lineage
-from exactring.data.bitmaps import open_bitmaps
-from exactring.data.manifest import read_manifest
-from exactring.data.stored_exclusions import read_bundle_exclusions
-from exactring.data.stored_lineage import LINEAGE_NAME, DatasetLineage, SourceRecord
+from exactring.datasets.bitmaps import open_bitmaps
+from exactring.datasets.manifest import read_manifest
+from exactring.datasets.stored_exclusions import read_bundle_exclusions
+from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, SourceRecord
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.fitting.row_selection import ExcludedRowForm, OriginalDataset
 from exactring.ingest.lineage import LineageRecorder

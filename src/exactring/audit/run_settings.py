@@ -12,8 +12,8 @@ from exactring.audit.warm_start import read_warm_start, resolve_warm_start
 from exactring.cluster.backup.shards import is_backup
 from exactring.cluster.run_reader import BackupReader
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
-from exactring.data.manifest import Manifest, hash_manifest, read_manifest
-from exactring.data.stored_exclusions import StoredExclusions
+from exactring.datasets.manifest import Manifest, hash_manifest, read_manifest
+from exactring.datasets.stored_exclusions import StoredExclusions
 from exactring.errors import InputError, MismatchError
 from exactring.files import create_directory, write_durably
 from exactring.ingest.job_loading import collect_value_exclusions, load_job

@@ -12,9 +12,9 @@ from exactring.audit.lineage import decode_lineage
 from exactring.audit.selection_proof import check_selected_names, prove_selection
 from exactring.audit.signatures import check_signature
 from exactring.checkpoint.model_file import MODEL_FILE_NAME
-from exactring.data.bitmaps import get_bitmap_name
-from exactring.data.manifest import list_preprocessing_files, read_data_summary, read_manifest
-from exactring.data.stored_lineage import LINEAGE_NAME
+from exactring.datasets.bitmaps import get_bitmap_name
+from exactring.datasets.manifest import list_preprocessing_files, read_data_summary, read_manifest
+from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Int32Array
 from exactring.job.constraints import describe_constraints

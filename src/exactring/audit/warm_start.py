@@ -11,14 +11,14 @@ from msgspec.structs import replace
 from exactring.audit.verify import read_verified_model
 from exactring.checkpoint.model_stream import ModelStream
 from exactring.checkpoint.parent_model import NEW_ROW, ParentModel, build_row_map
-from exactring.data.manifest import (
+from exactring.datasets.manifest import (
     OTHER_CATEGORY,
     RESERVED_CATEGORY_COUNT,
     CategoricalColumn,
     get_vocabulary_name,
     read_manifest,
 )
-from exactring.data.stored_exclusions import (
+from exactring.datasets.stored_exclusions import (
     StoredExclusions,
     find_dropped_column,
     read_bundle_exclusions,

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
-from exactring.data.manifest import OTHER_CATEGORY
+from exactring.datasets.manifest import OTHER_CATEGORY
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import Layout
 

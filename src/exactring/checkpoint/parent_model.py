@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from exactring.checkpoint.model_file import ModelFile
 from exactring.checkpoint.model_stream import ModelStream
-from exactring.data.manifest import OTHER_CATEGORY
+from exactring.datasets.manifest import OTHER_CATEGORY
 from exactring.job.arrays import Int32Array, Int64Array
 from exactring.job.layout import Layout
 from exactring.job.packed_integers import pack_pairs, unpack_pairs

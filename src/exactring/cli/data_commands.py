@@ -11,7 +11,7 @@ from typer import Argument, Option
 from exactring.cli.imports import shorten_imports
 from exactring.cli.options import JobArgument, JsonOption
 from exactring.cli.output import print_json
-from exactring.data.manifest import RESERVED_CATEGORY_COUNT, PercentMode
+from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, PercentMode
 from exactring.errors import InputError
 from exactring.ingest.options import (
     DEFAULT_MAX_CATEGORIES,
@@ -212,7 +212,7 @@ def run_samples(
     """Print the records of a step, or the steps of a record, one per line."""
     if (step is None) == (record is None):
         raise InputError("pass exactly one of --step and --record")
-    from exactring.data.bitmaps import open_bitmaps
+    from exactring.datasets.bitmaps import open_bitmaps
     from exactring.ingest.job_loading import load_job
     from exactring.job.spec import WarmStart
     from exactring.numerics.sampling.schedule import Schedule

@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from msgspec import Struct
 
-from exactring.cluster.control.spare_saves import count_spare_copies
+from exactring.cluster.control.copies.spare_saves import count_spare_copies
 from exactring.cluster.settings import RunOptions
 from exactring.collective.offset_trees import RING_SIZE
 from exactring.collective.plan import RingMember, RingPlan

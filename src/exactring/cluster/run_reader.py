@@ -16,7 +16,10 @@ from exactring.cluster.client import (
     UnavailableError,
     UnreachableError,
 )
-from exactring.cluster.control.quorum import ROLLBACK_TOLERANT_MEMBER_COUNT, count_required_readers
+from exactring.cluster.control.commit.quorum import (
+    ROLLBACK_TOLERANT_MEMBER_COUNT,
+    count_required_readers,
+)
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.preprocessing_files import (
     find_dataset_path,

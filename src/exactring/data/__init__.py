@@ -1,1 +1,1 @@
-"""Datasets as verified pages, and the synthetic source."""
+"""Documented functions for users' own code: encoding raw rows, and writing sample files."""

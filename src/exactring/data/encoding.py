@@ -1,5 +1,24 @@
-"""The public import path of encode_inputs, which docs/audit.md uses for float exports."""
+"""Raw rows as the inputs of a model, such as a float export."""
 
-from exactring.ingest.encoding import encode_inputs
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
 
-__all__ = ["encode_inputs"]
+from exactring.ingest.encoding import InputEncoder
+from exactring.ingest.parallel import OrderedPool
+from exactring.ingest.tables.sources import Inputs
+from exactring.job.arrays import Batch
+
+
+def encode_inputs(
+    directory: Path,
+    inputs: Inputs,
+    *,
+    dataset_hash: str | None,
+    worker_count: int | None = None,
+    **options: Any,
+) -> Iterator[Batch]:
+    """Yield the batches of one InputEncoder.encode_rows(inputs, **options)."""
+    with OrderedPool(worker_count) as pool:
+        for rows in InputEncoder(directory, dataset_hash, pool).encode_rows(inputs, **options):
+            yield rows.batch

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterable
 
-from exactring.data.manifest import NumericColumn
+from exactring.datasets.manifest import NumericColumn
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
 
 _DAYS_PER_YEAR = 365.25

@@ -7,8 +7,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from exactring.data.manifest import RESERVED_CATEGORY_COUNT, ColumnKind, ValueRules
-from exactring.data.stored_exclusions import (
+from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, ColumnKind, ValueRules
+from exactring.datasets.stored_exclusions import (
     DIGEST_TYPE,
     StoredExclusion,
     StoredExclusions,

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
-from exactring.data.manifest import MANIFEST_NAME
+from exactring.datasets.manifest import MANIFEST_NAME
 from exactring.errors import InputError
 from exactring.files import create_directory, sync_directory
 from exactring.ingest.checkpoints import CHECKPOINT_NAME

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from exactring.data.manifest import OTHER_CATEGORY, CategoricalColumn, Manifest, NumericColumn
+from exactring.datasets.manifest import OTHER_CATEGORY, CategoricalColumn, Manifest, NumericColumn
 from exactring.errors import InputError
 from exactring.ingest.calendar_ranges import are_period_keys, find_year_length
 from exactring.ingest.features import Features, Float32Array

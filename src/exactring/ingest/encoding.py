@@ -5,15 +5,15 @@ import functools
 import logging
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from exactring.data.batches import allocate_batch
-from exactring.data.manifest import (
+from exactring.datasets.batches import allocate_batch
+from exactring.datasets.manifest import (
     OTHER_CATEGORY,
     RESERVED_CATEGORY_COUNT,
     CategoricalColumn,
@@ -24,7 +24,7 @@ from exactring.data.manifest import (
     read_manifest,
     read_verified_file,
 )
-from exactring.data.stored_notation import StoredNotation, copy_date_rules, read_notation
+from exactring.datasets.stored_notation import StoredNotation, copy_date_rules, read_notation
 from exactring.errors import InputError
 from exactring.ingest.drift import DriftCheck, TrainingProfile
 from exactring.ingest.features import FeatureParser, Features
@@ -231,20 +231,6 @@ class InputEncoder:
         )
         yield from self._pool.map_items(encode_chunk, reader.read_chunks())
         drift_check.report_findings(warn)
-
-
-def encode_inputs(
-    directory: Path,
-    inputs: Inputs,
-    *,
-    dataset_hash: str | None,
-    worker_count: int | None = None,
-    **options: Any,
-) -> Iterator[Batch]:
-    """Yield the batches of one InputEncoder.encode_rows(inputs, **options)."""
-    with OrderedPool(worker_count) as pool:
-        for rows in InputEncoder(directory, dataset_hash, pool).encode_rows(inputs, **options):
-            yield rows.batch
 
 
 def read_vocabulary(path: Path, column: CategoricalColumn) -> pa.Array:

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from exactring.data.manifest import ValueRules
+from exactring.datasets.manifest import ValueRules
 from exactring.errors import InputError
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.tables.chunk import Chunk, Column, allocate_array

@@ -9,7 +9,7 @@ from decimal import Decimal
 import numpy as np
 import pyarrow.compute as pc
 
-from exactring.data.manifest import RESERVED_CATEGORY_COUNT, ColumnKind, ValueRules
+from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, ColumnKind, ValueRules
 from exactring.errors import InputError
 from exactring.ingest.fitting.vocabulary import Vocabularies
 from exactring.ingest.options import ColumnFilter

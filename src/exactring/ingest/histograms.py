@@ -6,14 +6,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactring.data.manifest import (
+from exactring.datasets.manifest import (
     MISSING_CATEGORY,
     RESERVED_CATEGORY_COUNT,
     Manifest,
     Preprocessing,
     hash_manifest,
 )
-from exactring.data.stored_distributions import (
+from exactring.datasets.stored_distributions import (
     BIN_COUNT,
     DISTRIBUTIONS_NAME,
     StoredDistributions,

@@ -8,9 +8,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from exactring.data.bitmaps import open_bitmaps
-from exactring.data.manifest import read_data_summary, read_manifest
-from exactring.data.stored_exclusions import (
+from exactring.datasets.bitmaps import open_bitmaps
+from exactring.datasets.manifest import read_data_summary, read_manifest
+from exactring.datasets.stored_exclusions import (
     StoredExclusions,
     merge_exclusions,
     read_dataset_exclusions,

@@ -10,14 +10,14 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from exactring.data.manifest import (
+from exactring.datasets.manifest import (
     ColumnKind,
     ValueRules,
     check_file_hash,
     get_keys_name,
     read_manifest,
 )
-from exactring.data.stored_exclusions import read_dataset_exclusions
+from exactring.datasets.stored_exclusions import read_dataset_exclusions
 from exactring.errors import InputError
 from exactring.ingest.carried_exclusions import subtract_exclusions
 from exactring.ingest.filters import RowMatcher

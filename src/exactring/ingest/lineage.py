@@ -13,7 +13,7 @@ from typing import Self
 import msgspec
 import numpy as np
 
-from exactring.data.stored_lineage import DatasetLineage, SourceRecord, redact_source
+from exactring.datasets.stored_lineage import DatasetLineage, SourceRecord, redact_source
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
 from exactring.ingest.tables.sources import Inputs, Source, Warn, list_sources

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from exactring.data.manifest import DATASET_FORMAT_VERSIONS, PercentMode
+from exactring.datasets.manifest import DATASET_FORMAT_VERSIONS, PercentMode
 from exactring.errors import InputError
 
 DEFAULT_MIN_CATEGORY_COUNT = 2

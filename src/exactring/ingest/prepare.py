@@ -8,7 +8,7 @@ import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from exactring.data.manifest import (
+from exactring.datasets.manifest import (
     DEFAULT_FORMAT_VERSION,
     MANIFEST_NAME,
     CategoricalColumn,
@@ -19,9 +19,9 @@ from exactring.data.manifest import (
     encode_manifest,
     hash_manifest,
 )
-from exactring.data.stored_distributions import DISTRIBUTIONS_NAME, encode_distributions
-from exactring.data.stored_lineage import LINEAGE_NAME
-from exactring.data.stored_notation import NOTATION_NAME, copy_date_rules, encode_notation
+from exactring.datasets.stored_distributions import DISTRIBUTIONS_NAME, encode_distributions
+from exactring.datasets.stored_lineage import LINEAGE_NAME
+from exactring.datasets.stored_notation import NOTATION_NAME, copy_date_rules, encode_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.checkpoints import Checkpoints, compute_fingerprint

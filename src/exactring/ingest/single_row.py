@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from exactring.data.manifest import Preprocessing, ValueRules
+from exactring.datasets.manifest import Preprocessing, ValueRules
 from exactring.errors import InputError
 from exactring.ingest.features import Features, round_to_float32
 from exactring.ingest.options import normalize_name

@@ -5,7 +5,7 @@ from datetime import date, timedelta
 
 import numpy as np
 
-from exactring.data.manifest import NumericColumn, Preprocessing
+from exactring.datasets.manifest import NumericColumn, Preprocessing
 from exactring.ingest.calendar_ranges import has_year_digits
 from exactring.ingest.features import Features
 from exactring.job.arrays import Batch

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.record import CheckpointId, Failure, Hash, Natural
 from exactring.cluster.status import State, Status
-from exactring.data.stored_lineage import LINEAGE_NAME
+from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError
 from exactring.job.constraints import index_constraints

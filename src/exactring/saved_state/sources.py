@@ -17,8 +17,8 @@ from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES
 from exactring.cluster.record import CheckpointId, History
 from exactring.cluster.run_reader import DirectoryReader, find_client, is_url, open_run
 from exactring.cluster.status import Status
-from exactring.data.bitmaps import Bitmaps, get_bitmap_name, open_bitmaps
-from exactring.data.manifest import MANIFEST_NAME, list_preprocessing_files, read_manifest
+from exactring.datasets.bitmaps import Bitmaps, get_bitmap_name, open_bitmaps
+from exactring.datasets.manifest import MANIFEST_NAME, list_preprocessing_files, read_manifest
 from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.files import create_directory, write_durably
 from exactring.job.arrays import Int32Array

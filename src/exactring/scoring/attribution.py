@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from exactring.data.batches import allocate_batch
+from exactring.datasets.batches import allocate_batch
 from exactring.job.arrays import Batch, Int64Array
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.inference import Predictor

@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactring.data.batches import allocate_batch
-from exactring.data.manifest import (
+from exactring.datasets.batches import allocate_batch
+from exactring.datasets.manifest import (
     MISSING_CATEGORY,
     RESERVED_CATEGORY_COUNT,
     Preprocessing,

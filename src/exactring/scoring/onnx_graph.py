@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from onnx import NodeProto, TensorProto, ValueInfoProto, helper, numpy_helper
 
-from exactring.data.manifest import OTHER_CATEGORY, NumericColumn
+from exactring.datasets.manifest import OTHER_CATEGORY, NumericColumn
 from exactring.errors import InputError
 from exactring.job.arrays import MISSING_LEVEL
 from exactring.job.layout import ACTIVATION_FRACTION, INPUT_FRACTION, LEVEL_COUNT, Layout

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from exactring.data.manifest import (
+from exactring.datasets.manifest import (
     MISSING_CATEGORY,
     RESERVED_CATEGORY_COUNT,
     NumericColumn,
@@ -19,7 +19,7 @@ from exactring.data.manifest import (
     get_vocabulary_name,
     read_manifest,
 )
-from exactring.data.stored_notation import read_notation
+from exactring.datasets.stored_notation import read_notation
 from exactring.ingest.encoding import get_reading_rules, list_aliases, read_vocabulary
 from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY

@@ -16,10 +16,10 @@ import numpy as np
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY, EVENTS_FILE
 from exactring.cluster.record import History
 from exactring.cluster.settings import RunSettings
-from exactring.data.stored_lineage import SourceRecord
+from exactring.data.encoding import encode_inputs
+from exactring.datasets.stored_lineage import SourceRecord
 from exactring.errors import ExactringError, InputError
 from exactring.files import open_output
-from exactring.ingest.encoding import encode_inputs
 from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect
 from exactring.ingest.tables.sources import Inputs

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from exactring.data.source import RecordSource
+from exactring.datasets.source import RecordSource
 from exactring.errors import OverflowRefusal
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT, Layout

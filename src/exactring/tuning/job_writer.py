@@ -9,9 +9,9 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from exactring.data.bitmaps import open_bitmaps
-from exactring.data.manifest import read_data_summary, read_manifest
-from exactring.data.source import open_source
+from exactring.datasets.bitmaps import open_bitmaps
+from exactring.datasets.manifest import read_data_summary, read_manifest
+from exactring.datasets.source import open_source
 from exactring.errors import InputError
 from exactring.ingest.options import normalize_name
 from exactring.job.arrays import Batch

@@ -11,7 +11,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from exactring.audit.run_settings import load_job_or_bundle
-from exactring.data.manifest import read_data_summary
+from exactring.datasets.manifest import read_data_summary
 from exactring.errors import InputError
 from exactring.job.constraints import describe_constraints
 from exactring.job.job_file import (

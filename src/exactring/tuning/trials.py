@@ -8,8 +8,8 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from exactring.data.bitmaps import Bitmaps
-from exactring.data.source import RecordSource
+from exactring.datasets.bitmaps import Bitmaps
+from exactring.datasets.source import RecordSource
 from exactring.errors import OverflowRefusal
 from exactring.job.arrays import Batch, Int32Array, Int64Array
 from exactring.job.layout import Layout

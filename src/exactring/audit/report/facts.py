@@ -14,9 +14,9 @@ from exactring.audit.report.model_facts import ModelFacts, collect_model_facts
 from exactring.audit.report.replay_evidence import ReplayEvidence, read_replay_evidence
 from exactring.audit.verify import Verification, verify_bundle
 from exactring.cluster.status import Status
-from exactring.data.source import open_source
-from exactring.data.stored_lineage import SourceRecord
-from exactring.data.synthetic import SyntheticSource
+from exactring.datasets.source import open_source
+from exactring.datasets.stored_lineage import SourceRecord
+from exactring.datasets.synthetic import SyntheticSource
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.job.arrays import Batch, Int64Array

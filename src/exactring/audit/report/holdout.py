@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactring.data.manifest import RESERVED_CATEGORY_COUNT, Preprocessing
-from exactring.data.stored_lineage import SourceRecord
+from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, Preprocessing
+from exactring.datasets.stored_lineage import SourceRecord
 from exactring.ingest.histograms import allocate_histograms
 from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, normalize_name

@@ -7,9 +7,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactring.data.manifest import NumericColumn, read_manifest
-from exactring.data.stored_distributions import read_distributions
-from exactring.data.stored_lineage import SourceRecord, list_time_partitions
+from exactring.datasets.manifest import NumericColumn, read_manifest
+from exactring.datasets.stored_distributions import read_distributions
+from exactring.datasets.stored_lineage import SourceRecord, list_time_partitions
 from exactring.ingest.histograms import read_histograms
 from exactring.ingest.time_window import format_column_value
 from exactring.job.arrays import Batch

@@ -16,7 +16,7 @@ from exactring.audit.report.holdout import Holdout
 from exactring.audit.report.model_facts import find_partition_window
 from exactring.audit.report.verdict import decide_verdict
 from exactring.audit.signatures import load_fingerprints
-from exactring.data.stored_lineage import SourceRecord
+from exactring.datasets.stored_lineage import SourceRecord
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from exactring.ingest.tables.sources import Inputs

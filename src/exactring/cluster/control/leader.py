@@ -9,15 +9,15 @@ from weakref import WeakSet
 
 from exactring.cluster import protocol
 from exactring.cluster.control import events, reporting
+from exactring.cluster.control.commit.history_copies import HistoryCopies
+from exactring.cluster.control.commit.publisher import Publisher
+from exactring.cluster.control.commit.reads import ReadConfirmer
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.repair import Repair
 from exactring.cluster.control.events import Action, Event, Term
-from exactring.cluster.control.findings import Finding
-from exactring.cluster.control.handover import Handover
-from exactring.cluster.control.history_copies import HistoryCopies
-from exactring.cluster.control.publisher import Publisher
-from exactring.cluster.control.reads import ReadConfirmer
-from exactring.cluster.control.recovery import Recovery
-from exactring.cluster.control.repair import Repair
+from exactring.cluster.control.health.findings import Finding
+from exactring.cluster.control.membership.handover import Handover
+from exactring.cluster.control.membership.recovery import Recovery
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.control.term_state import TermState
 from exactring.cluster.record import History, find_first_missing_step

@@ -3,7 +3,7 @@
 from collections import deque
 from itertools import pairwise
 
-from exactring.cluster.control.discovery import describe_missing_quorum
+from exactring.cluster.control.commit.discovery import describe_missing_quorum
 from exactring.cluster.control.roster import Roster
 from exactring.cluster.control.status_warnings import add_warnings
 from exactring.cluster.control.term_state import TermState

@@ -9,9 +9,9 @@ from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import ChunkListing
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Close
-from exactring.cluster.control.findings import Finding
-from exactring.cluster.control.heartbeats import Heartbeats
-from exactring.cluster.control.quarantine_policy import QuarantinePolicy
+from exactring.cluster.control.health.findings import Finding
+from exactring.cluster.control.health.heartbeats import Heartbeats
+from exactring.cluster.control.health.quarantine_policy import QuarantinePolicy
 from exactring.cluster.protocol import (
     Heartbeat,
     Hello,

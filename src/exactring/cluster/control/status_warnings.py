@@ -1,7 +1,7 @@
 """What the status adds to its reason, because the state alone would look healthier than it is."""
 
+from exactring.cluster.control.health.stalls import format_names
 from exactring.cluster.control.roster import STALL_LIMIT
-from exactring.cluster.control.stalls import format_names
 from exactring.cluster.control.term_state import TermState
 from exactring.cluster.status import State
 

@@ -1,10 +1,10 @@
 """The components of one term of leadership, which the Leader changes and reporting reads."""
 
+from exactring.cluster.control.commit.discovery import Discovery
+from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.context import Context
-from exactring.cluster.control.discovery import Discovery
 from exactring.cluster.control.events import StopRequested
-from exactring.cluster.control.publisher import Publisher
-from exactring.cluster.control.recovery import Recovery
+from exactring.cluster.control.membership.recovery import Recovery
 from exactring.cluster.control.roster import Roster
 from exactring.cluster.record import Failure, History, MachineId
 

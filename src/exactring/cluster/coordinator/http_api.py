@@ -35,7 +35,7 @@ from exactring.cluster.protocol import WORKER_PATH
 from exactring.cluster.record import History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, Status
-from exactring.data.bitmap_cache import read_bitmap_part
+from exactring.datasets.bitmap_cache import read_bitmap_part
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.ledger.entry import encode_entries

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from exactring.checkpoint.manifest import hash_manifest
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.chunk_listing import encode_listing
-from exactring.cluster.control.acceptance import accepts_commit
+from exactring.cluster.control.commit.acceptance import accepts_commit
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
 from exactring.cluster.protocol import ENTRIES_PER_PAGE, Commit, MachineState, Promise, Start
 from exactring.cluster.record import CommitRecord, History, Retention, find_first_missing_step

@@ -8,18 +8,18 @@ import os
 from pathlib import Path
 
 from exactring.cluster.settings import RunSettings
-from exactring.data.manifest import (
+from exactring.datasets.manifest import (
     hash_manifest,
     list_preprocessing_files,
     read_manifest,
     read_verified_file,
 )
-from exactring.data.stored_distributions import (
+from exactring.datasets.stored_distributions import (
     DISTRIBUTIONS_NAME,
     encode_distributions,
     read_distributions,
 )
-from exactring.data.stored_notation import NOTATION_NAME, encode_notation, read_notation
+from exactring.datasets.stored_notation import NOTATION_NAME, encode_notation, read_notation
 from exactring.files import create_directory, replace_durably, write_durably
 from exactring.job.spec import hash_job, hash_job_settings
 
@@ -33,7 +33,7 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
     dataset = run.paths.dataset
     if dataset is None:
         return
-    from exactring.data.bitmaps import open_bitmaps  # loads NumPy, which `status` does not need
+    from exactring.datasets.bitmaps import open_bitmaps  # loads NumPy, which `status` does not need
 
     manifest = read_manifest(dataset, run.job.data.dataset_hash)
     create_directory(run_directory / PREPROCESSING_DIRECTORY)

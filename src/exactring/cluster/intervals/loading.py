@@ -14,8 +14,8 @@ from exactring.cluster.client import UnavailableError
 from exactring.cluster.intervals.client import IntervalClient
 from exactring.cluster.intervals.messages import CHUNKS_PER_REQUEST, TaskInput
 from exactring.cluster.record import CheckpointId
-from exactring.data.bitmaps import Bitmaps
-from exactring.data.source import RecordSource
+from exactring.datasets.bitmaps import Bitmaps
+from exactring.datasets.source import RecordSource
 from exactring.errors import ExactringError, InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.kernels.threads import ThreadPool

@@ -19,8 +19,8 @@ from exactring.cluster.intervals.loading import TrainerLoader, retry_while_unava
 from exactring.cluster.intervals.messages import Assignment, Mismatch, TaskInput, TaskReport
 from exactring.cluster.intervals.snapshots import SnapshotWriter
 from exactring.cluster.settings import WorkerSettings
-from exactring.data.bitmap_cache import BitmapCache
-from exactring.data.source import open_source
+from exactring.datasets.bitmap_cache import BitmapCache
+from exactring.datasets.source import open_source
 from exactring.errors import OverflowRefusal
 from exactring.kernels.threads import ThreadPool
 from exactring.ledger.comparison import describe_mismatch

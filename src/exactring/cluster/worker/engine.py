@@ -10,12 +10,12 @@ from exactring import failpoints
 from exactring.cluster.client import CoordinatorClient, UnavailableError
 from exactring.cluster.protocol import Plan
 from exactring.cluster.settings import WorkerSettings
-from exactring.cluster.worker.loading import ChunksUnavailableError
-from exactring.cluster.worker.page_prefetch import PagePrefetcher
+from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.resources import Resources
-from exactring.data.bitmap_cache import BitmapCache
-from exactring.data.bitmaps import Bitmaps
-from exactring.data.source import RecordSource, open_source
+from exactring.cluster.worker.state.loading import ChunksUnavailableError
+from exactring.datasets.bitmap_cache import BitmapCache
+from exactring.datasets.bitmaps import Bitmaps
+from exactring.datasets.source import RecordSource, open_source
 from exactring.job.arrays import Batch, Int64Array
 from exactring.job.layout import Layout
 from exactring.job.spec import Job

@@ -17,14 +17,14 @@ from exactring.cluster.protocol import (
 from exactring.cluster.record import Failure
 from exactring.cluster.worker.cancellation import Cancellation, CancelledError
 from exactring.cluster.worker.engine import Engine
-from exactring.cluster.worker.loading import ChunkLoader, ChunksUnavailableError
-from exactring.cluster.worker.page_exchange import Peers
-from exactring.cluster.worker.page_prefetch import PagePrefetcher
-from exactring.cluster.worker.prefetch import Prefetch
-from exactring.cluster.worker.reporter import Reporter
+from exactring.cluster.worker.leader.reporter import Reporter
+from exactring.cluster.worker.pages.page_exchange import Peers
+from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.resources import Resources, Send
-from exactring.cluster.worker.retained_state import RetainedTrainingState
-from exactring.cluster.worker.saving import SaveFlags, Saver
+from exactring.cluster.worker.state.loading import ChunkLoader, ChunksUnavailableError
+from exactring.cluster.worker.state.prefetch import Prefetch
+from exactring.cluster.worker.state.retained_state import RetainedTrainingState
+from exactring.cluster.worker.state.saving import SaveFlags, Saver
 from exactring.cluster.worker.step_loop import StepLoop
 from exactring.collective.plan import RingMember, RingPlan
 from exactring.errors import CorruptionError, ExactringError, MismatchError

@@ -1,6 +1,7 @@
 """Measuring, for each heartbeat, whether this worker makes progress and where its time goes.
 
-The worker only measures. The leader compares the workers and decides (control/health_monitor.py).
+The worker only measures. The leader compares the workers and decides
+(control/health/health_monitor.py).
 """
 
 import asyncio

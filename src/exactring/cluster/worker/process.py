@@ -17,15 +17,12 @@ from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.allocator import configure_allocator
-from exactring.cluster.worker.backup_upload import BackupUploader
-from exactring.cluster.worker.connection import Receive, maintain_connection
-from exactring.cluster.worker.departure import Departure
 from exactring.cluster.worker.engine import SHARD_DIRECTORY
 from exactring.cluster.worker.health import HealthMeter
-from exactring.cluster.worker.history_copy import copy_history
-from exactring.cluster.worker.link_reports import LinkReportFilter
-from exactring.cluster.worker.loading import copy_chunks
-from exactring.cluster.worker.machine_requests import (
+from exactring.cluster.worker.leader.connection import Receive, maintain_connection
+from exactring.cluster.worker.leader.departure import Departure
+from exactring.cluster.worker.leader.link_reports import LinkReportFilter
+from exactring.cluster.worker.leader.machine_requests import (
     answer_request,
     check_directory,
     read_promise,
@@ -33,10 +30,13 @@ from exactring.cluster.worker.machine_requests import (
     restart_for_switch,
 )
 from exactring.cluster.worker.resources import Resources, Send
-from exactring.cluster.worker.saving import SaveFlags
+from exactring.cluster.worker.state.backup_upload import BackupUploader
+from exactring.cluster.worker.state.history_copy import copy_history
+from exactring.cluster.worker.state.loading import copy_chunks
+from exactring.cluster.worker.state.saving import SaveFlags
 from exactring.cluster.worker.threads import RESTART_EXIT_CODE, SerialThread
 from exactring.cluster.worker.training_thread import TrainingThread
-from exactring.data.bitmap_cache import BITMAP_DIRECTORY
+from exactring.datasets.bitmap_cache import BITMAP_DIRECTORY
 from exactring.errors import InputError
 from exactring.kernels.threads import ThreadPool
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from exactring.cluster.control.heartbeats import HEARTBEAT_INTERVAL
+from exactring.cluster.control.health.heartbeats import HEARTBEAT_INTERVAL
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.protocol import WorkerMessage
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, WorkerSettings

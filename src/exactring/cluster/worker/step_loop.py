@@ -18,8 +18,8 @@ from exactring.cluster.protocol import (
 )
 from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.resources import Resources, Send
-from exactring.cluster.worker.retained_state import RetainedTrainingState
-from exactring.cluster.worker.saving import SaveFlags, Saver, is_save_due
+from exactring.cluster.worker.state.retained_state import RetainedTrainingState
+from exactring.cluster.worker.state.saving import SaveFlags, Saver, is_save_due
 from exactring.errors import MismatchError
 from exactring.job.layout import Layout
 from exactring.ledger.comparison import describe_mismatch

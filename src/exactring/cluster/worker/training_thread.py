@@ -14,13 +14,13 @@ from exactring.cluster.network.chunk_transfer import (
 )
 from exactring.cluster.worker.engine import Engine, create_engine
 from exactring.cluster.worker.generation import WorkerGeneration
-from exactring.cluster.worker.history_copy import serve_history
-from exactring.cluster.worker.page_prefetch import PagePrefetcher
-from exactring.cluster.worker.plan_relay import PlanRelay
-from exactring.cluster.worker.prefetch import serve_deltas
-from exactring.cluster.worker.preparation import WorkerPreparation
+from exactring.cluster.worker.leader.plan_relay import PlanRelay
+from exactring.cluster.worker.leader.preparation import WorkerPreparation
+from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.resources import Resources, Send
-from exactring.cluster.worker.retained_state import RetainedTrainingState
+from exactring.cluster.worker.state.history_copy import serve_history
+from exactring.cluster.worker.state.prefetch import serve_deltas
+from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.cluster.worker.threads import SerialThread
 from exactring.job.layout import Layout
 from exactring.transport.connection import Connection

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from exactring.data.manifest import ColumnKind
+from exactring.datasets.manifest import ColumnKind
 from exactring.errors import InputError
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.row_selection import IncludedRows

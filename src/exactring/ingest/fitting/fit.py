@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from exactring.data.manifest import (
+from exactring.datasets.manifest import (
     RESERVED_CATEGORY_COUNT,
     CategoricalColumn,
     NumericColumn,

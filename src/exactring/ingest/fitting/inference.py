@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from exactring.data.manifest import ColumnKind, ValueRules
+from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.ingest.tables.chunk import Mask, convert_to_mask
 from exactring.ingest.tables.dates import (
     STRPTIME_EARLIEST_YEAR,

@@ -5,7 +5,7 @@ from collections.abc import Collection, Sequence
 import numpy as np
 import pyarrow as pa
 
-from exactring.data.manifest import ValueRules
+from exactring.datasets.manifest import ValueRules
 from exactring.ingest.features import Float32Array
 from exactring.ingest.tables.arrow_types import has_text_type, may_hold_text
 from exactring.ingest.tables.chunk import Chunk

@@ -6,8 +6,8 @@ from typing import TypeVar
 
 import numpy as np
 
-from exactring.data.manifest import DEFAULT_FORMAT_VERSION, ColumnKind, ValueRules
-from exactring.data.stored_notation import StoredNotation
+from exactring.datasets.manifest import DEFAULT_FORMAT_VERSION, ColumnKind, ValueRules
+from exactring.datasets.stored_notation import StoredNotation
 from exactring.errors import InputError
 from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
 from exactring.ingest.fitting.weight_rounding import WeightRounding

@@ -7,7 +7,7 @@ import numpy as np
 from llvmlite import ir
 from numba import types
 
-from exactring.data.manifest import NumericColumn
+from exactring.datasets.manifest import NumericColumn
 from exactring.ingest.features import Float32Array, NumericKind
 from exactring.job.arrays import MISSING_LEVEL, Bytes, Int8Array, Int64Array
 from exactring.kernels.intrinsics import (

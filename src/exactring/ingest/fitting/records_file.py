@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from exactring.data.pages import PageLayout, seal_groups
+from exactring.datasets.pages import PageLayout, seal_groups
 from exactring.errors import InputError
 from exactring.files import open_output, sync_file
 from exactring.ingest.parallel import OrderedPool

@@ -9,21 +9,21 @@ from typing import Any
 
 import msgspec
 
-from exactring.data.manifest import (
+from exactring.datasets.manifest import (
     Preprocessing,
     ValueRules,
     get_vocabulary_name,
     read_manifest,
     read_verified_file,
 )
-from exactring.data.stored_exclusions import (
+from exactring.datasets.stored_exclusions import (
     StoredExclusion,
     read_bundle_exclusions,
     read_bundle_lineage,
     read_dataset_exclusions,
 )
-from exactring.data.stored_lineage import read_dataset_lineage
-from exactring.data.stored_notation import copy_date_rules, read_notation
+from exactring.datasets.stored_lineage import read_dataset_lineage
+from exactring.datasets.stored_notation import copy_date_rules, read_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.carried_exclusions import carry_exclusions

@@ -7,8 +7,8 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
-from exactring.data.manifest import ValueRules
-from exactring.data.stored_exclusions import (
+from exactring.datasets.manifest import ValueRules
+from exactring.datasets.stored_exclusions import (
     EXCLUSIONS_NAME,
     StoredExclusion,
     StoredExclusions,

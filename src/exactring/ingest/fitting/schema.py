@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 
-from exactring.data.manifest import ColumnKind
+from exactring.datasets.manifest import ColumnKind
 from exactring.errors import InputError
 from exactring.ingest.features import FeatureParser
 from exactring.ingest.fitting.inference import KindProfiles

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
-from exactring.data.manifest import MISSING_CATEGORY, OTHER_CATEGORY, RESERVED_CATEGORY_COUNT
+from exactring.datasets.manifest import MISSING_CATEGORY, OTHER_CATEGORY, RESERVED_CATEGORY_COUNT
 from exactring.ingest.features import Features
 from exactring.ingest.tables.chunk import allocate_array
 from exactring.ingest.tables.lines import get_text_buffers

@@ -8,8 +8,8 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import UNSET, UnsetType
 
-from exactring.data.bitmaps import get_bitmap_name
-from exactring.data.manifest import (
+from exactring.datasets.bitmaps import get_bitmap_name
+from exactring.datasets.manifest import (
     INDEX_NAME,
     RECORDS_NAME,
     KeyColumn,
@@ -17,7 +17,7 @@ from exactring.data.manifest import (
     Preprocessing,
     get_keys_name,
 )
-from exactring.data.pages import pack_records, plan_pages
+from exactring.datasets.pages import pack_records, plan_pages
 from exactring.files import open_output, replace_durably, sync_file, write_durably
 from exactring.ingest.encoding import Encoder
 from exactring.ingest.fitting.label_leaks import SAMPLE_ROW_COUNT

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import DTypeLike, NDArray
 
-from exactring.data.manifest import ValueRules
+from exactring.datasets.manifest import ValueRules
 from exactring.errors import InputError
 from exactring.ingest.tables.arrow_types import simplify_cells
 from exactring.ingest.tables.notation import Notation

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from exactring.data.manifest import ValueRules
+from exactring.datasets.manifest import ValueRules
 from exactring.ingest.options import DEFAULT_READER_VERSION
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.tables.chunk import Column, convert_to_numpy

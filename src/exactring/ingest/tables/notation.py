@@ -14,8 +14,8 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from exactring.data.manifest import ColumnKind
-from exactring.data.stored_notation import StoredNotation
+from exactring.datasets.manifest import ColumnKind
+from exactring.datasets.stored_notation import StoredNotation
 from exactring.ingest.options import DEFAULT_READER_VERSION, Dialect, normalize_name
 from exactring.ingest.tables import number_shapes
 from exactring.ingest.tables.arrow_types import has_text_type, may_hold_text, simplify_cells

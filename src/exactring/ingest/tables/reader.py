@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import pyarrow as pa
 
-from exactring.data.stored_notation import StoredNotation
+from exactring.datasets.stored_notation import StoredNotation
 from exactring.ingest.object_states import encode_state, restore_state
 from exactring.ingest.options import normalize_name
 from exactring.ingest.parallel import OrderedPool

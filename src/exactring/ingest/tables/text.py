@@ -15,7 +15,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from exactring.data.manifest import ValueRules
+from exactring.datasets.manifest import ValueRules
 from exactring.ingest.tables.arrow_types import TICKS_PER_SECOND, has_text_type
 from exactring.ingest.tables.chunk import CellError, Column, convert_to_mask, convert_to_numpy
 from exactring.job.arrays import Int32Array

@@ -1,0 +1,1 @@
+"""Commit records: quorums, voters, publication, reads and the copies of the history."""

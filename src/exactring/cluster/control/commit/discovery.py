@@ -1,0 +1,274 @@
+"""How a new leader finds the head: probe, collect promises from a quorum, load the history."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from exactring.cluster import protocol
+from exactring.cluster.control.commit import quorum
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.events import RecordEpoch, Resign
+from exactring.cluster.control.health.findings import Finding
+from exactring.cluster.control.membership.foreign_runs import ForeignRuns
+from exactring.cluster.control.roster import Machine, Roster, Worker
+from exactring.cluster.protocol import MachineState
+from exactring.cluster.record import CommitRecord, History, LostHead, Membership, continues_record
+from exactring.job.spec import hash_job
+from exactring.ledger.entry import find_broken_link
+
+# Durations, as multiples of the failure timeout.
+NEW_RUN_QUIET_PERIOD = 0.2
+EXPECTED_MACHINE_WAIT = 12
+
+
+@dataclass(frozen=True)
+class Head:
+    history: History | None  # None for a new run
+    memberships: tuple[Membership, ...]  # whose write quorums the next record needs
+
+
+class Discovery:
+    def __init__(self, context: Context, roster: Roster) -> None:
+        self._context, self._roster = context, roster
+        term = context.term
+        self._own_records = [
+            r for r in (term.stored_record, term.mirror and term.mirror.record) if r
+        ]
+        # With a shared store, the mirror is from this coordinator's last term, however long ago.
+        self._has_stored_record = bool(term.stored_record or (term.mirror and term.is_exclusive))
+        self._history = term.mirror
+        self._foreign_runs = ForeignRuns(context, roster)
+        self._recorded_epoch = term.stored_epoch
+        self._is_recording_epoch = False
+        self.accepts_unknown_saves = False  # set by `retire`
+        self._settings_hash = context.run.hash_settings()
+        self.run_id = self._own_records[0].run_id if self._own_records else None
+        self.newest = quorum.choose_newest_record((), self._own_records)
+        self._published = self._own_records
+        self._abandoned: list[CommitRecord] = []  # they contradict a published record
+        self.memberships = (
+            quorum.list_live_memberships(self.newest, self._own_records) if self.newest else ()
+        )
+        self.lacks_ledger = False  # a read quorum has promised, and lacks the newest history
+        self.head: Head | None = None
+        self.is_run_tentative = False  # this leader has begun a new run and not yet published it
+        self.missing_machines: list[str] = []
+        self.reason = "waiting for machines"
+
+    def check_state(self, machine: Machine, state: MachineState) -> None:
+        """Switch or refuse a directory of another run, and yield to a higher epoch."""
+        context, record, foreign_runs = self._context, state.record, self._foreign_runs
+        foreign_runs.record_runs(state)
+        published_run_id = None if self.is_run_tentative else self.run_id
+        if record is None and state.settings_hash not in (None, self._settings_hash):
+            refusal = "the data directory belongs to runs of another job"
+            foreign_runs.switch_or_refuse(machine, state, published_run_id, refusal)
+            return
+        # A first record that was never published binds nothing: its leader may have given up.
+        if record and (state.published or not record.is_first):
+            if self.run_id is None and record.settings_hash == self._settings_hash:
+                self.run_id = record.run_id
+            if record.run_id != self.run_id:
+                if self.is_run_tentative and record.settings_hash == self._settings_hash:
+                    context.actions.append(Resign(f"{machine.id.name} knows a run of this job"))
+                    return
+                refusal = (
+                    f"the data directory belongs to run {record.run_id} of another job or cluster"
+                )
+                foreign_runs.switch_or_refuse(machine, state, published_run_id, refusal)
+                return
+        if 0 < context.epoch <= state.promised_epoch and not self._roster.has_promised(machine):
+            if self.head is None:
+                context.epoch = 0
+            else:
+                context.actions.append(Resign(f"{machine.id.name} follows a newer leader"))
+
+    def receive_history(self, worker: Worker, reply: protocol.HistoryReply) -> None:
+        entries, record = worker.take_pages(), reply.record
+        history = History(record, reply.job, entries, reply.manifests)
+        if _is_intact(history):
+            self._history = history
+        else:
+            finding = Finding(worker.hello.machine, "unusable", "its history is damaged")
+            self._roster.report_finding(finding)
+
+    def request_promises(self) -> None:
+        """Keep every machine's state current and its promise at this leader's epoch."""
+        context = self._context
+        for machine in self._roster.machines.values():
+            state = None if machine.is_stale else machine.state
+            is_settled = state is not None and state.promised_epoch >= context.epoch
+            if (
+                is_settled
+                or machine.pending_request_worker
+                or self._roster.find_quarantine(machine)
+            ):
+                continue
+            if state is None:
+                self._roster.request(machine, protocol.Probe())
+            else:
+                is_bound = self.head is not None and not self.is_run_tentative
+                binding = self._settings_hash if is_bound else None
+                promise = protocol.Promise(context.epoch, context.term.leader_id, binding)
+                self._roster.request(machine, promise)
+
+    def finish_recording_epoch(self) -> None:
+        """Use the recorded epoch, unless a machine has meanwhile reported one as high."""
+        self._is_recording_epoch = False
+        if self._recorded_epoch > self._find_highest_promise():
+            self._context.epoch = self._recorded_epoch
+
+    def breaks_read_quorum(self, retired_disk_ids: Collection[str]) -> bool:
+        """Return whether the last saves may be known only to the machines of retired_disk_ids."""
+        if self.head or self._has_stored_record or self.newest is None:
+            return False
+        return quorum.breaks_read_quorum(
+            self.memberships, self.newest.retired_disk_ids, retired_disk_ids
+        )
+
+    def advance_discovery(self) -> None:
+        context, self.lacks_ledger = self._context, False
+        if context.epoch == 0:
+            probed = [machine for machine in self._roster.machines.values() if machine.state]
+            if not self._is_recording_epoch and self._find_quorum(probed) is not None:
+                epochs = self._recorded_epoch, *(record.epoch for record in self._own_records)
+                self._recorded_epoch = 1 + max(self._find_highest_promise(), *epochs)
+                self._is_recording_epoch = True
+                context.actions.append(RecordEpoch(self._recorded_epoch))
+            return
+        promised = [m for m in self._roster.machines.values() if self._roster.has_promised(m)]
+        memberships = self._find_quorum(promised)
+        if memberships is None:
+            return
+        if self.newest is None:
+            self.run_id, self.head = context.term.leader_id, Head(None, ())
+            self.is_run_tentative = True
+        elif history := self._load_newest_history(self.newest, promised):
+            continuations = (continues_record(history, record) for record in self._published)
+            if self.newest in self._published or all(continuations):
+                self.run_id, self.head = history.record.run_id, Head(history, memberships)
+            else:
+                self._abandoned.append(self.newest)
+
+    def _find_highest_promise(self) -> int:
+        machines = self._roster.machines.values()
+        return max((m.state.promised_epoch for m in machines if m.state), default=0)
+
+    def _find_quorum(self, machines: list[Machine]) -> tuple[Membership, ...] | None:
+        """Update newest; return its live memberships if machines are a read quorum of each."""
+        states = [machine.state for machine in machines if machine.state]
+        self._published = published = [
+            *self._own_records,
+            *(s.published for s in states if s.published),
+        ]
+        stored = [s.record for s in states if s.record and self._is_of_this_run(s.record)]
+        stored = [record for record in stored if record not in self._abandoned]
+        self.newest = quorum.choose_newest_record(stored, published)
+        self.memberships = memberships = (
+            quorum.list_live_memberships(self.newest, published) if self.newest else ()
+        )
+        if self._is_waiting_for_expected(machines):
+            return None
+        if self.newest is None:
+            return () if self._may_start_new_run(machines) else None
+        retired = set(self.newest.retired_disk_ids)
+        # A membership that was found after the retirement may have lost its read quorum to it.
+        if self.accepts_unknown_saves or not self.breaks_read_quorum(
+            self._context.retired_disk_ids
+        ):
+            retired |= self._context.retired_disk_ids
+        heard = [machine.id for machine in machines]
+        missing = (
+            quorum.find_missing_readers(membership, heard, retired, self._has_stored_record)
+            for membership in memberships
+        )
+        self.missing_machines = sorted({name for names in missing for name in names})
+        if self.missing_machines:
+            self.reason = describe_missing_quorum(self.missing_machines)
+            return None
+        return memberships
+
+    def _is_of_this_run(self, record: CommitRecord) -> bool:
+        if self.run_id is None:
+            return record.settings_hash == self._settings_hash
+        return record.run_id == self.run_id
+
+    def _is_waiting_for_expected(self, machines: list[Machine]) -> bool:
+        context = self._context
+        names = {machine.id.name for machine in machines}
+        deadline_s = context.started_at_s + EXPECTED_MACHINE_WAIT * context.timeout_s
+        return context.now_s < deadline_s and not names.issuperset(context.run.expected_machines)
+
+    def _may_start_new_run(self, machines: list[Machine]) -> bool:
+        """Give a machine that knows the run time to say so."""
+        context = self._context
+        quiet_s = context.now_s - self._roster.changed_at_s
+        is_quiet = quiet_s >= NEW_RUN_QUIET_PERIOD * context.timeout_s
+        connected_count = len(self._roster.machines)
+        shortage = f"a new run needs 2 machines, and {connected_count} connected"
+        self.reason = shortage if connected_count < 2 else "checking the machines for a saved run"
+        return len(machines) >= 2 and (is_quiet or bool(context.run.expected_machines))
+
+    def _load_newest_history(self, newest: CommitRecord, machines: list[Machine]) -> History | None:
+        """Load newest or, if its ledger is gone with all its members, a non-voter's older copy."""
+        history = self._load_history(newest, machines)
+        disk_ids = {machine.id.disk_id for machine in machines}
+        if not self.lacks_ledger or any(member.disk_id in disk_ids for member in newest.members):
+            return history
+        states = (machine.state for machine in machines if machine.state)
+        copies = [s.record for s in states if s.record and s.record == s.published]
+        copies = [record for record in copies if record.job_hashes == newest.job_hashes]
+        copy = max(copies, key=lambda record: record.step, default=None)
+        if copy is None or (history := self._load_history(copy, machines)) is None:
+            return None
+        lost_head = newest.lost_head or LostHead(newest.step, newest.chain_hash)
+        record = replace(
+            copy,
+            retired_disk_ids=newest.retired_disk_ids,
+            lost_head=lost_head if lost_head.step > copy.step else None,
+        )
+        return replace(history, record=record)
+
+    def _load_history(self, record: CommitRecord, machines: list[Machine]) -> History | None:
+        history = self._history
+        if history and _has_same_history(history.record, record):
+            return History(record, history.job, history.entries, history.manifests)
+        sources = [
+            machine
+            for machine in machines
+            if machine.state
+            and machine.state.record
+            and _has_same_history(machine.state.record, record)
+            and not self._roster.find_quarantine(machine)
+        ]
+        self.lacks_ledger = not sources
+        self.reason = "loading the ledger" if sources else "no connected machine has the ledger"
+        if sources and not any(machine.pending_request_worker for machine in sources):
+            source = max(sources, key=lambda m: len(m.state.manifest_hashes) if m.state else 0)
+            self._roster.request(source, protocol.ReadHistory())
+        return None
+
+
+def describe_missing_quorum(machine_names: list[str]) -> str:
+    return (
+        f"too few machines of the last membership answer; missing: {', '.join(machine_names)}. "
+        "Start them, or declare them gone with `exactring retire`"
+    )
+
+
+def _is_intact(history: History) -> bool:
+    entries, record = history.entries, history.record
+    if not entries or find_broken_link(None, entries) is not None:
+        return False
+    has_head = (entries[-1].step, entries[-1].chain_hash) == (record.step, record.chain_hash)
+    return has_head and hash_job(history.job) == record.job_hashes[-1]
+
+
+def _has_same_history(left: CommitRecord, right: CommitRecord) -> bool:
+    has_same_head = (left.step, left.chain_hash) == (right.step, right.chain_hash)
+    return (
+        has_same_head
+        and left.job_hashes == right.job_hashes
+        and left.checkpoints == right.checkpoints
+    )

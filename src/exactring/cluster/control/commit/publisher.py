@@ -1,0 +1,274 @@
+"""Writing commit records to the voters, and publishing those that all of them have stored."""
+
+from typing import Any
+
+from msgspec.structs import replace
+
+from exactring.checkpoint.manifest import hash_manifest
+from exactring.cluster import protocol
+from exactring.cluster.control.commit.discovery import Head
+from exactring.cluster.control.commit.quorum import (
+    count_required_members,
+    find_missing_writers,
+    list_predecessors,
+)
+from exactring.cluster.control.commit.voters import SlowVoters, choose_voters
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.events import Record
+from exactring.cluster.control.roster import Machine, Roster
+from exactring.cluster.record import (
+    CheckpointId,
+    CommitRecord,
+    History,
+    Membership,
+    find_first_missing_step,
+)
+from exactring.errors import InputError, MismatchError
+from exactring.job.revision import find_revision_problem
+from exactring.job.spec import hash_job
+from exactring.ledger.entry import LedgerEntry
+
+MAX_RECORDED_ABSENT_COUNT = 32  # bounds the record; the leader itself remembers all
+
+
+class Publisher:
+    """latest is what the next record will say; it only moves forward."""
+
+    def __init__(self, context: Context, roster: Roster, head: Head, run_id: str) -> None:
+        self._context, self._roster = context, roster
+        self.run_id = run_id
+        self.latest = head.history
+        self.published: History | None = None
+        self.recording: History | None = None
+        self.missing_machines: list[str] = []
+        absent = head.history.record.absent if head.history else ()
+        memberships = absent, *head.memberships[::-1]
+        self.known_machines = {m.name: m for members in memberships for m in members}
+        self._proposal: History | None = None
+        self._known_usable: list[Machine] = []  # the roster's list when known_machines was updated
+        self._slow_voters = SlowVoters(context)
+        self._frees_checkpoints = True  # the published record brought a new save
+        self._memberships = head.memberships
+        self._is_dirty = head.history is not None
+        self._sequence = 0
+        if head.history:
+            context.retired_disk_ids.update(head.history.record.retired_disk_ids)
+            self._revise_job(head.history)
+
+    @property
+    def is_caught_up(self) -> bool:
+        return not (self._is_dirty or self._proposal or self.recording)
+
+    @property
+    def is_idle(self) -> bool:
+        """Nothing is left to write that can be written now."""
+        is_blocked = bool(self.missing_machines) or len(self._roster.list_usable()) < 2
+        voters = self._find_usable(self._list_current_members())
+        is_waiting = self.recording is not None or any(m.pending_request_worker for m in voters)
+        return not is_waiting and (self.is_caught_up or is_blocked)
+
+    @property
+    def has_all_machines(self) -> bool:
+        """As many machines are usable as at the last save. A record names only the voters."""
+        saved_count = self.latest.record.machine_count if self.latest else 0
+        return len(self._roster.list_usable()) >= saved_count
+
+    def list_memberships(self) -> tuple[Membership, ...]:
+        """Return the memberships from which another leader may have collected its promises."""
+        return (*self._memberships, *([self.recording.record.members] if self.recording else []))
+
+    def amend(self, **fields: Any) -> None:
+        if self.latest:
+            self.latest = replace(self.latest, record=replace(self.latest.record, **fields))
+            self._is_dirty = True
+
+    def add_save(
+        self, entries: list[LedgerEntry], step: int, manifest: bytes, is_archive: bool
+    ) -> None:
+        """Add a checkpoint that is durable on two machines. entries must reach step."""
+        checkpoint = CheckpointId(step, hash_manifest(manifest))
+        latest = self.latest or self._create_history(checkpoint, entries[step])
+        record = latest.record
+        head = entries[max(step, record.step)]
+        older = [item for item in record.recent_saves if item.step < step][-1:]
+        # During a recomputation the head's checkpoint stays listed, in case its disks come back.
+        newer = [item for item in record.recent_saves if item.step == head.step != step]
+        lost_head = record.lost_head
+        if lost_head and head.step >= lost_head.step:
+            if entries[lost_head.step].chain_hash != lost_head.chain_hash:
+                message = f"the recomputed step {lost_head.step} differs from the published one"
+                self._context.fail(MismatchError.exit_code, message)
+                return
+            lost_head = None
+        archives = {*record.archives, checkpoint} if is_archive else record.archives
+        record = replace(
+            record,
+            machine_count=len(self._roster.list_usable()),
+            lost_head=lost_head,
+            step=head.step,
+            data_cursor=head.data_cursor,
+            chain_hash=head.chain_hash,
+            recent_saves=(*older, checkpoint, *newer),
+            archives=tuple(sorted(archives, key=lambda item: item.step)),
+        )
+        manifests = {**latest.manifests, checkpoint.manifest_hash: manifest}
+        retained = manifests.keys() & {item.manifest_hash for item in record.checkpoints}
+        manifests = {manifest_hash: manifests[manifest_hash] for manifest_hash in sorted(retained)}
+        self.latest = History(record, latest.job, entries[: head.step + 1], manifests)
+        self._is_dirty = True
+
+    def replace_absent_members(self) -> None:
+        """Write a record without them if possible, so that reads can be confirmed again."""
+        if self.published and self.is_caught_up:
+            members = self.published.record.members
+            usable = {machine.id for machine in self._roster.list_usable()}
+            is_blocked = find_missing_writers(members, usable, self._context.retired_disk_ids)
+            self._is_dirty = len(usable) >= 2 and not usable.issuperset(members) and not is_blocked
+
+    def finish_recording(self) -> None:
+        assert self.recording is not None
+        previous, record = self.published, self.recording.record
+        self._frees_checkpoints = (
+            not previous or previous.record.recent_saves != record.recent_saves
+        )
+        self.published, self.recording = self.recording, None
+        self._memberships = (self.published.record.members,)
+
+    def advance_publication(self) -> None:
+        if self.latest is None or self.recording:
+            return
+        usable = self._roster.list_usable()
+        if usable is not self._known_usable:
+            self._known_usable = usable
+            self.known_machines.update({machine.id.name: machine.id for machine in usable})
+        if voters := self._choose_next_voters(self.latest, usable):
+            self._propose_record(self.latest, tuple(machine.id for machine in voters))
+        history = self._proposal or self.published
+        if history is None:
+            return
+        memberships = history.record.members, *history.record.predecessors
+        recipients = self._find_usable(tuple(m for members in memberships for m in members))
+        for machine in recipients:
+            if machine.is_current:
+                self._update_machine(machine)
+        if self._proposal and self._is_stored(history.record, recipients):
+            self.recording, self._proposal = history, None
+            self._context.actions.append(Record(history))
+
+    def _list_current_members(self) -> Membership:
+        if self._proposal:
+            return self._proposal.record.members
+        return self._memberships[0] if self._memberships else ()
+
+    def _find_usable(self, members: Membership) -> list[Machine]:
+        machines = dict.fromkeys(map(self._roster.find_machine, members))
+        return [machine for machine in machines if machine and self._roster.is_usable(machine)]
+
+    def _choose_next_voters(self, latest: History, usable: list[Machine]) -> list[Machine]:
+        """Return the members of a record to propose now; none if there is no need for one."""
+        # One machine is enough only to tell readers the head, after the others were retired.
+        required_count = count_required_members(self._memberships, self._context.retired_disk_ids)
+        has_new_step = self.published and latest.record.step > self.published.record.step
+        if len(usable) < (2 if has_new_step else required_count):
+            return []
+        members = set(self._list_current_members())
+        present = [m for m in self._find_usable(self._list_current_members()) if m.id in members]
+        if self._proposal and len(present) == len(members):
+            fast = [machine for machine in present if _has_stored(machine, self._proposal.record)]
+            # Successors join with a later record, so that this one waits for nobody new.
+            return fast if self._slow_voters.exclude_overdue(present, fast) else []
+        leaving = self._context.leaving_machines
+        staying = [machine for machine in usable if machine.id.name not in leaving]
+        candidates = self._slow_voters.list_candidates(staying if len(staying) >= 2 else usable)
+        voters = choose_voters(candidates, members, move_count=int(self._is_dirty))
+        if self._proposal or self._is_dirty or self.published is None:
+            return voters
+        # A departure alone writes no record, or an orderly shutdown would shrink the membership.
+        record = self.published.record
+        return [] if all(m.id in members and _has_stored(m, record) for m in voters) else voters
+
+    def _propose_record(self, latest: History, members: Membership) -> None:
+        self._sequence += 1
+        retired = self._context.retired_disk_ids
+        absent = set(self.known_machines.values()) - {m.id for m in self._roster.list_usable()}
+        absent_members = sorted(member for member in absent if member.disk_id not in retired)
+        record = replace(
+            latest.record,
+            epoch=self._context.epoch,
+            sequence=self._sequence,
+            members=members,
+            is_first=latest.record.is_first and self.published is None,
+            predecessors=list_predecessors(self._memberships, members),
+            absent=tuple(absent_members[:MAX_RECORDED_ABSENT_COUNT]),
+            retired_disk_ids=tuple(sorted(retired)),
+        )
+        self._proposal, self._is_dirty = replace(latest, record=record), False
+        self._slow_voters.start_timer()
+
+    def _update_machine(self, machine: Machine) -> None:
+        state, proposal = machine.state, self._proposal
+        assert state is not None
+        if machine.copied_order != (0, 0):  # state does not show which entries it has copied
+            machine.is_stale = True
+        elif self.published and state.record == self.published.record != state.published:
+            request = protocol.MarkPublished(self.published.record.order, self._frees_checkpoints)
+            self._roster.request(machine, request)
+        elif proposal and not _has_stored(machine, proposal.record):
+            has_job = state.record and state.record.job_hashes[-1] == proposal.record.job_hashes[-1]
+            missing_hashes = sorted(proposal.manifests.keys() - set(state.manifest_hashes))
+            manifests = [proposal.manifests[manifest_hash] for manifest_hash in missing_hashes]
+            job = None if has_job else proposal.job
+            commit = protocol.Commit(proposal.record, self._context.term.leader_id, job, manifests)
+            first_step = find_first_missing_step(state.record, proposal.entries)
+            self._roster.request(machine, commit, proposal.entries[first_step:])
+
+    def _is_stored(self, record: CommitRecord, recipients: list[Machine]) -> bool:
+        """Return whether record may be published, and update missing_machines."""
+        stored_on = {machine.id for machine in recipients if _has_stored(machine, record)}
+        if not stored_on.issuperset(record.members):
+            return False
+        retired, reachable = self._context.retired_disk_ids, [m.id for m in recipients]
+        missing = (find_missing_writers(m, reachable, retired) for m in record.predecessors)
+        self.missing_machines = sorted({name for names in missing for name in names})
+        return not any(find_missing_writers(m, stored_on, retired) for m in record.predecessors)
+
+    def _create_history(self, checkpoint: CheckpointId, entry: LedgerEntry) -> History:
+        job, origin = self._context.run.job, self._context.run.origin
+        earlier = sorted(origin.archives.items()) if origin else []
+        record = CommitRecord(
+            run_id=self.run_id,
+            epoch=0,
+            sequence=0,
+            members=(),
+            is_first=True,
+            settings_hash=self._context.run.hash_settings(),
+            job_hashes=(hash_job(job),),
+            step=entry.step,
+            data_cursor=entry.data_cursor,
+            chain_hash=entry.chain_hash,
+            recent_saves=(checkpoint,),
+            archives=tuple(CheckpointId(step, hash_manifest(item)) for step, item in earlier),
+        )
+        return History(record, job, [], {hash_manifest(item): item for _, item in earlier})
+
+    def _revise_job(self, stored: History) -> None:
+        """Adopt added exclusions. The stored revision wins over a file of an earlier one."""
+        context, record = self._context, stored.record
+        job, job_hash = context.run.job, hash_job(context.run.job)
+        if job_hash in record.job_hashes[:-1]:
+            context.log("stored_revision_kept", job_hash=record.job_hashes[-1])
+        elif job_hash != record.job_hashes[-1]:
+            if problem := find_revision_problem(stored.job, job, record.step):
+                context.fail(
+                    InputError.exit_code, f"the job differs from that of the run: {problem}"
+                )
+                self.latest = None
+                return
+            self.latest = replace(stored, job=job)
+            self.amend(job_hashes=(*record.job_hashes, job_hash))
+            context.log("job_revised", job_hash=job_hash)
+
+
+def _has_stored(machine: Machine, record: CommitRecord) -> bool:
+    state = machine.state
+    return state is not None and state.record is not None and state.record.order == record.order

@@ -1,0 +1,73 @@
+"""Confirming, after a read has arrived, that no newer leader can have published anything."""
+
+from collections import deque
+from collections.abc import Collection
+from typing import NamedTuple
+
+from exactring.cluster import protocol
+from exactring.cluster.control.commit.quorum import is_confirmation_quorum
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.events import AnswerRead, Resign
+from exactring.cluster.control.roster import Roster, Worker
+from exactring.cluster.record import MachineId, Membership
+
+# An unconfirmed read is answered without the head after the longer of these.
+MIN_READ_TIMEOUT_S = 0.7
+READ_TIMEOUT_FACTOR = 0.14  # failure timeouts
+
+
+class _Read(NamedTuple):
+    request_id: int
+    round_number: int  # the first round that starts after the read has arrived
+    deadline_s: float
+
+
+class ReadConfirmer:
+    """Reads that arrive during a round share the next one. Only the voters take part."""
+
+    def __init__(self, context: Context, roster: Roster) -> None:
+        self._context, self._roster = context, roster
+        self._reads: deque[_Read] = deque()
+        self._round_number = 0
+        self._confirmed_by: set[MachineId] = set()
+        self.has_failed = False  # a read was not confirmed; the caller resets it
+
+    def add_read(self, request_id: int) -> None:
+        context = self._context
+        timeout_s = max(MIN_READ_TIMEOUT_S, READ_TIMEOUT_FACTOR * context.timeout_s)
+        self._reads.append(_Read(request_id, self._round_number + 1, context.now_s + timeout_s))
+
+    def receive(self, worker: Worker, confirmation: protocol.EpochConfirmation) -> None:
+        context = self._context
+        promise = confirmation.promised_epoch, confirmation.promised_leader_id
+        if promise == (context.epoch, context.term.leader_id):
+            if confirmation.round_number == self._round_number:
+                self._confirmed_by.add(worker.hello.machine)
+        elif confirmation.promised_epoch >= context.epoch:
+            context.actions.append(Resign(f"{worker.hello.machine.name} follows a newer leader"))
+
+    def answer_reads(self, memberships: tuple[Membership, ...]) -> None:
+        """Answer the reads that a quorum of each of memberships has confirmed, or never will."""
+        context, reads = self._context, self._reads
+        if not reads:
+            return
+        is_confirmed = self._is_quorum(memberships, self._confirmed_by)
+        while is_confirmed and reads and reads[0].round_number <= self._round_number:
+            context.actions.append(AnswerRead(reads.popleft().request_id, True))
+        members = (member for membership in memberships for member in membership)
+        voters = {m.id: m for m in map(self._roster.find_machine, members) if m}
+        is_possible = self._is_quorum(memberships, voters.keys() | self._confirmed_by)
+        while reads and (not is_possible or reads[0].deadline_s <= context.now_s):
+            context.actions.append(AnswerRead(reads.popleft().request_id, False))
+            self.has_failed = True
+        if reads and reads[0].round_number > self._round_number:
+            self._round_number, self._confirmed_by = self._round_number + 1, set()
+            request = protocol.ConfirmEpoch(self._round_number)
+            for machine in voters.values():
+                context.send(machine.choose_worker().connection_id, request)
+
+    def _is_quorum(
+        self, memberships: tuple[Membership, ...], machines: Collection[MachineId]
+    ) -> bool:
+        is_exclusive = self._context.term.is_exclusive
+        return all(is_confirmation_quorum(m, machines, is_exclusive) for m in memberships)

@@ -1,0 +1,154 @@
+"""Which machines are the members of a commit record (journal/voters.md)."""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+
+from exactring.cluster.control.commit.quorum import (
+    ROLLBACK_TOLERANT_MEMBER_COUNT,
+    count_read_quorum,
+    count_write_quorum,
+)
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.zones import Domain, has_shared_domain, map_failure_domains
+from exactring.cluster.control.roster import Machine, is_copying_ledger
+from exactring.cluster.record import MachineId
+
+MIN_VOTER_COUNT = 3
+MAX_VOTER_COUNT = 15
+# A voter is slow when it has taken SLOW_VOTER_RATIO times as long as a majority, and the timeout.
+SLOW_VOTER_RATIO = 3
+# Durations, as multiples of the failure timeout.
+SLOW_VOTER_TIMEOUT = 0.2
+SMALL_MEMBERSHIP_TIMEOUT = 1  # if fewer than five would remain, which tolerate fewer faults
+SLOW_VOTER_EXCLUSION = 12
+
+
+class SlowVoters:
+    """Keeps the machines that hold up a proposed record out of the next ones."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._excluded_until_s: dict[MachineId, float] = {}
+        self._proposed_at_s = context.now_s
+        self._majority_time_s: float | None = None  # how long a majority took to store the record
+
+    def start_timer(self) -> None:
+        """Call it when a record is proposed."""
+        self._proposed_at_s, self._majority_time_s = self._context.now_s, None
+
+    def exclude_overdue(self, voters: Sequence[Machine], fast: Sequence[Machine]) -> bool:
+        """Exclude the voters outside fast, which have stored the record, if they are overdue."""
+        context = self._context
+        if not max(1, len(voters) // 2) < len(fast) < len(voters):
+            return False
+        elapsed_s = context.now_s - self._proposed_at_s
+        if self._majority_time_s is None:
+            self._majority_time_s = elapsed_s
+        is_small = len(fast) < ROLLBACK_TOLERANT_MEMBER_COUNT
+        timeout = SMALL_MEMBERSHIP_TIMEOUT if is_small else SLOW_VOTER_TIMEOUT
+        if elapsed_s < max(timeout * context.timeout_s, SLOW_VOTER_RATIO * self._majority_time_s):
+            return False
+        if not _spans_two_domains(fast, voters):
+            return False
+        slow = [machine.id for machine in voters if machine not in fast]
+        until_s = context.now_s + SLOW_VOTER_EXCLUSION * context.timeout_s
+        self._excluded_until_s |= dict.fromkeys(slow, until_s)
+        context.log("slow_voters_replaced", machines=[member.name for member in slow])
+        return True
+
+    def list_candidates(self, usable: list[Machine]) -> list[Machine]:
+        """Return usable without excluded or copying machines, if two failure domains remain."""
+        now_s = self._context.now_s
+        excluded = {key: s for key, s in self._excluded_until_s.items() if s > now_s}
+        self._excluded_until_s = excluded
+        context = self._context
+        fast = [m for m in usable if not (m.id in excluded or is_copying_ledger(context, m))]
+        return fast if 0 < len(fast) < len(usable) and _spans_two_domains(fast, usable) else usable
+
+
+def choose_voters(
+    candidates: Sequence[Machine], current: Collection[MachineId], move_count: int
+) -> list[Machine]:
+    """Return up to MAX_VOTER_COUNT of candidates, which are in name order.
+
+    The zones have equally many voters, as far as their sizes allow. move_count of the current
+    voters of a zone may be replaced only to spread them more evenly.
+    """
+    domains = _map_domains(candidates)
+    if not has_shared_domain(domains.values()):
+        return _spread_voters(candidates, MAX_VOTER_COUNT, current, move_count)
+    zones: dict[Domain, list[Machine]] = {}
+    for machine in candidates:
+        zones.setdefault(domains[machine.id.name], []).append(machine)
+    # A zone that has a voter more than the others keeps it.
+    by_voter_count = sorted(zones.values(), key=lambda zone: -sum(m.id in current for m in zone))
+    counts = count_zone_voters([len(zone) for zone in by_voter_count])
+    voters = [
+        machine
+        for zone, count in zip(by_voter_count, counts, strict=True)
+        for machine in _spread_voters(zone, count, current, move_count)
+    ]
+    return sorted(voters, key=lambda machine: machine.id)
+
+
+def count_zone_voters(zone_sizes: Sequence[int]) -> list[int]:
+    """Return the voters of each zone: the most with which a quorum outlives the loss of any zone.
+
+    That is a read quorum if possible, and otherwise a write quorum, with which the leader can go
+    on. With fewer than MIN_VOTER_COUNT voters, a single machine would stop a new leader.
+    """
+    seats = [i for row in range(MAX_VOTER_COUNT) for i, size in enumerate(zone_sizes) if row < size]
+    max_count = min(len(seats), MAX_VOTER_COUNT)
+    surviving_counts = (
+        count
+        for count_quorum in (count_read_quorum, count_write_quorum)
+        for count in range(max_count, MIN_VOTER_COUNT - 1, -1)
+        if count - max(Counter(seats[:count]).values()) >= count_quorum(count)
+    )
+    counts = Counter(seats[: next(surviving_counts, max_count)])
+    return [counts[index] for index in range(len(zone_sizes))]
+
+
+def _map_domains(machines: Sequence[Machine]) -> dict[str, Domain]:
+    return map_failure_domains({machine.id.name: machine.zone for machine in machines})
+
+
+def _spans_two_domains(subset: Sequence[Machine], machines: Sequence[Machine]) -> bool:
+    domains = _map_domains(machines)
+    return len({domains[machine.id.name] for machine in subset}) >= 2
+
+
+def _spread_voters(
+    candidates: Sequence[Machine], voter_count: int, current: Collection[MachineId], move_count: int
+) -> list[Machine]:
+    """Adjacent names tend to share a rack, so each of voter_count equal ranges gets one voter.
+
+    The current voters stay, except for at most move_count that share a range while another range
+    has none.
+    """
+    if len(candidates) <= voter_count:
+        return list(candidates)
+    voters: list[Machine] = []
+    surplus: list[Machine] = []
+    vacant_ranges = []
+    for index in range(voter_count):
+        start, stop = (i * len(candidates) // voter_count for i in (index, index + 1))
+        machines = candidates[start:stop]
+        if incumbents := [machine for machine in machines if machine.id in current]:
+            voters.append(incumbents[0])
+            surplus += incumbents[1:]
+        else:
+            vacant_ranges.append(machines)
+    voters += surplus[: max(0, len(vacant_ranges) - move_count)]
+    voters += map(_choose_successor, vacant_ranges[: voter_count - len(voters)])
+    assert len(voters) == voter_count
+    return sorted(voters, key=lambda machine: machine.id)
+
+
+def _choose_successor(machines: Sequence[Machine]) -> Machine:
+    """Prefer a machine that has a copy of the ledger, then the middle of the range."""
+    index = min(
+        range(len(machines)),
+        key=lambda i: (machines[i].published_order == (0, 0), abs(i - len(machines) // 2)),
+    )
+    return machines[index]

@@ -1,0 +1,1 @@
+"""Where chunks are held and copied: placement, zones, archives and spare copies."""

@@ -1,0 +1,204 @@
+"""Copying the chunks of retained checkpoints up to the replica count, and to their spare disks."""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+
+from exactring.cluster import protocol
+from exactring.cluster.control.commit.publisher import Publisher
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT, place_copies
+from exactring.cluster.control.copies.spare_saves import SpareSaves
+from exactring.cluster.control.membership.generation import Generation
+from exactring.cluster.control.membership.restore import (
+    FetchPlanner,
+    Source,
+    count_fewest_copies,
+    list_disk_chunks,
+)
+from exactring.cluster.control.roster import Machine, Roster, Worker
+from exactring.cluster.record import CheckpointId, CommitRecord, History
+
+PROMPT_ROUND_COUNT = 3  # after a change of machines; later rounds follow at RETRY_INTERVAL
+RETRY_INTERVAL = 12  # failure timeouts
+# A round takes no further checkpoint once a machine copies this many chunks, so that a long repair
+# of archives delays neither a spare save nor a handover.
+ROUND_CHUNK_COUNT = 128
+# The next round goes on without a few machines that need longer than these two allow together.
+ROUND_TIMEOUT = 2  # failure timeouts
+MIN_COPIED_CHUNKS_PER_S = 20
+MAX_OVERDUE_SHARE = 0.25
+
+
+class Repair:
+    def __init__(self, context: Context, roster: Roster) -> None:
+        self._context, self._roster = context, roster
+        self._spares = SpareSaves(context)
+        self._copying: set[Worker] = set()
+        self._overdue: set[Worker] = set()  # they still copy, and get no more until they finish
+        self._round_deadline_s = context.now_s
+        self._has_finished_copies = False
+        self._machines: list[Machine] = []
+        self._generation: Generation | None = None
+        self._archives: tuple[CheckpointId, ...] = ()
+        self._leaving_machines: frozenset[str] = frozenset()
+        self._fetches: dict[Machine, list[tuple[int, protocol.Fetch]]] = {}  # of the last round
+        self._prompt_round_count = PROMPT_ROUND_COUNT
+        self._next_round_at_s = context.now_s
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._copying and self._prompt_round_count == 0
+
+    @property
+    def has_replaced_leaving_machines(self) -> bool:
+        return self.is_idle and self._leaving_machines == self._context.leaving_machines
+
+    def finish_copy(self, worker: Worker) -> None:
+        self._copying.discard(worker)
+        self._overdue.discard(worker)
+        self._has_finished_copies = True
+
+    def advance_repair(self, publisher: Publisher, generation: Generation | None) -> None:
+        """generation is the one that still trains, if there is one."""
+        context, machines = self._context, self._roster.list_usable()
+        published = publisher.published
+        assert published is not None
+        record = published.record
+        self._end_round(machines)
+        inputs = machines, generation, record.archives, context.leaving_machines
+        if inputs != (self._machines, self._generation, self._archives, self._leaving_machines):
+            self._machines, self._generation, self._archives, self._leaving_machines = inputs
+            self._prompt_round_count = PROMPT_ROUND_COUNT
+        step = generation.saves.published_step if generation else record.step
+        may_choose = publisher.is_caught_up and not context.leaving_machines
+        if may_choose and self._spares.choose_save(
+            publisher, machines, step, is_last=generation is None
+        ):
+            self._prompt_round_count = PROMPT_ROUND_COUNT
+            return
+        if self.is_idle and context.now_s >= self._next_round_at_s:
+            self._prompt_round_count = 1
+            for machine in machines:
+                machine.is_stale = True  # files may have been lost since its last listing
+        is_due = self._prompt_round_count > 0
+        if not is_due or self._copying or not all(machine.is_current for machine in machines):
+            return
+        checkpoints = _list_repaired_checkpoints(record, generation)
+        if generation and any(generation.saves.is_write_awaited(c.step) for c in checkpoints):
+            return
+        self._start_round(published, checkpoints)
+        if publisher.is_caught_up and self._is_older_spare_save_obsolete(published):
+            publisher.amend(spare_saves=record.spare_saves[1:])
+
+    def _end_round(self, machines: list[Machine]) -> None:
+        """Stop waiting for the workers that are lost or overdue."""
+        context, roster = self._context, self._roster
+        connected = filter(roster.is_connected, self._copying)
+        self._copying = {w for w in connected if roster.is_usable(roster.get_machine(w))}
+        self._overdue = set(filter(roster.is_connected, self._overdue))
+        are_few = len(self._copying | self._overdue) <= MAX_OVERDUE_SHARE * len(machines)
+        is_overdue = context.now_s > self._round_deadline_s and not context.leaving_machines
+        if self._copying and are_few and is_overdue:
+            self._overdue |= self._copying
+            self._copying, self._has_finished_copies = set(), True
+        if self._has_finished_copies and not self._copying:
+            self._has_finished_copies = False
+            for machine in machines:
+                machine.is_stale = True  # a source may have found its copy damaged
+
+    def _start_round(self, published: History, checkpoints: Sequence[CheckpointId]) -> None:
+        context, record, machines = self._context, published.record, self._machines
+        receivers: dict[CheckpointId, Collection[Machine]] = {}
+        busy = set(map(self._roster.get_machine, self._overdue))
+        for items, is_archive in ((record.archives, True), (record.spare_saves[-1:], False)):
+            if items:  # an archive that is also the spare save needs only the room for that
+                spare_machines = self._spares.list_receivers(machines, record, is_archive)
+                receivers |= dict.fromkeys(items, spare_machines - busy)
+        fetches: dict[Machine, list[tuple[int, protocol.Fetch]]] = {}
+        chunk_counts: Counter[Machine] = Counter()
+        is_partial = False
+        for checkpoint in reversed(checkpoints):
+            if is_partial := max(chunk_counts.values(), default=0) >= ROUND_CHUNK_COUNT:
+                break
+            if manifest := published.manifests.get(checkpoint.manifest_hash):
+                copies = self._plan_copies(checkpoint, manifest, receivers.get(checkpoint, ()))
+                for machine, fetch in (item for item in copies if item[0] not in busy):
+                    fetches.setdefault(machine, []).append((checkpoint.step, fetch))
+                    chunk_counts[machine] += len(fetch.chunk_indices)
+        origin_path = str(context.run.origin.checkpoint_directory) if context.run.origin else None
+        for machine, machine_fetches in fetches.items():
+            worker = machine.choose_worker()
+            self._copying.add(worker)
+            context.send(worker.connection_id, protocol.CopyChunks(machine_fetches, origin_path))
+        if fetches:
+            context.log("repair_started", machine_count=len(fetches))
+        if not is_partial or fetches == self._fetches:
+            self._prompt_round_count = max(0, self._prompt_round_count - 1) if fetches else 0
+        self._fetches, copy_s = (
+            fetches,
+            max(chunk_counts.values(), default=0) / MIN_COPIED_CHUNKS_PER_S,
+        )
+        self._round_deadline_s = context.now_s + ROUND_TIMEOUT * context.timeout_s + copy_s
+        self._next_round_at_s = context.now_s + RETRY_INTERVAL * context.timeout_s
+
+    def _plan_copies(
+        self, checkpoint: CheckpointId, manifest: bytes, spare_machines: Collection[Machine]
+    ) -> list[tuple[Machine, protocol.Fetch]]:
+        context, machines, leaving = self._context, self._machines, self._leaving_machines
+        on_disk = list_disk_chunks(machines, checkpoint, manifest)
+        zones = {m.id.name: m.zone for m in machines if m.id.name not in leaving}
+        if len(zones) < MIN_HOLDER_COUNT:
+            return []
+        replica_count = context.run.options.count_replicas(len(zones), len(zones))
+        spare_count = self._spares.count_copies(len(machines)) if spare_machines else 0
+        missing = place_copies(
+            context.layout,
+            {name: on_disk[name] for name in zones},
+            zones,
+            replica_count,
+            # A notice is short, so only the copies that cannot wait are made within it.
+            copy_count=MIN_HOLDER_COUNT if leaving else replica_count + spare_count,
+            spare_machines={machine.id.name for machine in spare_machines},
+            other_chunks=set().union(*(on_disk.get(name, ()) for name in leaving)),
+        )
+        planner, origin = FetchPlanner(manifest), self._context.run.origin
+        if origin and origin.archives.get(checkpoint.step) == manifest:
+            # One machine reads each chunk that none has; the next round makes its replicas.
+            absent = set(range(self._context.layout.chunk_count)).difference(*on_disk.values())
+            planner.add_source(Source("origin"), absent)
+            for chunk in sorted(absent):
+                missing.setdefault(machines[chunk % len(machines)].id.name, []).append(chunk)
+        for machine in machines if missing else ():
+            source = Source("disk", machine.id.name, machine.choose_worker().address)
+            planner.add_source(source, on_disk[machine.id.name])
+        return [
+            (self._roster.machines[name], fetch)
+            for name, chunks in missing.items()
+            for fetch in planner.plan_fetches(name, chunks)
+        ]
+
+    def _is_older_spare_save_obsolete(self, published: History) -> bool:
+        """Return whether each chunk of the newer one is on more disks than those of its holders."""
+        if len(published.record.spare_saves) < 2:
+            return False
+        checkpoint, machines = published.record.spare_saves[-1], self._machines
+        manifest = published.manifests.get(checkpoint.manifest_hash, b"")
+        on_disk = list_disk_chunks(machines, checkpoint, manifest)
+        copy_count = count_fewest_copies(on_disk.values(), self._context.layout.chunk_count)
+        replica_count = self._context.run.options.count_replicas(len(machines), len(machines))
+        return copy_count >= replica_count + max(1, self._spares.count_copies(len(machines)))
+
+
+def _list_repaired_checkpoints(
+    record: CommitRecord, generation: Generation | None
+) -> list[CheckpointId]:
+    """Leave out the copies that the next saves of generation make unnecessary.
+
+    The older save is about to be deleted. The newest lacks copies only until its slowest holders
+    have written theirs, or until the lost replicas are back in memory.
+    """
+    if generation is None:
+        return record.checkpoints
+    is_settled = generation.saves.is_written(record.step) and not generation.has_deferred_moves
+    newest = record.recent_saves[-1:] if is_settled else ()
+    return sorted({*record.archives, *record.spare_saves[-1:], *newest}, key=lambda item: item.step)

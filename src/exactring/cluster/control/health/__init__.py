@@ -1,0 +1,1 @@
+"""The detectors of sick machines, and the one policy that quarantines them."""

@@ -1,0 +1,61 @@
+"""What follows from the errors that workers report: quarantine, a retry, or the job's end."""
+
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.health.findings import Finding
+from exactring.cluster.control.roster import Machine, Roster, Worker, count_computing_workers
+from exactring.cluster.record import Failure
+from exactring.errors import InputError
+
+MAX_ERRORS_WITHOUT_PROGRESS = 8
+
+
+def find_shortage(context: Context, machines: list[Machine]) -> str | None:
+    """Return why machines are too few to train, or None if they suffice."""
+    computing_count = sum(map(count_computing_workers, machines))
+    min_workers = context.run.options.min_workers
+    if computing_count < min_workers:
+        return f"{computing_count} workers are available, fewer than min_workers = {min_workers}"
+    if len(machines) < 2:
+        return f"saving needs 2 machines, and {len(machines)} is available"
+    return None
+
+
+class FailurePolicy:
+    def __init__(self, context: Context, roster: Roster) -> None:
+        self._context, self._roster = context, roster
+        self._input_error_machines: set[str] = set()
+        self._saved_step = 0
+        # These two count since the saved step last advanced.
+        self._failed_generations: set[int] = set()  # all workers may report the same error
+        self._failed_machines: set[str] = set()
+
+    def record_saved_step(self, step: int) -> None:
+        if step > self._saved_step:
+            self._saved_step, self._failed_generations = step, set()
+            self._failed_machines.clear()
+
+    def record_error(self, worker: Worker, failure: Failure, generation: int) -> None:
+        """Retry after an error that no machine is known to have caused.
+
+        An input error quarantines the reporting machine, whose copy of the data may be damaged.
+        If a second machine reports one too, the data itself is bad, and the job fails.
+        """
+        machine = self._roster.get_machine(worker)
+        self._failed_generations.add(generation)
+        is_fatal = len(self._failed_generations) >= MAX_ERRORS_WITHOUT_PROGRESS
+        if failure.exit_code == InputError.exit_code:
+            self._input_error_machines.add(machine.id.name)
+            self._roster.report_finding(Finding(machine.id, "unusable", failure.message))
+            is_short = find_shortage(self._context, self._roster.list_usable()) is not None
+            is_fatal = is_short or len(self._input_error_machines) >= 2
+        if is_fatal:
+            self._context.fail(failure.exit_code, failure.message)
+
+    def record_machine_error(self, worker: Worker, failure: Failure, generation: int) -> None:
+        """Quarantine the machine. The job fails only if most machines keep having errors."""
+        roster, machine = self._roster, self._roster.get_machine(worker)
+        self._failed_machines.add(machine.id.name)
+        is_common = 2 * len(self._failed_machines) > len(roster.machines)
+        finding = Finding(machine.id, "error", f"it failed with {failure.message}")
+        if is_common or not roster.report_finding(finding):
+            self.record_error(worker, failure, generation)

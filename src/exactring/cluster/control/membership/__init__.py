@@ -1,0 +1,1 @@
+"""The succession of generations: admission, preparation, restoration and planned leaves."""

@@ -1,0 +1,145 @@
+"""When a running generation is prepared for its successor, and which joiners enter that."""
+
+import itertools
+import math
+from collections.abc import Collection
+
+from exactring.cluster import protocol
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.health.findings import Finding
+from exactring.cluster.control.health.losses import EARLY_LOSS_WEIGHT
+from exactring.cluster.control.membership.generation import Generation
+from exactring.cluster.control.membership.preparation import Preparation
+from exactring.cluster.control.roster import Roster, Worker, is_copying_ledger
+
+# A join is postponed if the joiners would need this long to make up for their generation change,
+MIN_PAYBACK_IN_TIMEOUTS = 12
+# and for at most this long after the last failure, since failures tend to follow each other.
+MAX_POSTPONEMENT_IN_TIMEOUTS = 18
+MAX_POSTPONEMENT_S = 90.0  # a longer failure timeout does not spread the failures further
+
+
+class Admission:
+    """At most one preparation runs. Workers that connect meanwhile wait for the next one.
+
+    A postponed join is only a probation. Its joiners enter with the next change that a failure
+    forces, or are prepared again when the postponement ends (journal/membership-changes.md).
+    """
+
+    def __init__(self, context: Context, roster: Roster) -> None:
+        self._context, self._roster = context, roster
+        self._numbers = itertools.count()
+        self._running: Preparation | None = None
+        self._passed: Preparation | None = None  # finished, without the joiners that failed
+        # A joiner of these machines failed its probation or was lost during it. So that a crash
+        # loop delays nobody else, they are prepared only when there is no other work.
+        self._unstable_machines: set[str] = set()
+        self._is_change_due = False
+        self._failed_at_s = -math.inf  # the last end of a generation that was not prepared
+
+    @property
+    def is_preparing(self) -> bool:
+        current = self._running or self._passed
+        return current is not None and not current.is_postponed
+
+    def receive_report(self, worker: Worker, report: protocol.Prepared) -> None:
+        if self._running:
+            self._running.receive_report(worker, report)
+
+    def advance_preparation(
+        self, generation: Generation, workers: list[Worker], may_start: bool, is_urgent: bool
+    ) -> bool:
+        """Return whether the successor of generation is prepared.
+
+        workers are all that are usable now. may_start allows a new preparation to start, and
+        is_urgent forbids postponing it.
+        """
+        joiners = [worker for worker in workers if worker not in generation.ranks]
+        joiners = joiners if is_urgent else list(filter(self._has_ledger, joiners))
+        stable = [w for w in joiners if w.hello.machine.name not in self._unstable_machines]
+        may_postpone = not (is_urgent or generation.has_deferred_moves)
+        is_postponed = may_postpone and self._is_join_postponed(generation, joiners)
+        if current := self._running or self._passed:
+            # A machine that comes back takes its lost replicas, so no other needs to copy them.
+            is_extensible = not current.joiners or (current.is_postponed and not self._running)
+            has_new_joiners = is_extensible and not set(current.joiners).issuperset(stable)
+            if may_start and (has_new_joiners or (current.is_postponed and not is_postponed)):
+                self.cancel_preparation()
+            removed = set(current.joiners).difference(joiners)
+            self._report_losses(removed)
+            self._remove_joiners(current, removed)
+            if self._running and self._running.is_finished:
+                self._finish_preparation(self._running)
+        elif may_start and (joiners or generation.has_deferred_moves):
+            joiners = stable if stable or generation.has_deferred_moves else joiners
+            number = next(self._numbers)
+            self._running = Preparation(self._context, generation, joiners, number, is_postponed)
+            self._context.log(
+                "preparation_started", joiner_count=len(joiners), is_postponed=is_postponed
+            )
+        self._is_change_due = self._passed is not None and not self._passed.is_postponed
+        return self._is_change_due
+
+    def cancel_preparation(self) -> None:
+        if current := self._running or self._passed:
+            current.cancel()
+        self._running = self._passed = None
+
+    def end_generation(self) -> None:
+        """Drop an unfinished preparation. A finished one serves the next generation."""
+        if not self._is_change_due:
+            self._failed_at_s = self._context.now_s
+        self._is_change_due = False
+        if self._running:
+            self.cancel_preparation()
+
+    def list_admitted_joiners(self) -> list[Worker]:
+        return self._passed.joiners if self._passed else []
+
+    def take_prepared_chunks(self) -> dict[Worker, list[int]]:
+        """Return the chunks that each worker has prepared to hold in the next generation."""
+        passed, self._passed = self._passed, None
+        return passed.held_chunks if passed and not passed.is_postponed else {}
+
+    def _has_ledger(self, joiner: Worker) -> bool:
+        """Copying a long ledger would slow the joiner's first steps, and so all others'."""
+        current = self._running or self._passed
+        is_prepared = current is not None and joiner in current.held_chunks
+        return is_prepared or not is_copying_ledger(self._context, self._roster.get_machine(joiner))
+
+    def _is_join_postponed(self, generation: Generation, joiners: list[Worker]) -> bool:
+        context = self._context
+        limit_s = min(MAX_POSTPONEMENT_IN_TIMEOUTS * context.timeout_s, MAX_POSTPONEMENT_S)
+        if context.now_s - self._failed_at_s > limit_s:
+            return False
+        member_ratio = len(generation.workers) / max(1, len(joiners))
+        payback_s = self._roster.policy.change_duration_s * member_ratio
+        return payback_s >= MIN_PAYBACK_IN_TIMEOUTS * context.timeout_s
+
+    def _report_losses(self, joiners: Collection[Worker]) -> None:
+        roster, reason = self._roster, "it was lost repeatedly during its probation"
+        lost = {joiner.hello.machine for joiner in joiners if not roster.is_connected(joiner)}
+        for machine_id in sorted(lost):
+            weight = EARLY_LOSS_WEIGHT / len(lost)
+            roster.report_finding(Finding(machine_id, "flapping", reason, weight))
+
+    def _remove_joiners(self, preparation: Preparation, joiners: Collection[Worker]) -> None:
+        """The other joiners go on: in a large cluster, every batch may lose some."""
+        if joiners:
+            self._unstable_machines.update(joiner.hello.machine.name for joiner in joiners)
+            preparation.remove_joiners(joiners)
+            if not preparation.joiners:
+                self.cancel_preparation()
+
+    def _finish_preparation(self, preparation: Preparation) -> None:
+        failed = set()
+        for joiner in preparation.joiners:
+            if problem := preparation.find_probation_problem(joiner):
+                failed.add(joiner)
+                reason = f"it failed its probation: {problem}"
+                self._roster.report_finding(Finding(joiner.hello.machine, "unusable", reason))
+        self._unstable_machines -= {joiner.hello.machine.name for joiner in preparation.joiners}
+        self._remove_joiners(preparation, failed)
+        if self._running:
+            self._running, self._passed = None, preparation
+            self._context.log("preparation_finished", joiner_count=len(preparation.joiners))

@@ -1,0 +1,494 @@
+"""The succession of generations. Start, rejoin, resize and recovery are this one code path."""
+
+import dataclasses
+
+from exactring.cluster import protocol
+from exactring.cluster.control.commit.known_ledger import KnownLedger
+from exactring.cluster.control.commit.publisher import Publisher
+from exactring.cluster.control.commit.saves import StateDivergedError
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.archives import choose_archive_schedule
+from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
+from exactring.cluster.control.health.broken_links import BrokenLinks
+from exactring.cluster.control.health.failed_checks import FailedChecks
+from exactring.cluster.control.health.failure_policy import FailurePolicy, find_shortage
+from exactring.cluster.control.health.health_monitor import STOP_TIMEOUT, HealthMonitor
+from exactring.cluster.control.health.losses import LossDetector
+from exactring.cluster.control.membership.admission import Admission
+from exactring.cluster.control.membership.generation import Generation, describe_members
+from exactring.cluster.control.membership.recovery_timers import RecoveryTimers
+from exactring.cluster.control.membership.restore import RestorePoint, choose_restore_point
+from exactring.cluster.control.membership.survey import Survey
+from exactring.cluster.control.roster import Machine, Roster, Worker
+from exactring.cluster.protocol import GenerationFailed, MemoryState
+from exactring.cluster.record import Failure
+from exactring.errors import MismatchError
+from exactring.job.spec import hash_job
+
+# Each generation that trains without publishing leaves a save that only a publication deletes.
+MAX_ABANDONED_SAVES = 2
+
+
+class Recovery:
+    def __init__(self, context: Context, roster: Roster, publisher: Publisher) -> None:
+        self._context, self._roster, self._publisher = context, roster, publisher
+        self._failure_policy = FailurePolicy(context, roster)
+        self._failed_checks = FailedChecks(context, roster)
+        self._broken_links = BrokenLinks(context, roster)
+        self._losses = LossDetector(context, roster)
+        self.health = HealthMonitor(context, roster)
+        self._stop_requested_at_s: float | None = None
+        self._ledger = KnownLedger(context, publisher.latest)
+        job_hash = hash_job(publisher.latest.job if publisher.latest else context.run.job)
+        self._survey = Survey(context, roster, self._ledger, job_hash)
+        self._timers = RecoveryTimers(context, roster)
+        self._admission = Admission(context, roster)
+        self.generation: Generation | None = None
+        self.has_started = False
+        self.is_complete = False  # the last step, or the step of a requested stop, is published
+        self.is_stop_requested = False
+        self.is_stop_urgent = False  # it does not wait for the recomputation of the saved step
+        self._head_checked_at_s = context.now_s
+        self.pause_reason: str | None = None
+        self.recovery_reason: str | None = None
+        self._number = context.epoch << 32
+        self._previous: Generation | None = None
+        self._admitted_workers: set[Worker] = set()  # among those of the newest generation
+        self._abandoned_save_count = 0
+        self._are_listings_outdated = False  # a generation may have changed the machines' disks
+        self._may_adopt = publisher.latest is not None
+
+    @property
+    def is_paused_for_long(self) -> bool:
+        """Training is paused, and the missing machines are not just restarting one by one."""
+        return self.pause_reason is not None and self._timers.have_machines_stopped_returning
+
+    def get_recomputed_step(self) -> int | None:
+        """Return the step that the generation has reached, if that is before the published head."""
+        generation = self.generation
+        if generation is None or generation.plan is None:
+            return None
+        step = max(generation.plan.step, generation.saves.published_step)
+        return step if step < generation.recomputed_head_step else None
+
+    def cancel_preparation(self) -> None:
+        self._admission.cancel_preparation()
+
+    def receive(self, worker: Worker, message: protocol.GenerationMessage) -> None:
+        generation = self.generation
+        if isinstance(message, GenerationFailed):
+            self._receive_failure(worker, message)
+        elif message.generation != self._number:
+            if isinstance(message, protocol.EntriesSent):
+                worker.take_pages()
+        elif generation is None:
+            self._survey.receive_answer(worker, message)
+        elif isinstance(message, protocol.Prepared):
+            self._admission.receive_report(worker, message)
+        elif worker in generation.ranks:
+            try:
+                self._receive_progress(generation, worker, message)
+            except StateDivergedError as error:
+                failure = Failure(MismatchError.exit_code, str(error))
+                self._discard_memory(worker, failure, generation)
+                self._failed_checks.blame_machines(generation.number, error.suspects)
+
+    def advance_recovery(self) -> None:
+        self._check_health()
+        usable = self._roster.list_usable()
+        workers = [
+            machine.workers[index] for machine in usable for index in sorted(machine.workers)
+        ]
+        if self.is_complete and self._has_lost_saved_step(usable):
+            self.end_generation("chunks of the saved step were lost")
+            self.is_complete = False
+        if self._may_adopt:
+            self._adopt_generation(usable, workers)
+        if self.generation:
+            self._supervise_generation(self.generation, workers)
+        if self.generation is None and not (self.is_complete or self._may_adopt):
+            self.send_surveys()
+            if not (self._survey.is_loading_entries or self._timers.is_backing_off):
+                self._start_generation(usable, workers)
+
+    def record_disconnection(self, worker: Worker, silence_s: float = 0.0) -> None:
+        """worker is lost, after silence_s. Its peers may have ended the generation already."""
+        generation = self.generation or self._previous
+        if (
+            generation
+            and worker in generation.ranks
+            and not (self.is_complete or worker.is_leaving)
+        ):
+            self._losses.record_loss(worker, generation, silence_s)
+            self._context.is_pass_due |= generation is self.generation
+        self._survey.stop_waiting(worker)
+
+    def send_surveys(self) -> None:
+        """Take every worker that follows this leader out of whatever generation it is in."""
+        self._survey.send_requests(self._number)
+
+    def list_absent_machines(self) -> list[str]:
+        """Return the machines that have served this run and are not usable now."""
+        usable = {machine.id.name for machine in self._roster.list_usable()}
+        retired = self._context.retired_disk_ids
+        known = self._publisher.known_machines.values()
+        return sorted(m.name for m in known if m.name not in usable and m.disk_id not in retired)
+
+    def end_generation(self, reason: str) -> None:
+        generation = self.generation
+        if generation is None:
+            return
+        self._context.log("generation_ended", reason=reason)
+        self._timers.record_generation_end(generation)
+        self._admission.end_generation()
+        if generation.is_training:
+            self._admitted_workers = set(generation.workers)
+        if generation.save_count:
+            self._abandoned_save_count = 0
+        elif generation.is_training and (generation.saves.is_saving or _saves_at_start(generation)):
+            self._abandoned_save_count += 1
+        self._previous, self.generation, self.recovery_reason = generation, None, reason
+        self._number = max(self._number + 1, self._context.epoch << 32)
+        self._survey.clear_answers()
+        self._context.is_pass_due = True
+        self._roster.largest_ring_size = len(generation.workers)
+        self._are_listings_outdated = True
+
+    def _check_health(self) -> None:
+        context, health = self._context, self.health
+        if self.is_complete:
+            return
+        if health.check_workers(self.generation, self._admission.is_preparing):
+            self.end_generation("all workers waited for each other")
+        if not self.is_stop_requested:
+            return
+        if self._stop_requested_at_s is None:
+            self._stop_requested_at_s = context.now_s
+        idle_s = min(health.idle_s, context.now_s - self._stop_requested_at_s)
+        plan = self.generation.plan if self.generation else None
+        if health.wait_reason and plan and plan.last_step > plan.step:
+            self.is_stop_urgent = True
+            self.end_generation(health.wait_reason)  # the next one saves, and needs no data
+        elif idle_s > STOP_TIMEOUT * context.timeout_s and self._publisher.is_idle:
+            self.end_generation("no step could be saved for the stop")
+            self.send_surveys()
+            self.is_complete = self.is_stop_urgent = True
+
+    def _has_lost_saved_step(self, usable: list[Machine]) -> bool:
+        """Return whether a finished or stopped job should recompute its last checkpoint now."""
+        context, latest = self._context, self._publisher.latest
+        is_due = context.now_s >= self._head_checked_at_s + context.timeout_s
+        if not (latest and is_due and self._timers.have_machines_stopped_returning):
+            return False
+        if not (self._publisher.is_caught_up and all(machine.is_current for machine in usable)):
+            return False
+        self._head_checked_at_s = context.now_s
+        may_train = not (self.is_stop_urgent or find_shortage(context, usable))
+        return may_train and self._choose_point(usable, []).step < latest.record.step
+
+    def _get_stop_step(self) -> int:
+        """Return the first step at which a requested stop may end the training."""
+        latest = self._publisher.latest
+        return latest.record.step if latest and not self.is_stop_urgent else 0
+
+    def _adopt_generation(self, usable: list[Machine], workers: list[Worker]) -> None:
+        """Let an earlier leader's generation train on, if exactly its workers are here."""
+        publisher = self._publisher
+        running = workers[0].hello.running if workers else None
+        is_blocked = bool(find_shortage(self._context, usable) or publisher.missing_machines)
+        if running and not (self._is_settled(len(workers)) and (publisher.published or is_blocked)):
+            return
+        self._may_adopt = False
+        if running and publisher.published and not is_blocked:
+            generation = Generation(self._context, publisher, self._ledger, running.number, workers)
+            if generation.adopt(publisher.published.record.step, self._get_last_step()):
+                self.generation, self._number, self.has_started = generation, running.number, True
+                self._broken_links.adopt_detours(generation.detours)
+                self._context.log("generation_adopted")
+
+    def _receive_progress(
+        self, generation: Generation, worker: Worker, message: protocol.GenerationMessage
+    ) -> None:
+        if isinstance(message, protocol.Saved):
+            generation.receive_save(worker, message)
+        elif isinstance(message, protocol.EntriesSent):
+            generation.receive_entries(worker)
+        elif isinstance(message, protocol.GenerationEnded):
+            self._end_prepared_generation()
+        elif isinstance(message, protocol.FirstStepCompleted):
+            generation.is_training = True
+            self._losses.record_first_step(generation)
+            self._context.log("training_resumed")
+
+    def _receive_failure(self, worker: Worker, message: GenerationFailed) -> None:
+        generation = self.generation or self._previous
+        if generation is None or generation.number != message.generation:
+            return
+        failed_rank = message.peer_rank if message.cause == "silent_link" else None
+        for rank in {failed_rank, *message.silent_ranks}:
+            if rank is not None and rank < len(generation.workers):
+                peer = generation.workers[rank]
+                self._broken_links.record_silence(worker, peer, has_failed=rank == failed_rank)
+        if message.cause == "machine":
+            self._failure_policy.record_machine_error(worker, message.failure, message.generation)
+        elif message.cause == "error":
+            self._failure_policy.record_error(worker, message.failure, message.generation)
+        elif message.cause in ("state", "check"):
+            self._receive_failed_check(worker, message, generation)
+        # The message itself may name an unsaved step, which no reader may see.
+        self.end_generation(f"{_describe_worker(worker)} reported a failure: {message.cause}")
+
+    def _receive_failed_check(
+        self, worker: Worker, message: GenerationFailed, generation: Generation
+    ) -> None:
+        checks, failure = self._failed_checks, message.failure
+        is_loaded_state = not (generation.uses_memory or generation.is_training)
+        is_mismatch = message.cause == "state" and is_loaded_state
+        if is_mismatch and checks.is_repeated(generation.number, failure.message):
+            self._context.fail(failure.exit_code, failure.message)
+        elif self._survey.trusts_memory:
+            self._discard_memory(worker, failure, generation)
+        ranks = (rank for rank in message.suspect_ranks if rank < len(generation.workers))
+        suspects = {generation.workers[rank].hello.machine for rank in ranks}
+        checks.blame_machines(generation.number, suspects)
+
+    def _discard_memory(self, worker: Worker, failure: Failure, generation: Generation) -> None:
+        if self._context.failure is None:
+            self._failed_checks.record_failure(generation.number, self._get_verified_step())
+        self._survey.trusts_memory = False
+        self._ledger.reset(self._publisher.latest)
+        self._failure_policy.record_error(worker, failure, generation.number)
+        self.end_generation("the state in memory is inconsistent")
+
+    def _get_verified_step(self) -> int:
+        latest, origin = self._publisher.latest, self._context.run.origin
+        return max(latest.record.step if latest else 0, origin.step if origin else 0)
+
+    def _supervise_generation(self, generation: Generation, workers: list[Worker]) -> None:
+        generation.announce_publication()
+        if self._publisher.published:
+            self._failure_policy.record_saved_step(self._publisher.published.record.step)
+        eligible = set(workers)
+        if generation.is_complete:
+            self.is_complete = True
+        elif lost := next((w for w in generation.workers if w not in eligible), None):
+            is_lost = not self._roster.is_connected(lost)
+            self.end_generation(
+                f"{_describe_worker(lost)} was {'lost' if is_lost else 'quarantined'}"
+            )
+        elif self.is_stop_requested:
+            recomputed_step = self.get_recomputed_step()
+            if recomputed_step is None or recomputed_step >= self._get_stop_step():
+                generation.halt()
+        else:
+            self._prepare_successor(generation, workers)
+        if self.is_complete or generation.is_halting:
+            self._admission.cancel_preparation()
+
+    def _prepare_successor(self, generation: Generation, workers: list[Worker]) -> None:
+        """Admit in batches, and only between saves, so that a flapping worker is harmless."""
+        is_blocked = bool(self._publisher.missing_machines)  # no save can be published
+        if any(worker.heartbeat.lacks_pages for worker in generation.workers):
+            is_blocked = True  # during an outage of the store, only the absent machines have them
+            self._roster.lift_optional_quarantines()
+        may_start = (generation.is_training or is_blocked) and self._timers.is_join_due(generation)
+        workers = [worker for worker in workers if not worker.is_leaving]
+        is_prepared = self._admission.advance_preparation(
+            generation, workers, may_start, is_blocked
+        )
+        has_saved = generation.save_count > 0 or not _saves_at_start(generation)
+        if is_prepared and is_blocked:  # the workers may be waiting for a publication or for pages
+            self._end_prepared_generation()
+        elif is_prepared and has_saved and not generation.saves.is_saving:
+            generation.request_end()
+
+    def _end_prepared_generation(self) -> None:
+        has_joiners = bool(self._admission.list_admitted_joiners())
+        reason = "machines are leaving" if self._context.leaving_machines else "chunks were moved"
+        self.end_generation("workers joined" if has_joiners else reason)
+
+    def _start_generation(self, usable: list[Machine], workers: list[Worker]) -> None:
+        survey = self._survey
+        if self._resume_from_memory(usable, workers):
+            return
+        if not self._is_settled(len(workers)):
+            return
+        self.pause_reason = find_shortage(self._context, usable)
+        if self.pause_reason:
+            self._roster.lift_optional_quarantines()
+            self._timers.reset_missing_chunk_timeout()
+            # With enough workers, a generation completes the job: it verifies every copy.
+            is_stopped = self.is_stop_requested and self._publisher.is_idle
+            self.is_complete = is_stopped or self._has_reached_last_step(usable)
+        elif survey.has_answers(workers) and not self._broken_links.resolve_reports():
+            last_step = self._get_last_step()
+            memories = [survey.get_usable_memory(worker, last_step) for worker in workers]
+            point = self._choose_point(usable, memories)
+            if self._is_ready(point, usable) and not self._expects_later_step(point, memories):
+                self._launch_generation(point, workers, memories)
+
+    def _resume_from_memory(self, usable: list[Machine], workers: list[Worker]) -> bool:
+        """Start at once with the admitted workers, if they suffice and have every chunk twice.
+
+        The others then pass their probation beside that generation. Return False if they are
+        needed now, or if state must come from disks. Disks are listed only if it may, since that
+        costs the leader a reply from every machine.
+        """
+        survey, latest = self._survey, self._publisher.latest
+        admitted = self._list_admitted_workers(workers)
+        if not admitted or find_shortage(self._context, _restrict_machines(usable, set(admitted))):
+            self._refresh_listings()
+            return False
+        if not survey.has_answers(admitted) or self._broken_links.resolve_reports():
+            return True
+        last_step = self._get_last_step()
+        memories = [survey.get_usable_memory(worker, last_step) for worker in admitted]
+        point = self._choose_point([], memories)
+        copy_count = point.count_memory_copies(self._context.layout.chunk_count)
+        is_behind = latest is not None and point.step < latest.record.step
+        if copy_count == 0 or is_behind or self._expects_later_step(point, memories):
+            self._refresh_listings()
+            return False
+        if copy_count < MIN_HOLDER_COUNT:
+            return False
+        self.pause_reason = None
+        self._launch_generation(point, admitted, memories)
+        return True
+
+    def _refresh_listings(self) -> None:
+        if self._are_listings_outdated:
+            self._are_listings_outdated = False
+            for machine in self._roster.machines.values():
+                machine.is_stale = True
+
+    def _list_admitted_workers(self, workers: list[Worker]) -> list[Worker]:
+        """Return the workers that have trained, also if they reconnected, or passed probation."""
+        previous = self._previous
+        if previous is None or previous.plan is None:
+            return []
+        admitted = self._admitted_workers.union(self._admission.list_admitted_joiners())
+        members, step = set(previous.members if previous.is_training else ()), previous.plan.step
+        return [
+            worker
+            for worker, member in zip(workers, describe_members(workers), strict=True)
+            if worker in admitted
+            or (member in members and self._survey.has_reported_step(worker, step))
+        ]
+
+    def _is_settled(self, worker_count: int) -> bool:
+        return self._timers.is_settled(worker_count, self.has_started)
+
+    def _get_last_step(self) -> int:
+        run, latest = self._context.run, self._publisher.latest
+        until_step = run.job.steps if run.options.until_step is None else run.options.until_step
+        return max(min(until_step, run.job.steps), latest.record.step if latest else 0)
+
+    def _has_reached_last_step(self, usable: list[Machine]) -> bool:
+        """The head is the last step, and its checkpoint needs no recomputation."""
+        latest = self._publisher.latest
+        if latest is None or latest.record.step < self._get_last_step():
+            return False
+        point = self._choose_point(usable, [])
+        is_listed = all(machine.is_current for machine in usable)
+        return is_listed and self._publisher.is_caught_up and point.step == latest.record.step
+
+    def _choose_point(
+        self, usable: list[Machine], memories: list[MemoryState | None]
+    ) -> RestorePoint:
+        context, latest = self._context, self._publisher.latest
+        chunk_count = context.layout.chunk_count
+        return choose_restore_point(chunk_count, memories, usable, latest, context.run.origin)
+
+    def _is_ready(self, point: RestorePoint, usable: list[Machine]) -> bool:
+        """Wait for disk listings if they matter, and for missing disks before recomputing."""
+        context, latest = self._context, self._publisher.latest
+        if latest is None:
+            return True
+        if point.step >= latest.record.step:
+            if len(frozenset().union(*point.in_memory)) == context.layout.chunk_count:
+                point.on_disk = {}
+                return True
+            # Only after this leader's first publication may the workers delete abandoned saves.
+            return self._publisher.is_idle and all(machine.is_current for machine in usable)
+        # Publishing deletes old steps, which must not race with the first save of a recomputation.
+        if not (self._publisher.is_idle and all(machine.is_current for machine in usable)):
+            return False
+        if self.is_stop_urgent:
+            self.is_complete = True
+            return False
+        is_overdue = self._timers.poll_missing_chunk_timeout()
+        self.recovery_reason = "chunks of the saved step are unavailable; recomputing them"
+        is_recomputing = any(point.in_memory)
+        are_all_machines_connected = (
+            self._publisher.has_all_machines and not self.list_absent_machines()
+        )
+        return is_recomputing or are_all_machines_connected or is_overdue
+
+    def _expects_later_step(self, point: RestorePoint, memories: list[MemoryState | None]) -> bool:
+        """Part of a step past point is in memory, and the holders of the rest may reconnect."""
+        has_later_step = any(memory and memory.step > point.step for memory in memories)
+        return has_later_step and not self._timers.may_discard_unsaved_steps(len(memories))
+
+    def _launch_generation(
+        self, point: RestorePoint, workers: list[Worker], memories: list[MemoryState | None]
+    ) -> None:
+        """Start workers at point, unless the ledger entries up to it must be loaded first."""
+        self._survey.request_missing_entries(self._number, point.step, workers, memories)
+        if self._survey.is_loading_entries:
+            return
+        machines = set(map(self._roster.get_machine, workers))
+        self._context.archives = choose_archive_schedule(self._context, machines, point.step)
+        generation = Generation(self._context, self._publisher, self._ledger, self._number, workers)
+        last_step = self._get_stop_step() if self.is_stop_requested else self._get_last_step()
+        last_step = max(point.step, last_step)
+        self._admitted_workers = set(self._list_admitted_workers(workers))
+        prepared_chunks = self._admission.take_prepared_chunks()
+        if not point.count_memory_copies(self._context.layout.chunk_count):
+            prepared_chunks = {}  # a prefetched chunk needs a holder for its last changes
+        first_save = self._choose_first_save(generation, point, last_step, bool(prepared_chunks))
+        generation.detours = self._broken_links.plan_detours(generation.members)
+        generation.start(point, last_step, first_save, prepared_chunks)
+        self.generation, self.has_started = generation, True
+        self._survey.trusts_memory = True
+        self._timers.reset_missing_chunk_timeout()
+        self._context.log(
+            "generation_started",
+            worker_count=sum(member.computes for member in generation.members),
+            machine_count=len({member.machine for member in generation.members}),
+            source="memory" if generation.uses_memory else "disk" if point.step else "initial",
+        )
+
+    def _choose_first_save(
+        self, generation: Generation, point: RestorePoint, last_step: int, is_prepared: bool
+    ) -> protocol.FirstSave:
+        """A prepared change loses no copy, so the saves can keep their schedule.
+
+        The previous generation must have saved: at least every second one then does.
+        """
+        if self._abandoned_save_count >= MAX_ABANDONED_SAVES:
+            return "blocking"
+        previous, latest = self._previous, self._publisher.latest
+        is_prepared = is_prepared and not self._context.leaving_machines
+        if not (is_prepared and previous and previous.save_count and latest):
+            return "background"
+        is_archive = self._context.archives.includes_step(point.step)
+        is_ordinary_step = latest.record.step <= point.step < last_step and not is_archive
+        has_all_members = all(worker in generation.ranks for worker in previous.workers)
+        return "skipped" if is_ordinary_step and has_all_members else "background"
+
+
+def _saves_at_start(generation: Generation) -> bool:
+    return generation.plan is not None and generation.plan.first_save != "skipped"
+
+
+def _restrict_machines(machines: list[Machine], workers: set[Worker]) -> list[Machine]:
+    """Return copies of machines that have only their members of workers, if they have any."""
+    return [
+        dataclasses.replace(machine, workers=kept)
+        for machine in machines
+        if (kept := {index: w for index, w in machine.workers.items() if w in workers})
+    ]
+
+
+def _describe_worker(worker: Worker) -> str:
+    return f"worker {worker.hello.worker_index} of {worker.hello.machine.name}"

@@ -1,0 +1,189 @@
+"""The control connection: finding the leader, and reconnecting without overloading it.
+
+A silent leader may only be behind, and a thousand reconnections would keep it so. A worker
+therefore leaves an open connection only once it has a better one (journal/voters.md).
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import random
+from collections.abc import Callable
+from http import HTTPStatus
+from typing import NoReturn
+
+import aiohttp
+from aiohttp import ClientWebSocketResponse as Socket
+
+from exactring.cluster import protocol
+from exactring.cluster.control.health.heartbeats import INTERVALS_PER_LEADER_TIMEOUT
+from exactring.cluster.processes import INTERVAL_REPLAY_EXIT_CODE
+from exactring.cluster.worker.resources import Resources, Send
+from exactring.decoding import DECODE_ERRORS
+
+# Durations, as multiples of the failure timeout.
+RETRY_INTERVAL = 0.03  # doubles after each round of attempts, up to the limit of _draw_delay_s
+UNKNOWN_SIZE_RETRY_INTERVAL = 0.2
+CONNECT_TIMEOUT = 0.4  # may double after each timeout, up to MAX_CONNECT_TIMEOUT
+MAX_CONNECT_TIMEOUT = 4
+HANDSHAKE_COST_S = 0.002  # the coordinator's processor time for one TLS connection, rounded up
+# Added to the connect timeout for each worker. An attempt that gives up in the coordinator's queue
+# still costs it a handshake, and so makes the others time out too.
+QUEUE_TIME_S = 0.01
+
+_logger = logging.getLogger(__name__)
+
+Receive = Callable[[protocol.CoordinatorMessage], None]
+
+
+async def maintain_connection(
+    resources: Resources,
+    create_hello: Callable[[], protocol.Hello],
+    open_session: Callable[[Send], Receive],
+) -> NoReturn:
+    """Stay connected to whichever coordinator leads. Training goes on between connections."""
+    async with aiohttp.ClientSession() as session:
+        dialer = _Dialer(resources, session, lambda: create_hello().ring_size)
+        url, socket = await dialer.connect()
+        while True:
+            connection = _Connection(resources, socket, create_hello(), open_session)
+            try:
+                replacement = await connection.serve(url, dialer)
+            finally:
+                await connection.close()
+            url, socket = replacement or await dialer.connect(is_delayed=True)
+
+
+class _Dialer:
+    """Tries the coordinators in turn, with a random and growing delay between the rounds."""
+
+    def __init__(
+        self, resources: Resources, session: aiohttp.ClientSession, get_ring_size: Callable[[], int]
+    ) -> None:
+        self._resources, self._session = resources, session
+        self._next_index = 0
+        self._logged_problems: set[tuple[str, type]] = set()
+        self._get_ring_size = (
+            get_ring_size  # how many workers may be connecting at once; 0 if unknown
+        )
+
+    async def connect(self, is_delayed: bool = False) -> tuple[str, Socket]:
+        """Return a leader's URL and socket. is_delayed waits before the first attempt too."""
+        urls, round_count = self._resources.settings.coordinator_urls, 0
+        timeouts = dict.fromkeys(urls, CONNECT_TIMEOUT)
+        while True:
+            if is_delayed or round_count:
+                await asyncio.sleep(self._draw_delay_s(round_count))
+            for _ in urls:
+                url, self._next_index = urls[self._next_index], (self._next_index + 1) % len(urls)
+                try:
+                    return url, await self._open_socket(url, timeouts[url])
+                except (aiohttp.ClientError, OSError) as error:
+                    if getattr(error, "status", None) == HTTPStatus.CONFLICT:
+                        os._exit(INTERVAL_REPLAY_EXIT_CODE)  # the supervisor takes over
+                    # A longer wait for a paused coordinator would delay the failover of a ring.
+                    may_wait_longer = len(urls) == 1 or not self._get_ring_size()
+                    if isinstance(error, TimeoutError) and may_wait_longer:
+                        timeouts[url] = min(2 * timeouts[url], MAX_CONNECT_TIMEOUT)
+                    self._log_problem(url, error)
+            round_count += 1
+
+    def _draw_delay_s(self, round_count: int) -> float:
+        """Spread the workers' attempts over the time that their handshakes take a coordinator."""
+        timeout_s = self._resources.failure_timeout_s
+        first_s, spread_s = RETRY_INTERVAL * timeout_s, HANDSHAKE_COST_S * self._get_ring_size()
+        limit_s = first_s + 2 * spread_s if spread_s else UNKNOWN_SIZE_RETRY_INTERVAL * timeout_s
+        return random.uniform(0, min(limit_s, (first_s + spread_s) * 2 ** min(round_count, 10)))
+
+    async def _open_socket(self, url: str, timeout: float) -> Socket:
+        resources = self._resources
+        queue_time_s = QUEUE_TIME_S * self._get_ring_size()
+        async with asyncio.timeout(timeout * resources.failure_timeout_s + queue_time_s):
+            return await self._session.ws_connect(
+                url + protocol.WORKER_PATH,
+                ssl=resources.tls.client if resources.tls else True,
+                max_msg_size=protocol.MAX_MESSAGE_BYTES,
+                timeout=aiohttp.ClientWSTimeout(ws_close=0.01),
+            )
+
+    def _log_problem(self, url: str, error: Exception) -> None:
+        is_follower = isinstance(error, aiohttp.WSServerHandshakeError)
+        is_first_worker = self._resources.settings.worker_index == 0
+        if is_first_worker and not is_follower and (url, type(error)) not in self._logged_problems:
+            self._logged_problems.add((url, type(error)))
+            _logger.info("no connection to the coordinator at %s: %r", url, error)
+
+
+class _Connection:
+    def __init__(
+        self,
+        resources: Resources,
+        socket: Socket,
+        hello: protocol.Hello,
+        open_session: Callable[[Send], Receive],
+    ) -> None:
+        self._resources, self._socket = resources, socket
+        self._loop = asyncio.get_running_loop()
+        self._outbox: asyncio.Queue[bytes] = asyncio.Queue()
+        self._outbox.put_nowait(protocol.encode_message(hello))
+        self._is_open = resources.is_connected = True
+        self._heard_at_s = self._loop.time()
+        self._search: asyncio.Task[tuple[str, Socket]] | None = None
+        self._reader = asyncio.create_task(self._read_messages(open_session(self._send)))
+        self._writer = asyncio.create_task(self._write_messages())
+
+    async def serve(self, url: str, dialer: _Dialer) -> tuple[str, Socket] | None:
+        """Return None when the connection to url closes, or a replacement when it stays silent."""
+        while not self._reader.done():
+            heard_at_s = self._heard_at_s
+            # Short, because the first message may lower the failure timeout.
+            silence_s = INTERVALS_PER_LEADER_TIMEOUT * self._resources.heartbeat_interval_s
+            wait_s = min(heard_at_s + silence_s - self._loop.time(), 1.0)
+            if wait_s > 0:
+                await asyncio.wait([self._reader], timeout=wait_s)
+                continue
+            self._search = search = asyncio.create_task(dialer.connect(is_delayed=True))
+            await asyncio.wait([search])
+            if search.cancelled():
+                continue
+            new_url, socket = search.result()
+            if new_url == url:  # a leader that wakes up accepts before it sends heartbeats
+                await asyncio.wait([self._reader], timeout=self._resources.heartbeat_interval_s)
+            if self._heard_at_s == heard_at_s or self._reader.done():
+                return new_url, socket
+            await self._close_socket(socket)
+        self._reader.result()
+        return None
+
+    async def close(self) -> None:
+        self._is_open = self._resources.is_connected = False
+        self._reader.cancel()
+        self._writer.cancel()
+        await self._close_socket(self._socket)
+
+    def _send(self, message: protocol.WorkerMessage) -> None:
+        if self._is_open:
+            frame = protocol.encode_message(message)
+            self._loop.call_soon_threadsafe(self._outbox.put_nowait, frame)
+
+    async def _read_messages(self, receive: Receive) -> None:
+        try:
+            while (frame := await self._socket.receive()).type == aiohttp.WSMsgType.BINARY:
+                self._heard_at_s = self._loop.time()
+                if self._search:
+                    self._search.cancel()
+                    self._search = None
+                receive(protocol.decode_coordinator_message(frame.data))
+        except (aiohttp.ClientError, OSError, *DECODE_ERRORS) as error:
+            _logger.info("the connection to the coordinator failed: %r", error)
+
+    async def _write_messages(self) -> None:
+        with contextlib.suppress(aiohttp.ClientError, OSError):  # the reader notices as well
+            while True:
+                await self._socket.send_bytes(await self._outbox.get())
+
+    async def _close_socket(self, socket: Socket) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(RETRY_INTERVAL * self._resources.failure_timeout_s):
+                await socket.close()

@@ -1,0 +1,115 @@
+"""The checks that a joiner passes before any step waits for it."""
+
+import contextlib
+import os
+import shutil
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from exactring import failpoints
+from exactring.cluster.protocol import Plan, Probation
+from exactring.cluster.record import Retention
+from exactring.cluster.worker.engine import Engine
+from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
+from exactring.cluster.worker.resources import Resources
+from exactring.cluster.worker.state.retained_state import RetainedTrainingState
+from exactring.errors import ExactringError
+from exactring.files import write_durably
+from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
+from exactring.kernels.backend import run_known_answer_test
+from exactring.transport.endpoint import open_request_connection
+
+_SAMPLED_RECORD_COUNT = 16
+_STEP_MEMORY_BYTES = 128 << 20  # for a step's frames and buffers, and for thread stacks
+_MAX_PEER_COUNT = 192
+_SPARE_DESCRIPTOR_COUNT = 16  # for files, pollers and chunk requests
+_MAX_PARALLEL_PROBES = 64
+
+
+class ProbationError(Exception):
+    """A check failed. The message names the check and the cause."""
+
+
+def run_probation(
+    resources: Resources,
+    probation: Probation,
+    peer_addresses: list[tuple[str, int]],
+    retained_state: RetainedTrainingState,
+    get_engine: Callable[[Plan, Layout], Engine],
+) -> None:
+    """Set up the memory and the engine for the job. Raises ProbationError."""
+    job = probation.plan.job
+    with _name_check("known-answer test"):
+        failpoints.hit("probation.start")
+        run_known_answer_test()
+    with _name_check("file descriptors"):
+        _check_descriptors(probation.member_count)
+    with _name_check("memory"):
+        layout = retained_state.reserve_chunks(job, probation.chunk_indices)
+    state_bytes = STATE_BYTES_PER_VALUE * int(
+        layout.chunk_value_counts[probation.chunk_indices].sum()
+    )
+    with _name_check("disk"), resources.watchdog.watch_operation():
+        _check_disk(resources, state_bytes, probation.retention)
+    with _name_check("data"), resources.watchdog.watch_operation():
+        source = get_engine(probation.plan, layout).source
+        if source and not isinstance(source, PagePrefetcher):
+            last_index = job.data.record_count - 1
+            source.read_batch(np.linspace(0, last_index, _SAMPLED_RECORD_COUNT, dtype=np.int64))
+    if isinstance(source, PagePrefetcher):
+        with _name_check("data"), resources.watchdog.declare_wait("pages"):
+            source.open_cache(peer_addresses, resources.tls)
+    with _name_check("memory"):
+        np.empty(state_bytes + _STEP_MEMORY_BYTES, np.uint8)  # a save copies the state
+
+
+def probe_addresses(
+    resources: Resources, addresses: list[tuple[str, int]], timeout_s: float
+) -> list[tuple[tuple[str, int], str]]:
+    """Connect to the workers at addresses, and return the error of each that fails."""
+
+    def probe_address(address: tuple[str, int]) -> str | None:
+        try:
+            open_request_connection(*address, resources.tls, timeout_s).close()
+        except OSError as error:
+            return repr(error)
+        return None
+
+    with ThreadPoolExecutor(_MAX_PARALLEL_PROBES, "probe") as executor:
+        errors = list(executor.map(probe_address, addresses))
+    return [(address, error) for address, error in zip(addresses, errors, strict=True) if error]
+
+
+@contextlib.contextmanager
+def _name_check(name: str) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        # Creating the engine allocates too.
+        name = "memory" if isinstance(error, MemoryError) else name
+        cause = str(error) if isinstance(error, ExactringError | MemoryError) else repr(error)
+        raise ProbationError(f"{name}: {cause}") from error
+
+
+def _check_descriptors(member_count: int) -> None:
+    """Open as many descriptors as the links of a generation of member_count workers can need."""
+    with contextlib.ExitStack() as stack:
+        for _ in range(2 * min(member_count, _MAX_PEER_COUNT) + _SPARE_DESCRIPTOR_COUNT):
+            stack.callback(os.close, os.open(os.devnull, os.O_RDONLY))
+
+
+def _check_disk(resources: Resources, byte_count: int, retention: Retention | None) -> None:
+    """Write a file durably, and require room for a save of byte_count bytes."""
+    directory = resources.settings.data_directory
+    path = directory / f"probation-{resources.settings.worker_index}"
+    write_durably(path, b"probation")
+    path.unlink()
+    free_byte_count = shutil.disk_usage(directory).free
+    if retention and free_byte_count < byte_count:  # its generation first deletes the other saves
+        free_byte_count += resources.history.checkpoints.count_other_bytes(retention.steps)
+    if free_byte_count < byte_count:
+        raise ExactringError(
+            f"{directory} has {free_byte_count} free bytes, and a save needs {byte_count}"
+        )

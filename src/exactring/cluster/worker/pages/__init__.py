@@ -1,0 +1,1 @@
+"""A worker's access to a dataset in an object store."""

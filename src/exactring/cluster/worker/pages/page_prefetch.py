@@ -1,0 +1,231 @@
+"""Fetching the pages of a worker's coming slices, so that no step waits for another machine."""
+
+import copy
+import logging
+import threading
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+from exactring.background import start_daemon_call
+from exactring.cluster.network.chunk_transfer import DatasetRequest, PageRequest
+from exactring.cluster.worker.cancellation import CancelledError
+from exactring.cluster.worker.pages.page_exchange import PageExchange, Peers
+from exactring.cluster.worker.pages.page_requests import Address, PageClient, serve_requests
+from exactring.cluster.worker.pages.page_windows import (
+    Extent,
+    Window,
+    add_margin,
+    allocate_window,
+    copy_known_pages,
+    plan_prefetch,
+)
+from exactring.cluster.worker.pages.shard_refill import RETRY_INTERVAL_S, refill_cache
+from exactring.cluster.worker.pages.store_access import MAX_WITNESS_COUNT, StoreAccess
+from exactring.errors import ExactringError
+from exactring.job.spec import Job
+from exactring.numerics.sampling.schedule import Schedule
+from exactring.object_store import StoreUnavailableError
+from exactring.transport.connection import Connection
+from exactring.transport.endpoint import TlsContexts
+
+_REQUEST_THREAD_COUNT = 8
+_CANCELLATION_POLL_INTERVAL_S = 0.1
+_OPEN_TIMEOUT_S = 10.0
+_DIAGNOSIS_LIFETIME_S = 15.0  # it is repeated while the problem lasts
+
+Result = TypeVar("Result")
+_logger = logging.getLogger(__name__)
+
+
+class _Generation:
+    """What a PagePrefetcher keeps until its peers change."""
+
+    def __init__(self, peers: Peers, access: StoreAccess, client: PageClient) -> None:
+        self.peers, self._access, self._client = peers, access, client
+        self._addresses = list(peers.choose_servers().values())[1:]
+        client.retain_peers(self._addresses)
+        # One for a prefetch and one for a step that waits. Starting a thread would block the step.
+        self.fetch_threads = ThreadPoolExecutor(2, "windows")
+        self.lacks_store = False  # the last attempt to fetch failed for that reason
+        self.store_problem: str | None = None
+        self.diagnosed_at_s = 0.0
+        self.exchange = start_daemon_call(
+            lambda: self.retry_until_available(self._create_exchange), "pages"
+        )
+        if peers.fills_cache:
+            # An error here is reported by the first read of the shard.
+            start_daemon_call(self._refill_cache, "shards")
+
+    def retry_until_available(self, call: Callable[[], Result]) -> Result:
+        while True:
+            self.peers.cancellation.raise_if_cancelled()
+            try:
+                result, self.lacks_store = call(), False
+                return result
+            except StoreUnavailableError as error:
+                _logger.warning("waiting for the object store: %s", error)
+                self.lacks_store = True
+                self._diagnose_store()
+                time.sleep(RETRY_INTERVAL_S)
+
+    def wait_for_result(self, future: Future[Result]) -> Result:
+        while True:
+            try:
+                return future.result(_CANCELLATION_POLL_INTERVAL_S)
+            except TimeoutError:
+                self.peers.cancellation.raise_if_cancelled()
+
+    def _create_exchange(self) -> PageExchange:
+        cache = self._access.open_cache(self._client, self._addresses[:MAX_WITNESS_COUNT])
+        # Its threads end when it is collected. Those of an earlier one may wait for a lost peer.
+        executor = ThreadPoolExecutor(_REQUEST_THREAD_COUNT, "pages")
+        return PageExchange(self._access, cache, self.peers, self._client, executor)
+
+    def _refill_cache(self) -> None:
+        refill_cache(self.exchange.result(), self._diagnose_store)
+
+    def _diagnose_store(self) -> None:
+        self.store_problem = self._access.find_own_problem(self._client, self._addresses)
+        self.diagnosed_at_s = time.monotonic()
+
+
+class _Fetch(NamedTuple):
+    extent: Extent
+    future: Future[Window]
+
+
+class PagePrefetcher:
+    """A worker's access to the dataset of job at location, in an object store.
+
+    cache_directory and max_cache_bytes are those of its machine's ShardCache.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        schedule: Schedule,
+        location: Path,
+        cache_directory: Path,
+        max_cache_bytes: int | None,
+    ) -> None:
+        assert job.data.dataset_hash is not None
+        self._job, self._schedule = job, copy.copy(schedule)  # it remembers the last step's phase
+        self._access = StoreAccess(
+            cache_directory, location, job.data.dataset_hash, max_cache_bytes
+        )
+        self._client: PageClient | None = None
+        self._generation: _Generation | None = None
+        self._window_lock = threading.Lock()
+        self._windows: list[Window] = []  # in the order of their steps
+        self._prefetch: _Fetch | None = None
+
+    @property
+    def is_waiting_for_store(self) -> bool:
+        """Whether a step needs pages that no machine of the generation has, during an outage."""
+        generation = self._get_live_generation()
+        return generation is not None and generation.lacks_store and self._window_lock.locked()
+
+    @property
+    def store_problem(self) -> str | None:
+        """Why this worker cannot get a shard that it needs, if that is its own fault."""
+        generation = self._get_live_generation()
+        if generation and time.monotonic() < generation.diagnosed_at_s + _DIAGNOSIS_LIFETIME_S:
+            return generation.store_problem
+        return None
+
+    def open_cache(self, peer_addresses: Sequence[Address], tls: TlsContexts | None) -> None:
+        """A joiner's check. Raises ExactringError if it is new, and alone cannot read the store.
+
+        During an outage it passes, and takes its shards from the peers.
+        """
+        if self._access.open_stored_cache() is None:
+            client = self._get_client(tls)
+            if problem := self._access.find_own_problem(client, peer_addresses):
+                raise ExactringError(problem)
+            self._access.open_cache(client, peer_addresses)
+
+    def begin_generation(self, peers: Peers) -> None:
+        """Use peers from now on. The windows stay, since their pages are verified."""
+        self._generation = _Generation(peers, self._access, self._get_client(peers.tls))
+        self._prefetch = None
+
+    def wait_for_slice(self, step: int, cursor: int, positions: range) -> Window:
+        """Return a window with the records at positions of step. cursor is that of the step before.
+
+        It waits through an outage of the store, and raises CancelledError if the generation ends.
+        """
+        assert self._generation is not None
+        with self._window_lock:
+            fetch, window = self._prefetch, self._find_window(step, positions)
+            is_needed = fetch and not window and fetch.extent.has_slice(step, positions)
+            if fetch and (is_needed or fetch.future.done()):
+                self._prefetch = None
+                self._add_window(self._generation.wait_for_result(fetch.future))
+                window = window or self._find_window(step, positions)
+            if window is None:
+                widened = add_margin(positions, self._job.global_batch_size, 0.25)
+                window = self._fetch_step(step, cursor, widened)
+            self._windows = [item for item in self._windows if item.extent.steps.stop > step]
+            if not (self._windows and self._windows[0].extent.steps.start <= step + 1):
+                self._windows = [window]
+            if self._prefetch is None:
+                job = self._job
+                extent = plan_prefetch(
+                    self._windows, step, positions, job.global_batch_size, job.steps
+                )
+                self._prefetch = self._start_fetch(extent) if extent else None
+            return window
+
+    def fetch_slice(self, step: int, cursor: int, positions: range) -> Window:
+        """Like wait_for_slice, for positions that the following steps do not need."""
+        with self._window_lock:
+            return self._find_window(step, positions) or self._fetch_step(step, cursor, positions)
+
+    def serve_request(self, connection: Connection, request: PageRequest | DatasetRequest) -> None:
+        if generation := self._get_live_generation():
+            # Until the share is set, a request to load a shard would read only its pages.
+            with suppress(TimeoutError, CancelledError, ExactringError):
+                generation.exchange.result(0 if generation.lacks_store else _OPEN_TIMEOUT_S)
+        if cache := self._access.open_stored_cache():
+            serve_requests(connection, request, cache, self._access.check_store)
+
+    def _find_window(self, step: int, positions: range) -> Window | None:
+        return next((w for w in self._windows if w.extent.has_slice(step, positions)), None)
+
+    def _add_window(self, window: Window) -> None:
+        """Replace the window that it widens, or append it."""
+        steps = window.extent.steps
+        earlier = [item for item in self._windows if item.extent.steps.stop <= steps.start]
+        later = [item for item in self._windows if item.extent.steps.start == steps.stop]
+        self._windows = [*earlier, window, *later]
+
+    def _fetch_step(self, step: int, cursor: int, positions: range) -> Window:
+        assert self._generation is not None
+        fetch = self._start_fetch(Extent(range(step, step + 1), cursor, positions))
+        return self._generation.wait_for_result(fetch.future)
+
+    def _start_fetch(self, extent: Extent) -> _Fetch:
+        generation, steps = self._generation, extent.steps
+        assert generation is not None
+        known = [window for window in self._windows if steps.start in window.extent.steps]
+
+        def fetch_window() -> Window:
+            exchange = generation.exchange.result()
+            window = allocate_window(self._schedule, exchange.cache, extent)
+            rows = copy_known_pages(window.table, known)
+            generation.retry_until_available(lambda: exchange.fill_rows(window.table, rows))
+            return window
+
+        return _Fetch(extent, generation.fetch_threads.submit(fetch_window))
+
+    def _get_client(self, tls: TlsContexts | None) -> PageClient:
+        self._client = self._client or PageClient(tls)
+        return self._client
+
+    def _get_live_generation(self) -> _Generation | None:
+        generation = self._generation
+        return generation if generation and not generation.peers.cancellation.is_cancelled else None

@@ -1,0 +1,106 @@
+"""Which pages a worker holds ahead of time (journal/object-store.md).
+
+The samples of all steps are known in advance, but a worker's positions in the batch follow the
+measured speeds. So a window has the pages of some steps at the current positions plus a margin,
+and is widened in the background when the slice comes close to its edge.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from exactring.datasets.dataset import PageTable
+from exactring.datasets.shard_cache import ShardCache
+from exactring.job.arrays import Batch, Int64Array
+from exactring.kernels.task_queue import NO_THREAD_STATE
+from exactring.numerics.sampling.schedule import Schedule
+
+# A window costs one request to each machine, so it should last many steps. A longer one would
+# fetch more pages that the slice has left by then. Up to three are in memory.
+MAX_WINDOW_BYTES = 32 << 20
+_MAX_WINDOW_STEP_COUNT = 64
+_WINDOW_GROWTH = 4  # the first window has one step, because training waits for it
+_MIN_LEAD_STEP_COUNT = 3  # by which a fetch starts before its first step
+_SLICE_MARGIN_DIVISOR, _BATCH_MARGIN_DIVISOR = 4, 128
+
+
+class Extent(NamedTuple):
+    steps: range
+    cursor: int  # the data cursor before steps
+    positions: range
+
+    def has_slice(self, step: int, positions: range) -> bool:
+        start, stop = self.positions.start, self.positions.stop
+        return step in self.steps and start <= positions.start and positions.stop <= stop
+
+
+class Window(NamedTuple):
+    """The pages of the records of extent. It is a RecordSource for those."""
+
+    extent: Extent
+    next_cursors: list[int]  # the data cursor after each step
+    table: PageTable
+    cache: ShardCache
+
+    def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
+        records_path = self.cache.dataset.records_path
+        return self.cache.reader.read_batch(self.table, indices, thread_state_address, records_path)
+
+
+def add_margin(positions: range, batch_size: int, share: float = 1.0) -> range:
+    """Return positions with that share of the margin on both sides."""
+    margin = max(len(positions) // _SLICE_MARGIN_DIVISOR, batch_size // _BATCH_MARGIN_DIVISOR)
+    margin = int(share * margin)
+    return range(max(0, positions.start - margin), min(batch_size, positions.stop + margin))
+
+
+def plan_prefetch(
+    windows: Sequence[Window], step: int, positions: range, batch_size: int, last_step: int
+) -> Extent | None:
+    """Return what to fetch next, if anything. windows are in order, and start by step + 1."""
+    widened, required = add_margin(positions, batch_size), add_margin(positions, batch_size, 0.5)
+    for window in windows:
+        extent, first_step = window.extent, max(step + 1, window.extent.steps.start)
+        is_near = first_step <= step + _MIN_LEAD_STEP_COUNT and first_step in extent.steps
+        if is_near and not extent.has_slice(first_step, required):
+            cursor = [extent.cursor, *window.next_cursors][first_step - extent.steps.start]
+            return Extent(range(first_step, extent.steps.stop), cursor, widened)
+    steps = windows[-1].extent.steps
+    if steps.stop > min(last_step, step + max(_MIN_LEAD_STEP_COUNT, len(steps) // 2)):
+        return None
+    step_count = min(_WINDOW_GROWTH * max(len(steps), len(windows)), _MAX_WINDOW_STEP_COUNT)
+    next_steps = range(steps.stop, min(steps.stop + step_count, last_step + 1))
+    return Extent(next_steps, windows[-1].next_cursors[-1], widened)
+
+
+def allocate_window(schedule: Schedule, cache: ShardCache, extent: Extent) -> Window:
+    """Return an unfilled window for as many steps of extent as fit MAX_WINDOW_BYTES, or one."""
+    layout, positions = cache.reader.layout, extent.positions
+    page_lists, cursors, page_count = [], [extent.cursor], 0
+    for step in extent.steps:
+        samples = schedule.select_samples(step, cursors[-1])
+        pages = samples.get_indices(positions.start, positions.stop) >> layout.page_shift
+        page_lists.append(_drop_repeats(pages))
+        cursors.append(samples.next_cursor)
+        page_count += len(page_lists[-1])
+        if page_count * layout.stored_page_bytes >= MAX_WINDOW_BYTES:
+            break
+    table = cache.allocate_table(_drop_repeats(np.sort(np.concatenate(page_lists))))
+    return Window(extent._replace(steps=extent.steps[: len(page_lists)]), cursors[1:], table, cache)
+
+
+def copy_known_pages(table: PageTable, windows: Sequence[Window]) -> Int64Array:
+    """Fill table from windows, and return the rows that are left."""
+    rows = np.arange(len(table.page_numbers))
+    for page_numbers, pages in (window.table for window in windows):
+        needed = table.page_numbers[rows]
+        indices = np.minimum(page_numbers.searchsorted(needed), len(page_numbers) - 1)
+        is_known = page_numbers[indices] == needed
+        table.pages[rows[is_known]] = pages[indices[is_known]]
+        rows = rows[~is_known]
+    return rows
+
+
+def _drop_repeats(values: Int64Array) -> Int64Array:
+    return values.compress(np.concatenate([[True], values[1:] != values[:-1]]))

@@ -1,0 +1,1 @@
+"""A worker's training state: keeping, loading, saving and uploading it."""

@@ -1,0 +1,172 @@
+"""Loading chunks from peers, disks and bundles, for a generation or for a repair."""
+
+import contextlib
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from msgspec.structs import replace
+
+from exactring import failpoints
+from exactring.checkpoint.chunk_file import ChunkState
+from exactring.checkpoint.manifest import split_hashes
+from exactring.checkpoint.model_file import group_by_band
+from exactring.checkpoint.parent_model import ParentModel
+from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.backup.shards import ShardStore, open_checkpoints
+from exactring.cluster.network.chunk_transfer import (
+    DiskRequest,
+    MemoryRequest,
+    fetch_disk_chunks,
+    request_chunks,
+)
+from exactring.cluster.protocol import CopyChunks, Fetch, Plan, Start
+from exactring.cluster.worker.cancellation import Cancellation
+from exactring.cluster.worker.resources import Resources
+from exactring.cluster.worker.state.prefetch import MAX_PARALLEL_FETCHES, ChunkStream, Prefetch
+from exactring.errors import ExactringError, InputError
+from exactring.job.layout import Layout
+from exactring.numerics.held_state import HeldState
+from exactring.object_store import parse_path
+from exactring.transport.endpoint import open_request_connection
+from exactring.transport.errors import LinkError, is_resource_error
+
+
+class ChunksUnavailableError(Exception):
+    """A source has no intact copy. It has marked the damage, so the next plan avoids it."""
+
+
+class ChunkLoader:
+    def __init__(
+        self, resources: Resources, start: Start, plan: Plan, cancellation: Cancellation
+    ) -> None:
+        self._resources, self._start, self._plan = resources, start, plan
+        self._cancellation = cancellation
+
+    def load_chunks(
+        self, layout: Layout, held_state: HeldState, loaded_chunks: set[int], prefetch: Prefetch
+    ) -> None:
+        """Perform the generation's fetches, adding each chunk to loaded_chunks as it arrives.
+
+        A chunk that prefetch has needs only its latest changes. This closes prefetch.
+        """
+        # A quarantined holder keeps its connections, but never reaches this generation.
+        fetches, addresses = self._start.fetches, {(m.host, m.port) for m in self._plan.members}
+        streams = [stream for stream in prefetch.list_streams() if stream.address in addresses]
+        in_memory = {
+            c for fetch in fetches if fetch.source == "memory" for c in fetch.chunk_indices
+        }
+
+        def finish_stream(stream: ChunkStream) -> None:
+            for chunk, state in stream.take_chunks(self._start.generation, in_memory):
+                held_state.load_chunk(chunk, state)
+                loaded_chunks.add(chunk)
+                self._resources.watchdog.count_progress()
+
+        def run_fetch(fetch: Fetch) -> None:
+            if fetch.source == "memory":
+                missing = [chunk for chunk in fetch.chunk_indices if chunk not in loaded_chunks]
+                if not missing:
+                    return
+                fetch = replace(fetch, chunk_indices=missing)
+            if fetch.source == "initial":
+                self._initialize_chunks(layout, held_state, fetch.chunk_indices)
+                loaded_chunks.update(fetch.chunk_indices)
+                return
+            for chunk, state in zip(fetch.chunk_indices, self._read_states(fetch), strict=True):
+                failpoints.hit("recovery.fetch")
+                self._cancellation.raise_if_cancelled()
+                self._resources.watchdog.count_progress()
+                if state is not None:
+                    held_state.load_chunk(chunk, state)
+                    loaded_chunks.add(chunk)
+                elif fetch.source == "origin":
+                    raise InputError(f"{self._plan.origin_path} has no intact chunk {chunk}")
+            if not loaded_chunks.issuperset(fetch.chunk_indices):
+                raise ChunksUnavailableError("a source has no intact copy of some chunks")
+
+        with ThreadPoolExecutor(MAX_PARALLEL_FETCHES, "fetch") as executor:
+            list(executor.map(finish_stream, streams))
+            prefetch.close()
+            futures = [executor.submit(run_fetch, fetch) for fetch in fetches]
+        for future in futures:
+            future.result()
+
+    def _initialize_chunks(self, layout: Layout, held_state: HeldState, chunks: list[int]) -> None:
+        plan = self._plan
+        if plan.job.model.warm_start_hash and plan.warm_start_path is None:
+            raise InputError("step 0 needs the bundle that model.warm_start names")
+        bands, model_file = [[chunk] for chunk in chunks], None
+        if plan.job.model.warm_start_hash and plan.warm_start_path:
+            model_file = ParentModel(
+                parse_path(plan.warm_start_path), plan.job, layout, plan.row_maps
+            )
+            bands = group_by_band(layout, chunks)
+
+        def initialize_band(index: int) -> None:
+            masters = model_file.read_chunks(bands[index]) if model_file else [None]
+            for chunk, master in zip(bands[index], masters, strict=True):
+                held_state.initialize_chunk(chunk, master)
+                self._resources.watchdog.count_progress()
+
+        self._resources.pool.run_tasks(initialize_band, len(bands))
+
+    def _read_states(self, fetch: Fetch) -> Iterator[bytes | None]:
+        resources, plan = self._resources, self._plan
+        if fetch.address is not None:
+            return self._request_states(fetch, fetch.address)
+        store: CheckpointStore | ShardStore = resources.history.checkpoints
+        if fetch.source == "origin":
+            assert plan.origin_path is not None
+            store = open_checkpoints(parse_path(plan.origin_path))
+        return resources.watchdog.watch_items(store.read_chunks(plan.step, _pair_hashes(fetch)))
+
+    def _request_states(self, fetch: Fetch, address: tuple[str, int]) -> Iterator[bytes | None]:
+        plan = self._plan
+        request: MemoryRequest | DiskRequest = DiskRequest(plan.step, _pair_hashes(fetch))
+        if fetch.source == "memory":
+            request = MemoryRequest(self._start.generation, fetch.chunk_indices)
+        connection = None
+        try:
+            self._cancellation.raise_if_cancelled()
+            connection = open_request_connection(
+                *address, self._resources.tls, plan.failure_timeout_s
+            )
+            self._cancellation.add_callback(connection.close)
+            yield from request_chunks(connection, request)
+        except OSError as error:
+            if is_resource_error(error):
+                raise
+            rank = [(member.host, member.port) for member in plan.members].index(address)
+            is_silent = connection is None or isinstance(error, TimeoutError)
+            raise LinkError(rank, str(error), is_silent) from error
+        finally:
+            if connection:
+                connection.close()
+
+
+def copy_chunks(resources: Resources, request: CopyChunks) -> None:
+    """Copy what can be copied. The coordinator sees what is still missing, and asks again."""
+    for step, fetch in request.fetches:
+        with contextlib.suppress(OSError, ExactringError):
+            copies = _fetch_copies(resources, step, fetch, request.origin_path)
+            resources.history.checkpoints.write_chunks(step, copies)
+
+
+def _fetch_copies(
+    resources: Resources, step: int, fetch: Fetch, origin_path: str | None
+) -> Iterator[ChunkState]:
+    expected = _pair_hashes(fetch)
+    if fetch.address is None:
+        assert origin_path is not None
+        states = open_checkpoints(parse_path(origin_path)).read_chunks(step, expected)
+    else:
+        states = fetch_disk_chunks(
+            fetch.address, resources.tls, step, expected, resources.failure_timeout_s
+        )
+    for (chunk, state_hash), state in zip(expected, states, strict=True):
+        if state is not None:
+            yield ChunkState(chunk, state_hash, state)
+
+
+def _pair_hashes(fetch: Fetch) -> list[tuple[int, bytes]]:
+    return list(zip(fetch.chunk_indices, split_hashes(fetch.state_hashes), strict=False))

@@ -1,0 +1,1 @@
+"""Datasets as verified pages, and the synthetic source."""

@@ -1,0 +1,85 @@
+"""Reading pages of a dataset straight from an object store, with ranged requests."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from exactring.datasets.batches import check_indices
+from exactring.datasets.dataset import PageReader, PageTable, check_file_size
+from exactring.datasets.manifest import RECORDS_NAME
+from exactring.errors import InputError
+from exactring.job.arrays import Batch, Bytes, Int64Array
+from exactring.kernels.task_queue import NO_THREAD_STATE
+from exactring.object_store import S3Path
+from exactring.object_store.client import READ_LIMITS, RequestLimits
+from exactring.object_store.operations import ObjectVersion, read_range, read_version
+
+_MAX_GAP_BYTES = 256 << 10  # reading through a smaller gap is cheaper than another request
+MAX_REQUEST_BYTES = 8 << 20
+_REQUEST_THREAD_COUNT = 8
+
+
+class RemoteDataset:
+    """The records of the dataset in directory, verified by reader. Thread-safe.
+
+    Its methods raise InputError for a missing or altered object, and StoreUnavailableError if the
+    store does not answer.
+    """
+
+    def __init__(self, directory: Path, reader: PageReader) -> None:
+        self.reader, self.records_path = reader, directory / RECORDS_NAME
+        self._directory = directory
+        self._version: ObjectVersion | None = None
+
+    def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
+        layout = self.reader.layout
+        page_numbers = np.unique(check_indices(indices, layout.record_count) >> layout.page_shift)
+        table = PageTable(page_numbers, self.reader.allocate_pages(len(page_numbers)))
+        self.fill_table(table)
+        return self.reader.read_batch(table, indices, thread_state_address, self.records_path)
+
+    def fill_table(self, table: PageTable) -> None:
+        """Read and verify the pages of table."""
+        offsets = table.page_numbers * self.reader.layout.stored_page_bytes
+        is_cut = (np.diff(offsets) > _MAX_GAP_BYTES) | (np.diff(offsets // MAX_REQUEST_BYTES) > 0)
+        cuts = np.flatnonzero(is_cut) + 1
+        parts = list(map(PageTable, *(np.split(array, cuts) for array in table)))
+        groups = [parts[start::_REQUEST_THREAD_COUNT] for start in range(_REQUEST_THREAD_COUNT)]
+        with ThreadPoolExecutor(_REQUEST_THREAD_COUNT) as executor:
+            list(executor.map(self._read_ranges, filter(None, groups) if len(offsets) else ()))
+        if (bad_page := self.reader.find_bad_page(table)) is not None:
+            raise self.reader.build_page_error(self.records_path, bad_page)
+
+    def check_records(self, limits: RequestLimits = READ_LIMITS) -> ObjectVersion:
+        """Ask the store for the records' object, which must have the expected size."""
+        self._version = None
+        version = read_records_version(self._directory, limits)
+        check_file_size(self.records_path, version.st_size, self.reader.layout.file_bytes)
+        # Any version will do, since each page is verified.
+        self._version = version = version._replace(etag="")
+        return version
+
+    def read_pages(self, page_numbers: range) -> Bytes:
+        """Return consecutive pages from one request, without verifying them."""
+        page_bytes = self.reader.layout.stored_page_bytes
+        version, offset = self._version or self.check_records(), page_numbers.start * page_bytes
+        try:
+            content = read_range(version, offset, len(page_numbers) * page_bytes)
+        except FileNotFoundError as error:
+            raise InputError(f"cannot read dataset file: {error}") from error
+        return np.frombuffer(content, np.uint8).reshape(-1, page_bytes)
+
+    def _read_ranges(self, parts: list[PageTable]) -> None:
+        for page_numbers, pages in parts:
+            span = self.read_pages(range(page_numbers[0], page_numbers[-1] + 1))
+            pages[:] = span[page_numbers - page_numbers[0]]
+
+
+def read_records_version(directory: Path, limits: RequestLimits) -> ObjectVersion:
+    """Raises InputError if the dataset has no records, or StoreUnavailableError."""
+    path = directory / RECORDS_NAME
+    assert isinstance(path, S3Path)
+    if (version := read_version(path.object_name, limits)) is None:
+        raise InputError(f"cannot read dataset file: {path} does not exist")
+    return version

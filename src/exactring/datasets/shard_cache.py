@@ -1,0 +1,178 @@
+"""One machine's share of a dataset from an object store, as files in its data directory.
+
+A shard is a range of consecutive pages. The files are never synced or trusted: each page is
+verified before it is used, and a shard that is absent or damaged is downloaded again.
+"""
+
+import logging
+import os
+import shutil
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal
+
+import numpy as np
+
+from exactring.datasets.dataset import PageReader, PageTable
+from exactring.datasets.manifest import INDEX_NAME, MANIFEST_NAME
+from exactring.datasets.remote_dataset import MAX_REQUEST_BYTES, RemoteDataset
+from exactring.errors import InputError
+from exactring.files import create_directory, open_output, write_durably
+from exactring.job.arrays import Bytes, Int64Array
+from exactring.locks import wait_for_lock
+
+# A request for pages opens the file of each shard, so the count of shards is bounded.
+MAX_SHARD_COUNT = 2048
+MIN_SHARD_BYTES = 256 << 10
+METADATA_NAMES: dict[Literal["index", "manifest"], str] = {
+    "index": INDEX_NAME,
+    "manifest": MANIFEST_NAME,
+}
+_LOCK_COUNT = 16  # also the most downloads at a time on one machine
+_SHARD_SUFFIX = ".shard"
+
+_logger = logging.getLogger(__name__)
+
+
+def read_cached_metadata(directory: Path, dataset_hash: str) -> PageReader | None:
+    """Return a reader if directory has the dataset's manifest and index. It needs no store."""
+    try:
+        return PageReader(directory, dataset_hash)
+    except InputError:
+        return None
+
+
+def cache_metadata(directory: Path, source: Path, dataset_hash: str) -> PageReader:
+    """Copy the verified manifest and index from source, and delete another dataset's shards."""
+    create_directory(directory)
+    with wait_for_lock(directory / "metadata.lock"):
+        if reader := read_cached_metadata(directory, dataset_hash):
+            return reader
+        reader = PageReader(source, dataset_hash)
+        with suppress(OSError):
+            for path in directory.glob(f"*{_SHARD_SUFFIX}"):
+                path.unlink(missing_ok=True)
+            for name in METADATA_NAMES.values():
+                write_durably(directory / name, (source / name).read_bytes())
+        return reader
+
+
+class ShardCache:
+    """Caches shards of dataset in directory. Processes may share directory.
+
+    max_bytes limits the shards' total size; None is half of the disk space that is free for them.
+    """
+
+    def __init__(self, directory: Path, dataset: RemoteDataset, max_bytes: int | None) -> None:
+        self.directory, self.dataset, self.reader = directory, dataset, dataset.reader
+        layout = self.reader.layout
+        min_page_count = -(-MIN_SHARD_BYTES // layout.stored_page_bytes)
+        self.shard_page_count = max(min_page_count, -(-layout.page_count // MAX_SHARD_COUNT))
+        self.shard_count = -(-layout.page_count // self.shard_page_count)
+        self.request_page_count = max(1, MAX_REQUEST_BYTES // layout.stored_page_bytes)
+        shard_bytes = self.shard_page_count * layout.stored_page_bytes
+        if max_bytes is None:
+            cached_bytes = len(self.list_cached_shards()) * shard_bytes
+            max_bytes = (shutil.disk_usage(directory).free + cached_bytes) // 2
+        self._max_shard_count = max_bytes // shard_bytes
+        self.share: frozenset[int] = frozenset()
+
+    def set_share(self, shards: list[int]) -> None:
+        """Cache as many of shards as fit. Others stay while there is room, until delete_shards."""
+        cached = self.list_cached_shards()
+        preferred = sorted(shards, key=lambda shard: shard not in cached)
+        self.share = frozenset(preferred[: self._max_shard_count])
+        if len(self.share) < len(shards):
+            _logger.warning(
+                "only %d of this machine's %d dataset shards fit its cache; steps will wait for "
+                "the object store unless --cache-size or the count of machines is raised",
+                len(self.share),
+                len(shards),
+            )
+        self.delete_shards(sorted(cached - self.share)[self._max_shard_count - len(self.share) :])
+
+    def list_cached_shards(self) -> set[int]:
+        stems = (path.stem for path in self.directory.glob(f"*{_SHARD_SUFFIX}"))
+        return {int(stem) for stem in stems if stem.isdecimal() and int(stem) < self.shard_count}
+
+    def delete_shards(self, shards: Iterable[int]) -> None:
+        for shard in shards:
+            with suppress(OSError):
+                os.unlink(self._get_path(shard))
+
+    def allocate_table(self, page_numbers: Int64Array) -> PageTable:
+        return PageTable(page_numbers, self.reader.allocate_pages(len(page_numbers)))
+
+    def split_pages(self, page_numbers: Int64Array) -> list[tuple[int, slice]]:
+        """Return each shard of the ascending page_numbers, with its part of them."""
+        shards = page_numbers // self.shard_page_count
+        starts = np.flatnonzero(np.diff(shards, prepend=-1))
+        edges = [*starts.tolist(), len(shards)]
+        return list(zip(shards[starts].tolist(), map(slice, edges, edges[1:]), strict=True))
+
+    def read_cached_pages(self, page_numbers: Int64Array) -> tuple[list[int], Bytes]:
+        """Return the shards that are not cached, and the other pages, which are not verified."""
+        pages, missing_shards, count = self.reader.allocate_pages(len(page_numbers)), [], 0
+        for shard, rows in self.split_pages(page_numbers):
+            stop = count + rows.stop - rows.start
+            if self._read_shard(shard, PageTable(page_numbers[rows], pages[count:stop])):
+                count = stop
+            else:
+                missing_shards.append(shard)
+        return missing_shards, pages[:count]
+
+    def load_pages(self, page_numbers: Int64Array, check_store: Callable[[], None]) -> Bytes:
+        """Return verified pages of one shard, which is downloaded if it is absent or damaged.
+
+        check_store is called before the store is used, and raises if it is not available.
+        """
+        table, shard = self.allocate_table(page_numbers), page_numbers[0] // self.shard_page_count
+        for is_downloaded in (False, True):
+            if self._read_shard(shard, table) and self.reader.find_bad_page(table) is None:
+                return table.pages
+            if os.path.exists(self._get_path(shard)):
+                # Another thread may have finished its download since the read.
+                if self._read_shard(shard, table) and self.reader.find_bad_page(table) is None:
+                    return table.pages
+                _logger.warning("deleting %s, which is damaged", self._get_path(shard))
+                self.delete_shards([shard])
+            check_store()
+            if is_downloaded or shard not in self.share:
+                break
+            try:
+                self.download_shard(shard, self.dataset.read_pages)
+            except OSError as error:
+                _logger.warning("cannot cache dataset shard %d: %s", shard, error)
+        self.dataset.fill_table(table)
+        return table.pages
+
+    def download_shard(self, shard: int, read_pages: Callable[[range], Bytes]) -> None:
+        """Store shard unless it is there. Raises OSError if the disk refuses."""
+        path, lock_path = self._get_path(shard), self.directory / f"{shard % _LOCK_COUNT}.lock"
+        with wait_for_lock(lock_path):
+            if os.path.exists(path):
+                return
+            first_page, partial_path = shard * self.shard_page_count, lock_path.with_suffix(".part")
+            stop_page = min(first_page + self.shard_page_count, self.reader.layout.page_count)
+            try:
+                with open_output(partial_path, "wb") as file:
+                    for start in range(first_page, stop_page, self.request_page_count):
+                        stop = min(start + self.request_page_count, stop_page)
+                        file.write(read_pages(range(start, stop)).data)
+                os.replace(partial_path, path)
+            finally:
+                partial_path.unlink(missing_ok=True)
+
+    def _read_shard(self, shard: int, table: PageTable) -> bool:
+        try:
+            descriptor = os.open(self._get_path(shard), os.O_RDONLY)
+        except OSError:
+            return False
+        try:
+            return self.reader.load_pages(descriptor, shard * self.shard_page_count, table)
+        finally:
+            os.close(descriptor)
+
+    def _get_path(self, shard: int) -> str:
+        return f"{self.directory}/{shard}{_SHARD_SUFFIX}"  # a Path would cost more than the read

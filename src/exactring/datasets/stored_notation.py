@@ -1,0 +1,47 @@
+"""How the training files spelled numbers and dates, so that one later row is read the same way.
+
+The file is outside the dataset hash, which must be equal for every spelling of the same rows.
+"""
+
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from exactring.datasets.manifest import ValueRules
+from exactring.decoding import DECODE_ERRORS
+from exactring.errors import InputError
+from exactring.job.spec import Spec
+
+NOTATION_NAME = "notation.json"
+
+
+class StoredNotation(Spec, frozen=True, kw_only=True):
+    decimal_mark: Literal[".", ","] | None = None  # None if no file showed it, or files differed
+    date_orders: dict[str, Literal["day-first", "month-first"]] = {}  # noqa: RUF012 - by column
+    column_decimal_marks: dict[str, Literal[".", ","]] | msgspec.UnsetType = msgspec.UNSET
+    # The fields of ValueRules that describe spellings. Reader version 1 has them in the manifest.
+    date_rules: ValueRules | msgspec.UnsetType = msgspec.UNSET
+    # Without it, training read a pandas Period as its ordinal number.
+    converts_periods: Literal[True] | msgspec.UnsetType = msgspec.UNSET
+
+
+def copy_date_rules(source: ValueRules, target: ValueRules) -> ValueRules:
+    """Return target with the date formats and the earliest year of source."""
+    names = "date_format", "other_date_formats", "earliest_year"
+    return msgspec.structs.replace(target, **{name: getattr(source, name) for name in names})
+
+
+def encode_notation(notation: StoredNotation) -> bytes:
+    return msgspec.json.encode(notation, order="sorted") + b"\n"
+
+
+def read_notation(directory: Path) -> StoredNotation:
+    """Read the notation of the dataset in directory. A dataset of format 1 has an empty one."""
+    path = directory / NOTATION_NAME
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=StoredNotation)
+    except FileNotFoundError:
+        return StoredNotation()
+    except (OSError, *DECODE_ERRORS) as error:
+        raise InputError(f"cannot read {path}: {error}") from error
