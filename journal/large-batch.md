@@ -69,6 +69,17 @@ grows with its rate: without decay, a wide trial at S = 256 kept 90% of its unit
 So batch 2,097,152 does not reach equal quality, and `--target-workers` takes the whole factor or none. The exponents of the rule only
 interpolate between the job and this one point.
 
+## The real job
+
+The narrow miss at S = 1 arrived minutes before the only affordable run. At full scale higher rates had helped, and active units had a margin. So the rule went from the bold
+row above to 0.001, 0.008, an embedding rate of 0.016 and a decay of 0.0312, without a finished trial of those values.
+
+The weekly job then lost **0.062%** (standard error 0.005) against its reference, with 95% of the units active where the reference has 66%. The guess from the trials had been about 0.05%
+for the old rates, so the wide model's advantage of 0.04% at S = 64 probably shrinks with the scale. Ten points of active units are unused, so the next trial should raise the
+hidden layers' rate to 0.0014 or 0.002. Otherwise 3,000 steps would cost a fifth more time.
+
+The reference took 2 h 11 min on 16 machines of 8 cores. It started on 38c67b3 and was upgraded twice in mid-run.
+
 ## The small batch's own trials
 
 Narrow, S = 32, 40,000 steps. It had nine trials, and the large batch about 25 at this scale.

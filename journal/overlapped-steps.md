@@ -62,3 +62,35 @@ So the later comparisons switched the variant every four steps inside one run, a
 - **Undoing an aborted step's differences locally.** It would save a repair of 5 to 7 MB in two of three crashes, and cost a copy in every step.
 
 What remains is the slowest machine of each step, which needs 250 to 290 ms for its sums where the median needs 180; see [prompt-machines.md](prompt-machines.md).
+
+## Result
+
+docs/performance.md has the pairs. The gain is 1.4x at batch 1,048,576, and within the noise at 2,097,152, at 65,536 and on one-core machines. At 2,097,152,
+38c67b3 ran at 3.6M samples/s on this cluster, where it had measured 3.0M on another. On 128 one-core machines, the step took 611 ms without the overlap and 584 to 600 ms with it:
+one core has no idle time to fill. The first pair there, 0.88, looked like a regression, and the third was 1.12. One pair says nothing on these machines.
+
+In the whole job, a crash cost two generation changes. Merging the second one, which moves the prefetched chunks, into the next crash would gain 2%.
+
+## The figures of 38c67b3 against 2dec89c
+
+"Product" is 38c67b3. The dense rows and the comparison with DDP were not repeated.
+
+| Workload | Machines x (workers x threads) | Runs | Product | Released | Ratio of each pair | Target | Step | `plan` |
+|---|---|---|---|---|---|---|---|---|
+| weekly | 64 x (8 x 1) | 3 | 327,000 (241,000-418,000) | 147,000 (93,000-224,000) | **2.6, 2.2, 1.9** | 2.5x | 185 ms | 151 ms |
+| weekly | 16 x (8 x 1) | 3 | 240,000 (199,000-247,000) | 159,000 (156,000-164,000) | 1.3, 1.5, 1.6 | | 252 ms | 189 ms |
+| weekly | 16 x (1 x 2) | 3 | 141,000 (137,000-142,000) | 84,000 (80,000-84,000) | **1.6, 1.7, 1.8** | 2x | 414 ms | 328 ms |
+| dense, 4,096 | 16 x (1 x 2) | 2 | 13,600 (13,500-13,800) | 4,340 (4,290-4,380) | 3.1, 3.1 | | 288 ms | 227 ms |
+| dense, 65,536 | 16 x (1 x 2) | 1 | 59,000 | 36,100 | 1.6 | | 1,036 ms | **555 ms** |
+| weekly | 512 x (1 x 1) | 1 | 233,000 | does not run | | | 247 ms | 191 ms |
+| 5M | 999 x (1 x 1) | 1 | 25,800 | does not run | | | 150 ms | 156 ms |
+
+- The last two rows are from another cluster, before the integrity checks. `plan` had `--bandwidth 300 --latency 1`.
+- **The goal of 1,000,000 samples/s on 512 workers is missed.** The roofline is 33 ms a step. Cores are 65% idle: each of about 15
+  dependent hops waits about 10 ms for the slowest virtual machine. The 5M model's roofline of 21 ms is almost all latency.
+- At 64 x 8, a machine sends 5.6 MB a step (released 18; target 7). The 99th percentile is **3 times** the median step (target 1.5),
+  and the goodput **1.2 to 1.7 times** that of 16 x 8 (target 2).
+- Rings and `--collective direct` differ by less than the drift: 138 to 172 against 155 ms at 64 x 8, and 255 to 273 against 254 to 277 ms on 116 machines.
+- DDP with its lossy float16 hook reached 3,040 and 25,000 samples/s on the two dense rows, on a cluster on which the released code was
+  1.5 to 2.3 times as fast. Against those figures the product has **4.5x and 2.4x** (targets 6x and 4x).
+- Active units were not measured in these runs; [Model quality](model-quality.md#active-units) has them for the same models.
