@@ -61,6 +61,11 @@ The default was a tenth of the job, and is now a sixteenth. On 16 machines the w
 doubles the interval where the disks are too small; doubling keeps the earlier archives on the schedule. The minimum stays at 1,000 steps. Training waits
 at each archive, which a large-batch job of ten minutes would notice, and its large steps already suit a ring.
 
+## On real machines
+
+docs/performance.md has the rates. Intervals of 150 steps matched after 70 to 91 s, and the killed worker's after 104 and 118 s. The tables were cut to 500,000 rows, because sixteen
+full checkpoints are 40 GB and fit no machine's disk. So the full job has six times the bytes to load, but intervals that are 17 times as long. It was not replayed.
+
 ## Left open
 
 A dataset in an object store. Each interval reads scattered blocks from all of it, and no machine can cache that, so such a replay stays on one ring by default.
