@@ -8,7 +8,13 @@ from msgspec.structs import replace
 
 from exactring.cluster.control import events
 from exactring.cluster.protocol import Heartbeat, TimeUsage
-from tests.simulation.scaling import count_events, create_large_world, run_until_event
+from tests.simulation.disk import Disk
+from tests.simulation.scaling import (
+    count_events,
+    create_large_world,
+    kill_machines,
+    run_until_event,
+)
 from tests.simulation.world import STEP_COUNT, run_for
 
 HEALTHY = TimeUsage(
@@ -118,6 +124,23 @@ def test_eviction_ends_when_the_job_needs_the_machine():
     run_for(world, 20)
     assert count_events(world, "quarantine_lifted") == count_events(world, "quarantined") == 1
     assert world.final_status.saved_step == STEP_COUNT
+
+
+def test_machine_with_a_new_disk_does_not_inherit_the_eviction_of_its_name():
+    world, sick = create_training_world()
+    report_usage(world, sick, replace(WAITING, transit_s=0.8), WAITING)
+    run_until_event(world, "quarantined")
+    world.create_heartbeat = None
+    run_until_event(world, "saved")
+    kill_machines(world, [sick])
+    world.disks[sick] = Disk(world.create_id("disk"))
+    world.start_workers(sick)
+    while get_status(world).machine_count < 16:
+        run_until_event(world, "training_resumed")
+    assert get_status(world).slow_machines == get_status(world).quarantined_machines == ()
+    report_usage(world, sick, replace(WAITING, suspended_s=0.9), WAITING)
+    run_for(world, world.timeout_s)  # shorter than MIN_WINDOW_COUNT windows
+    assert count_events(world, "quarantined") == 1
 
 
 def test_wait_for_the_object_store_pauses_blames_nobody_and_allows_a_stop():

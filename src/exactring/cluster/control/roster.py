@@ -274,12 +274,14 @@ class Roster:
             self._usable = None
 
     def list_quarantined(self) -> list[str]:
-        return sorted(machine_id.name for machine_id, _ in self.policy.list_quarantines())
+        """Return the quarantined machines, except those that have connected with a new disk."""
+        ids = (key for key, _ in self.policy.list_quarantines())
+        return sorted({key.name for key in ids if not self._is_replaced(key)})
 
     def list_slow_machines(self) -> list[str]:
         """Return the connected machines that are quarantined for being slow."""
-        slow = (key.name for key, item in self.policy.list_quarantines() if item.kind == "slow")
-        return [name for name in slow if name in self.machines]
+        slow = (key for key, item in self.policy.list_quarantines() if item.kind == "slow")
+        return [k.name for k in slow if k.name in self.machines and not self._is_replaced(k)]
 
     def find_quarantine(self, machine: Machine) -> str | None:
         """Return the reason for machine's quarantine, if it has one."""
@@ -305,6 +307,11 @@ class Roster:
                 reason = "a disk operation makes no progress"
                 self.report_finding(Finding(worker.hello.machine, "hung", reason))
         return silent_workers
+
+    def _is_replaced(self, machine_id: MachineId) -> bool:
+        """Return whether a machine with another disk id is connected under machine_id.name."""
+        machine = self.machines.get(machine_id.name)
+        return machine is not None and machine.id != machine_id
 
     def _find_admission_problem(self, hello: Hello) -> str | None:
         if hello.protocol_version != protocol.PROTOCOL_VERSION:
