@@ -42,3 +42,17 @@ between 20 and 100: the median step went from 20 to 10 ms while the membership s
 - The first absence of a slow machine was 12 times its charge: 17 s with T = 2 s. Its return then cost 20 s. The least absence is now 24T.
 - The cost of a change was that of the last one. The slow machine's own return took 4.2 s instead of 0.1 s, which raised its tolerance and delayed its second
   eviction by 15 s. It is now the least of the last three.
+
+## An eviction outlived its disk
+
+The fault test with a capped link failed once on a host with a load of 55 to 135, and no traceback was kept. **That failure was not reproduced, and its cause is unknown.**
+Of 52 runs at a load of up to 215, none failed an assertion. In a copy of the source with evictions of 1T, 16 clusters evicted the capped machine about 240 times, always for its links, and quarantined no other machine.
+That is evidence against three guesses: a probe of the probation times out behind the prefetch, a capped link is taken for a broken one, and a healthy machine is blamed.
+
+The event logs did show a defect. Blame belongs to a disk id, but the roster listed evicted machines by name. A machine that returned on an empty data directory
+
+- stayed in `slow_machines` and `quarantined_machines` while it trained,
+- counted toward the limit of evictions, so that no other slow machine could be evicted,
+- was subject to the check that extends an eviction, which needs one heartbeat instead of three windows. In one of the 52 runs, that evicted it for 48 s during its probation.
+
+The test waits longer than 48 s, so this need not be the cause of its failure. The roster now compares disk ids, and a simulation test covers the case.
