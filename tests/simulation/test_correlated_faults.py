@@ -64,6 +64,23 @@ def test_loss_of_one_of_three_zones_recomputes_no_saved_step(machine_count, is_l
     assert world.published.record.step > get_start_step(world) >= saved_step
 
 
+def test_zone_that_was_slow_and_has_reconnected_votes_before_another_zone_is_lost():
+    world = create_world(12, zones="abc")
+    run_until_step(world, 20)
+    slow_names = [name for name in world.workers if world.zones[name] == "a"]
+    world.stalls |= dict.fromkeys(slow_names, (world.clock.now_s, world.clock.now_s + 1.5))
+    run_for(world, 2)
+    assert not set(slow_names) & set(list_voters(world))
+    kill_machines(world, slow_names)
+    for name in slow_names:
+        world.start_workers(name)
+    run_for(world, 3)
+    saved_step = world.published.record.step
+    destroy_machines(world, [name for name in world.workers if world.zones[name] == "b"])
+    restart_coordinator(world)
+    run_until_step(world, saved_step + 20)
+
+
 def test_leader_goes_on_after_the_loss_of_one_of_two_zones():
     world = create_world(20, zones="ab")
     run_until_step(world, 20)

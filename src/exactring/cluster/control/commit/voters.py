@@ -28,7 +28,9 @@ class SlowVoters:
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._excluded_until_s: dict[MachineId, float] = {}
+        # A reconnection creates a new Machine and so ends its exclusion. Otherwise a zone that is
+        # back from a partition would have no voter, and no read quorum would outlive another zone.
+        self._excluded_until_s: dict[Machine, float] = {}
         self._proposed_at_s = context.now_s
         self._majority_time_s: float | None = None  # how long a majority took to store the record
 
@@ -50,10 +52,10 @@ class SlowVoters:
             return False
         if not _spans_two_domains(fast, voters):
             return False
-        slow = [machine.id for machine in voters if machine not in fast]
+        slow = [machine for machine in voters if machine not in fast]
         until_s = context.now_s + SLOW_VOTER_EXCLUSION * context.timeout_s
         self._excluded_until_s |= dict.fromkeys(slow, until_s)
-        context.log("slow_voters_replaced", machines=[member.name for member in slow])
+        context.log("slow_voters_replaced", machines=[machine.id.name for machine in slow])
         return True
 
     def list_candidates(self, usable: list[Machine]) -> list[Machine]:
@@ -62,7 +64,7 @@ class SlowVoters:
         excluded = {key: s for key, s in self._excluded_until_s.items() if s > now_s}
         self._excluded_until_s = excluded
         context = self._context
-        fast = [m for m in usable if not (m.id in excluded or is_copying_ledger(context, m))]
+        fast = [m for m in usable if not (m in excluded or is_copying_ledger(context, m))]
         return fast if 0 < len(fast) < len(usable) and _spans_two_domains(fast, usable) else usable
 
 
