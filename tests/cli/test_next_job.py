@@ -11,6 +11,7 @@ from exactring.cluster.disk.inactive_runs import describe_runs, finish_switch, r
 from exactring.cluster.protocol import Promise
 from exactring.cluster.run_reader import open_run
 from tests.support.commands import (
+    COMMAND_TIMEOUT_S,
     ENDLESS_STEP_COUNT,
     run_command,
     run_json_command,
@@ -112,4 +113,37 @@ def test_workers_serve_four_weekly_jobs_and_return_to_one_that_was_not_exported(
             resumed = wait_for_progress(url)
         assert resumed.run_id == first.run_id and resumed.saved_step > first.saved_step
         assert list_inactive_run_ids() == {third.run_id, fourth.run_id}
+        assert [machine.poll() for machine in machines] == [None] * 3
+
+
+@pytest.mark.slow
+def test_machine_that_returns_after_the_next_job_has_finished_switches_and_trains_again(tmp_path):
+    [port] = find_free_ports(1)
+    url = f"http://127.0.0.1:{port}"
+
+    def start_coordinator(seed, steps, min_workers):
+        job = write_job_file(tmp_path / f"job-{seed}.toml", steps=steps, seed=seed)
+        arguments = ["--run-dir", tmp_path / f"job-{seed}", "--listen", f"127.0.0.1:{port}"]
+        return start_command("coordinator", job, *arguments, "--min-workers", min_workers)
+
+    def wait_for_end():
+        return wait_for_status(url, lambda s: s.state == "finished" and s.saved_step == 12)
+
+    with contextlib.ExitStack() as stack:
+        machines = [start_machine(stack, url, tmp_path / name, "--workers", 1) for name in "abc"]
+        with start_coordinator(1, ENDLESS_STEP_COUNT, min_workers=2):
+            wait_for_status(url, lambda status: status.machine_count == 3)
+            wait_for_progress(url)
+            machines[2].kill()  # it never learns that the job has ended
+            first = open_run(url).stop_job(600)
+        with start_coordinator(2, 12, min_workers=2):
+            second = wait_for_end()
+            machines[2] = start_machine(stack, url, tmp_path / "c", "--workers", 1)
+            run_command("export", url, "--output", tmp_path / "bundle")
+            wait_until(lambda: list((tmp_path / "c").glob("runs/*")), COMMAND_TIMEOUT_S)
+            assert wait_for_end().chain_hash == second.chain_hash
+        with start_coordinator(3, 12, min_workers=3):
+            assert wait_for_end().machine_count == 3
+        assert first.run_id in {run.run_id for run in describe_runs(tmp_path / "c").inactive}
+        assert run_json_command("status", tmp_path / "bundle")["chain_hash"] == second.chain_hash
         assert [machine.poll() for machine in machines] == [None] * 3
