@@ -230,6 +230,17 @@ Each deletion and change since `38c67b3` was compared with the old test in an in
 | `prepare`: a `Source:` footer, ISO weeks, the warning for an allowed column | They follow documented changes: the first two are now read, and other unreadable spellings took their place. |
 | Fuzzing, planted bugs, scoring, object store | As strict: renames and moves. |
 
+### Tests changed after failures in CI
+
+Compared with the old tests at `8bd08fc`, in an independent review.
+
+| Test | Verdict |
+|---|---|
+| Bit-flip injector: patches `RULES`, answers with one rename | The old one was wrong: it set a removed constant, and a crash between two renames lost the response. As strict: only the tolerance is patched, and the tests of exclusion run without the patch. |
+| Weekly jobs with `--min-workers 6` | The old one was wrong: a finished job reports the machines of its last generation, so a count of 3 never came. The product does not hang. **Narrower, restored:** no job could finish before a machine had switched. A new test forces that order, exports, and trains the next job on all three. |
+| Pauses in each phase of a step, on three clusters | As strict for the phases: the slices cover every failpoint, with the same checks. Six pauses of one machine are left to the `scale` variant. That one was not run, and times out (240 s) if the unpinned `ring.replicate` is the seventh pause of `machine-0` (400 s). |
+| First fsyncs: `cluster.json` read without `exists` | The old harness had a race with the launcher's `unlink`; the product's reader has none. As strict: only `FileNotFoundError` is caught. |
+
 ## Commands as readers
 
 The recorder read only HTTP. So it could not see that `status` on a restored directory returned an old step, and it knew nothing of exports, zones or
@@ -271,6 +282,18 @@ An outage right after a cache was damaged stops the steps, as documented, so the
 An independent review found the first version wrong, because `docs/object-store.md` promises only a wait for a page in no member's cache, and the
 replacement **weaker**: it damaged one cache instead of two, and no outage followed, so nothing required training from a rebuilt cache. That is restored: both rounds
 damage a cache, and each outage starts once all machines train and their shards equal the dataset's records, byte by byte.
+
+### An independent repetition
+
+One run of `test_mixed_faults.py` at `8bd08fc`, on a busy host: seven scenarios passed, none was skipped, and **both three-zone scenarios failed**. The job stayed
+paused with a null `saved_step`. Their records, 12,636 and 7,630 reads, broke no promise.
+
+The partition of zone a made its machines slow voters, which were left out for 12T = 36 s, although they had since reconnected, restarted and trained. The last
+record on disk had six voters, in b and c. When b and the leader were lost, 17 s and about 25 s after the exclusion, three remained of a read quorum of five.
+
+An exclusion now ends when the machine reconnects; a disk that is still slow then delays one more record. A new simulator test pauses in the same way without
+the change. The two scenarios were neither changed nor run again. Left: a zone that stays connected, as through a partition shorter than T, still has no voter for 12T.
+Readmitting slow voters whenever a zone has none was not tried, because a zone of slow disks would then delay every record.
 
 ## More machines than voters
 
