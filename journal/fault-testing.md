@@ -373,6 +373,11 @@ was noticed after T, and a new step was saved 2 s later. The two long gaps are m
 a warning, and no check failed. One machine was evicted for running "only 20% of the time" while the zone restarted; the two jobs shared each core.
 The run had no backup, object store, bit flip or old disk.
 
+## The last repetitions
+
+On 8bd08fc, the same kinds of fault on 64 machines, with a whole zone paused, gave no violation in 14,243 and 14,025 reads, nor on the 43 remaining disks. Saved steps were
+at most 25.9 and 24.2 s apart. Two fixes followed, to evictions and to slow voters. After them, all nine scenarios of `test_mixed_faults.py` passed on 28314ed, in one run on one host.
+
 ## Not covered
 
 Replacing a destroyed machine on real machines; and failure costs,
