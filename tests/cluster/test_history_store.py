@@ -112,6 +112,17 @@ def test_non_voter_keeps_old_chunks_but_no_superseded_lone_manifest(store, non_v
     assert names == ["step-000000004", "step-000000009"]
 
 
+def test_voter_that_no_publication_frees_keeps_no_superseded_lone_manifest(store):
+    """A voter in a crash loop is marked only by records that add it again, without a new save."""
+    store.checkpoints.write_chunks(4, [ChunkState(0, hash_chunk_state(b"state"), b"state")])
+    store.checkpoints.write_manifest(2, MANIFEST)  # a crash interrupted its deletion
+    for step in range(5, 11):
+        assert commit_entries(store, step, [LEDGER[step]])
+        store.mark_published((1, step), frees_checkpoints=False)
+    names = sorted(path.name for path in store.checkpoints.directory.iterdir())
+    assert names == ["step-000000004", "step-000000010"]
+
+
 def test_non_voter_refuses_a_damaged_or_stale_copy(store, non_voter):
     delta = store.read_delta(0, "", ())
     damaged_ledger = delta.ledger.replace(b'"sample_count":0', b'"sample_count":1', 1)

@@ -93,13 +93,19 @@ class CheckpointStore:
                 for path in self._get_step_directory(step).glob("*.chunks"):
                     path.unlink(missing_ok=True)
 
-    def delete_lone_manifest(self, step: int, manifest_hash: str) -> None:
-        """Delete the step's directory if that manifest is its only file."""
-        directory = self._get_step_directory(step)
-        if list(directory.glob("*")) == [path := directory / f"{manifest_hash}.manifest"]:
-            path.unlink()
-            with contextlib.suppress(OSError):  # a write has begun meanwhile
-                directory.rmdir()
+    def delete_lone_manifests(self, below_step: int, retained_steps: Collection[int]) -> None:
+        """Delete the steps before below_step that have only manifests, except retained_steps."""
+        for step in self._list_steps():
+            if step >= below_step or step in retained_steps:
+                continue
+            directory = self._get_step_directory(step)
+            # Another thread may delete the step, or begin to write its chunks, at any time.
+            with contextlib.suppress(OSError):
+                paths = list(directory.iterdir())
+                if paths and all(".manifest" in path.suffixes for path in paths):
+                    for path in paths:
+                        path.unlink()
+                    directory.rmdir()
 
     def _list_steps(self) -> list[int]:
         directories = self.directory.glob("step-" + "[0-9]" * 9)

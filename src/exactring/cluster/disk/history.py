@@ -212,7 +212,7 @@ class HistoryStore:
                 self._write_state(
                     self._extend(state, commit.record, commit.job, entries, commit.manifests)
                 )
-                self._delete_superseded_manifests(state, commit.record, state.published)
+                self._delete_superseded_manifests()
 
     def mark_published(self, order: tuple[int, int], frees_checkpoints: bool = True) -> None:
         with wait_for_lock(self._lock_path):
@@ -222,6 +222,8 @@ class HistoryStore:
                 self._delete_unused_files(state)
                 if frees_checkpoints:
                     self.delete_checkpoints(state.record.retention)
+                else:
+                    self._delete_superseded_manifests()
 
     def store_delta(
         self, delta: HistoryDelta, leader_id: str, later_blocks: Iterable[bytes] = ()
@@ -244,14 +246,14 @@ class HistoryStore:
             return False
         commit = Commit(record, leader_id, delta.job, delta.manifests)
         with wait_for_lock(self._lock_path):
-            state = old_state = self._read_state()
+            state = self._read_state()
             if state.record != record:
                 if not accepts_commit(_describe_state(state), commit, entries):
                     return False
                 state = self._extend(state, record, delta.job, entries, delta.manifests)
             self._write_state(replace(state, published=record))
             self._delete_unused_files(state)
-            self._delete_superseded_manifests(old_state, record, record)
+            self._delete_superseded_manifests()
         return True
 
     def delete_checkpoints(self, retention: Retention) -> None:
@@ -318,15 +320,15 @@ class HistoryStore:
             state = replace(state, ledger=self._append_blob(state.ledger, _encode_blocks(entries)))
         return replace(state, record=record)
 
-    def _delete_superseded_manifests(
-        self, old_state: _State, record: CommitRecord, published: CommitRecord | None
-    ) -> None:
-        """A voter in a crash loop and a quarantined machine store records, but get no Published."""
-        kept_steps = {*record.retention.steps, *(published.retention.steps if published else ())}
-        old_records = filter(None, (old_state.record, old_state.published))
-        for item in (item for old_record in old_records for item in old_record.checkpoints):
-            if item.step not in kept_steps and item.step < record.retention.first_step:
-                self.checkpoints.delete_lone_manifest(item.step, item.manifest_hash)
+    def _delete_superseded_manifests(self) -> None:
+        """A voter in a crash loop and a quarantined machine store records, but get no Published.
+
+        It depends only on the stored records, so it also completes an interrupted deletion.
+        """
+        state = self._read_state()
+        retentions = [record.retention for record in (state.record, state.published) if record]
+        kept_steps = {step for retention in retentions for step in retention.steps}
+        self.checkpoints.delete_lone_manifests(retentions[0].first_step, kept_steps)
 
     def _delete_unused_files(self, state: _State) -> None:
         used_names = {"state.json", *(blob.name for blob in (state.job, state.ledger) if blob)}
