@@ -30,6 +30,19 @@ class Request(NamedTuple):
     byte_count: int  # of a GET's range
 
 
+def build_client_environment(endpoint_url):
+    """Return variables with which a client contacts nothing but endpoint_url."""
+    return {
+        "AWS_ENDPOINT_URL": endpoint_url,
+        "AWS_ACCESS_KEY_ID": ACCESS_KEY,
+        "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
+        "AWS_REGION": "us-east-1",
+        "AWS_EC2_METADATA_DISABLED": "true",
+        "AWS_CONFIG_FILE": "/dev/null",
+        "AWS_SHARED_CREDENTIALS_FILE": "/dev/null",
+    }
+
+
 def _parse_request(method, target, headers):
     url = urlsplit(target)
     bucket, _, key = unquote(url.path)[1:].partition("/")
@@ -148,15 +161,7 @@ class S3Server:
         self._proxy = _Proxy(("127.0.0.1", 0), _ProxyHandler)
         self._proxy.s3_server = self
         threading.Thread(target=self._proxy.serve_forever, daemon=True).start()
-        self.environment = {
-            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self._proxy.server_address[1]}",
-            "AWS_ACCESS_KEY_ID": ACCESS_KEY,
-            "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
-            "AWS_REGION": "us-east-1",
-            "AWS_EC2_METADATA_DISABLED": "true",
-            "AWS_CONFIG_FILE": "/dev/null",
-            "AWS_SHARED_CREDENTIALS_FILE": "/dev/null",
-        }
+        self.environment = build_client_environment(f"http://127.0.0.1:{self._proxy.server_port}")
         with pytest.MonkeyPatch.context() as patch:
             self.configure_clients(patch)
             self.client = boto3.Session().client(

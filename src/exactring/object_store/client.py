@@ -10,12 +10,15 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any, NamedTuple
+from urllib.parse import urlsplit
 
 from exactring.errors import ExactringError, InputError
 
 MAX_ATTEMPT_COUNT = 6  # with the client's backoff, a request outlasts seconds of throttling
 _MAX_IDLE_CONNECTION_COUNT = 32
 _CREDENTIAL_RELOAD_INTERVAL_S = 30.0
+_AMAZON_DOMAINS = ".amazonaws.com", ".amazonaws.com.cn", ".api.aws"
+_CHECKSUM_SETTINGS = "request_checksum_calculation", "response_checksum_validation"
 
 
 class RequestLimits(NamedTuple):
@@ -88,7 +91,6 @@ def open_client(url: str, limits: RequestLimits = READ_LIMITS) -> Iterator[Any]:
     Raises FileNotFoundError, PreconditionError, InputError or StoreUnavailableError.
     """
     from botocore import exceptions
-    from botocore.parsers import ResponseParserError
 
     try:
         yield _cache.get_client(limits)
@@ -96,8 +98,17 @@ def open_client(url: str, limits: RequestLimits = READ_LIMITS) -> Iterator[Any]:
         raise _translate_response(url, error) from error
     except exceptions.ParamValidationError as error:
         raise InputError(f"{url} is not a valid object name: {error}") from error
-    except (exceptions.BotoCoreError, ResponseParserError) as error:
+    except get_transfer_errors() as error:
         raise StoreUnavailableError(f"a request for {url} failed: {error}") from error
+
+
+def get_transfer_errors() -> tuple[type[Exception], ...]:
+    """Return the errors of a request that got no complete response."""
+    from botocore.exceptions import BotoCoreError
+    from botocore.parsers import ResponseParserError
+    from urllib3.exceptions import HTTPError  # botocore passes on a TLS error within a body
+
+    return BotoCoreError, ResponseParserError, HTTPError
 
 
 def build_missing_error(url: str) -> FileNotFoundError:
@@ -133,6 +144,14 @@ def _create_client(limits: RequestLimits) -> Any:
         signature_version=None if session.get_credentials() else UNSIGNED,  # a public bucket
     )
     try:
-        return session.client("s3", config=config)
+        client = session.client("s3", config=config)
     except ValueError as error:  # a malformed endpoint
         raise StoreUnavailableError(f"the AWS_* variables are invalid: {error}") from error
+    if (urlsplit(client.meta.endpoint_url).hostname or "").endswith(_AMAZON_DOMAINS):
+        return client
+    # Over TLS, boto3 appends a checksum to each upload, which some other servers store as part of
+    # the object. Some also answer a ranged read with the checksum of the whole object. Without
+    # these checksums, the request's signature covers the SHA-256 of the upload.
+    names = (name for name in _CHECKSUM_SETTINGS if f"AWS_{name.upper()}" not in os.environ)
+    checksum_config = Config(**dict.fromkeys(names, "when_required"))
+    return session.client("s3", config=config.merge(checksum_config))

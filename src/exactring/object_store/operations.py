@@ -13,6 +13,7 @@ from exactring.object_store.client import (
     RequestLimits,
     RequestRefusedError,
     StoreUnavailableError,
+    get_transfer_errors,
     open_client,
 )
 
@@ -79,8 +80,6 @@ def list_objects(
 
 def read_range(version: ObjectVersion, offset: int, byte_count: int) -> bytes:
     """Return exactly byte_count bytes of version. Raises PreconditionError if it was replaced."""
-    from botocore import exceptions
-
     name, byte_range = version.name, f"{offset}-{offset + byte_count - 1}"
     options = {"IfMatch": f'"{version.etag}"'} if version.etag else {}
     with open_client(str(name)) as client:
@@ -94,7 +93,7 @@ def read_range(version: ObjectVersion, offset: int, byte_count: int) -> bytes:
                 try:
                     content = bytes(response["Body"].read())
                     break
-                except exceptions.BotoCoreError:  # boto3 does not retry once the body has begun
+                except get_transfer_errors():  # boto3 does not retry once the body has begun
                     if attempt == MAX_ATTEMPT_COUNT:
                         raise
             time.sleep(_FIRST_BACKOFF_S * 2 ** (attempt - 1))
