@@ -63,6 +63,21 @@ def test_only_the_files_of_committed_transactions_are_read(tmp_path):
     assert list_names(tmp_path, tmp_path) == [names[1], names[4]]  # VACUUM deletes old markers
 
 
+@pytest.mark.parametrize("pattern", [".", "day=1", "day=1/*.parquet"])
+def test_the_output_of_an_unfinished_batch_job_is_refused(tmp_path, pattern):
+    name = "day=1/part-00000-a-c000.snappy.parquet"
+    write_files(tmp_path, name, "_temporary/0/_temporary/attempt_1/day=1/part-00001-a.parquet")
+    inputs, warnings = tmp_path if pattern == "." else list(tmp_path.glob(pattern)), []
+    with pytest.raises(InputError, match="_temporary shows that a Spark or Hadoop job"):
+        list_names(tmp_path, inputs)
+    (tmp_path / "_SUCCESS").touch()
+    assert [source.path for source in list_sources(inputs, warnings.append)] == [tmp_path / name]
+    assert len(warnings) == 1 and "an earlier job did finish" in warnings[0]
+    (tmp_path / "_SUCCESS").unlink()  # a job can be configured to write none
+    shutil.rmtree(tmp_path / "_temporary/0")
+    assert list_names(tmp_path, inputs) == [name]
+
+
 @pytest.mark.parametrize("suffix", [".tmp", "._COPYING_", ".inprogress.ab-12", ".pending"])
 def test_a_file_with_a_temporary_name_is_skipped(tmp_path, suffix):
     write_files(tmp_path, "a.parquet", f"b.parquet{suffix}")

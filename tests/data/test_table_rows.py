@@ -96,6 +96,15 @@ def test_table_format_is_refused_from_any_path(preparer, monkeypatch, marker, na
             preparer.prepare_inputs(path)
 
 
+def test_ducklake_table_is_refused(preparer):
+    (root := preparer.directory / "main" / "loans").mkdir(parents=True)
+    pq.write_table(TABLE, path := root / "ducklake-export.parquet")
+    assert preparer.prepare_inputs(root).manifest.record_count == 80
+    path.rename(root / "ducklake-01971a34-f05e-7c3a-9d41-2b6f0e8a55c7.parquet")
+    with pytest.raises(InputError, match="belongs to the DuckLake table"):
+        preparer.prepare_inputs(root)
+
+
 @pytest.mark.parametrize("name", ["base_0000002", "delta_0000003_0000003_0000"])
 def test_transactional_hive_table_is_refused(preparer, name):
     (root := preparer.directory / "table" / "base_20240131").mkdir(parents=True)

@@ -3,6 +3,7 @@
 import functools
 import re
 from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import unquote
@@ -17,6 +18,8 @@ from exactring.object_store import AccessDeniedError
 _SPARK_LOG_NAME = "_spark_metadata"
 _SPARK_BATCH_NAME = re.compile(r"(\d+)(\.compact)?")
 _SPARK_FILE_NAME = re.compile(r"part-\d{5}-.+")
+_HADOOP_FILE_NAME = re.compile(r"part-([mr]-)?\d{5}\b.*")
+_HADOOP_STAGING_NAME, _HADOOP_SUCCESS_NAME = "_temporary", "_SUCCESS"
 _TRANSACTION_ID = re.compile(r"-tid-(\d+)-")
 # Writers such as Flume, Flink and `hadoop fs -put` rename a file when they commit it.
 _TEMPORARY_NAME = re.compile(r".+\.(tmp|pending|in-?progress(\.[\w-]+)?|_COPYING_)", re.IGNORECASE)
@@ -42,10 +45,11 @@ class _Transaction(msgspec.Struct):
 
 
 class CommitLogs:
-    """Reads the logs of Spark's streaming file sink and of Databricks' transactional writes."""
+    """Reads the markers of Spark's batch jobs and streaming sink, and of Databricks' writes."""
 
-    def __init__(self, listings: Listings) -> None:
-        self._listings = listings
+    def __init__(self, listings: Listings, warn: Callable[[str], None]) -> None:
+        self._listings, self._warn = listings, warn
+        self._check_batch_job = functools.cache(self._check_batch_job)  # type: ignore[method-assign]
         self._read_spark_log = functools.cache(self._read_spark_log)  # type: ignore[method-assign]
         self._read_markers = functools.cache(self._read_markers)  # type: ignore[method-assign]
 
@@ -64,6 +68,8 @@ class CommitLogs:
             if path.name not in transaction.added if transaction else match[1] in started_ids:
                 return f"transaction {match[1]} did not commit it"
         for root in file.parents:
+            if _HADOOP_FILE_NAME.fullmatch(path.name):
+                self._check_batch_job(root)
             try:
                 if (uris := self._read_spark_log(root)) is not None:
                     suffix = f"/{file.relative_to(root).as_posix()}"  # the table may have moved
@@ -79,6 +85,24 @@ class CommitLogs:
             if "=" not in root.name:  # only partitions lie between a sink's root and its files
                 break
         return None
+
+    def _check_batch_job(self, root: Path) -> None:
+        """Hadoop's committer moves files into root one by one, and then deletes _temporary."""
+        staging = root / _HADOOP_STAGING_NAME
+        if root in self._listings and staging not in self._listings[root]:
+            return
+        try:
+            if not any(staging.glob("[0-9]*")):  # a directory for each attempt of a job
+                return
+        except AccessDeniedError:  # root is outside the prefix that the policy allows
+            return
+        problem = f"{staging} shows that a Spark or Hadoop job is writing to {root} or has failed"
+        if not (root / _HADOOP_SUCCESS_NAME).is_file():
+            raise InputError(
+                f"{problem}, so rows may be missing; let the job finish or run it again, or "
+                f"delete {_HADOOP_STAGING_NAME} if the files are complete"
+            )
+        self._warn(f"{problem}; an earlier job did finish, and any later rows may be incomplete")
 
     def _read_spark_log(self, root: Path) -> dict[str, set[str]] | None:
         """Return the URIs of the committed files by their name, or None if root has no log."""

@@ -88,7 +88,7 @@ def _list_files(path: Path, warn: Warn) -> list[Source]:
     else:
         root, files = path.parent, [path.pin_version() if isinstance(path, S3Path) else path]
     outer, sources = _parse_partition_values(_list_outer_partitions(root)), []
-    commit_logs = CommitLogs(listings)
+    commit_logs = CommitLogs(listings, warn)
     for file in files:
         if cause := commit_logs.explain_uncommitted_file(file, is_named=not is_directory):
             warn(f"{file} is skipped: {cause}")
@@ -103,7 +103,7 @@ def _list_files(path: Path, warn: Warn) -> list[Source]:
             warn(f"{file} is skipped: it is not Parquet, and is not named *.csv or *.tsv")
     if is_directory and not sources:
         raise InputError(f"directory {path} has no Parquet or CSV file that is committed")
-    check_table_formats((item.path for item in sources if item.format == "parquet"), listings)
+    check_table_formats([item.path for item in sources if item.format == "parquet"], listings)
     return sources
 
 

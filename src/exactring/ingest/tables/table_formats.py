@@ -1,7 +1,7 @@
 """Refusing the data files of a table format, of which only its metadata knows the live rows."""
 
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -29,13 +29,18 @@ _FORMATS = (
 )
 # A transactional Hive table has its metadata in the metastore, and its write IDs in these names.
 _HIVE_DIRECTORY = re.compile(r"(base_0\d{6}|(delete_)?delta_0\d{6}_\d{7}(_\d{4})?)(_v\d+)?")
+# DuckLake has its metadata in a database, so only the names of its files show it.
+_DUCKLAKE_FILE = re.compile(r"ducklake-[0-9a-f-]{36}(-delete)?\.parquet")
 
 
-def check_table_formats(paths: Iterable[Path], listings: Listings) -> None:
+def check_table_formats(paths: Sequence[Path], listings: Listings) -> None:
     """Raise InputError if one of the Parquet files in paths is anywhere inside such a table.
 
     Where a policy hides a directory's metadata, a file that such a table would have is refused.
     """
+    for path in paths:
+        if _DUCKLAKE_FILE.fullmatch(path.resolve().name):
+            raise _build_table_error(path, "DuckLake", path.resolve().parent)
     directories = {
         directory: (file, path)
         for path in paths
