@@ -22,14 +22,18 @@ from exactring.errors import InputError
 from exactring.ingest.carried_exclusions import subtract_exclusions
 from exactring.ingest.filters import RowMatcher
 from exactring.ingest.options import ColumnFilter, normalize_name
+from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.selected_records import SelectedRecords
-from exactring.ingest.tables.chunk import Column
+from exactring.ingest.tables.chunk import Column, Mask
 from exactring.ingest.tables.dates import parse_dates
 from exactring.ingest.tables.lines import split_lines
 from exactring.ingest.tables.numbers import parse_numbers
 from exactring.ingest.tables.text import DEFAULT_MISSING_VALUES, parse_texts
+from exactring.resources import count_available_cores
 
-_READ_BYTES = 8 << 20
+_BLOCK_BYTES = 1 << 20  # a block of one-letter keys takes about 20 times its size
+_MAX_LINE_BYTES = 32 << 20
+_MAX_THREAD_COUNT = 8  # the sequential reader feeds no more
 _STORED_RULES = ValueRules(literal_values=DEFAULT_MISSING_VALUES)  # only an empty line is missing
 
 _logger = logging.getLogger(__name__)
@@ -73,11 +77,17 @@ def find_matching_records(directory: Path, column_filter: ColumnFilter) -> Selec
     remaining = subtract_exclusions(column_filter, read_dataset_exclusions(directory), rules)
     if remaining is None:
         return records
-    matcher, first_index = RowMatcher(remaining, rules), 0
-    for texts in _read_keys(path, key_columns[names.index(name)].file_hash):
-        column = _build_stored_column(path, name, texts, rules, first_index)
-        records.add_mask(first_index, matcher.match_rows(column))
-        first_index += len(texts)
+    matcher = RowMatcher(remaining, rules)
+
+    def match_block(block: tuple[int, bytes]) -> tuple[int, Mask]:
+        first_index, content = block
+        column = _build_stored_column(path, name, content, rules, first_index)
+        return first_index, matcher.match_rows(column)
+
+    blocks = _read_blocks(path, key_columns[names.index(name)].file_hash)
+    with OrderedPool(min(count_available_cores(), _MAX_THREAD_COUNT)) as pool:
+        for first_index, is_match in pool.map_items(match_block, blocks):
+            records.add_mask(first_index, is_match)
     if (message := matcher.describe_misses()) is not None:
         if records.count == 0:
             raise InputError(message)
@@ -86,8 +96,12 @@ def find_matching_records(directory: Path, column_filter: ColumnFilter) -> Selec
 
 
 def _build_stored_column(
-    path: Path, name: str, texts: pa.Array, rules: ValueRules, first_index: int
+    path: Path, name: str, content: bytes, rules: ValueRules, first_index: int
 ) -> Column:
+    try:
+        texts = split_lines(content)
+    except pa.ArrowInvalid as error:
+        raise _build_read_error(path, error) from error
     return Column(
         name,
         name,
@@ -97,14 +111,19 @@ def _build_stored_column(
     )
 
 
-def _read_keys(path: Path, expected_hash: str) -> Iterator[pa.Array]:
-    """Yield the lines in blocks. The caller must not use its result before the end."""
-    digest = hashlib.sha256()
+def _read_blocks(path: Path, expected_hash: str) -> Iterator[tuple[int, bytes]]:
+    """Yield whole lines with the index of the first. They are verified only at the end."""
+    digest, first_index = hashlib.sha256(), 0
     try:
         with path.open("rb") as file:
-            while content := file.read(_READ_BYTES) + file.readline(_READ_BYTES * 4):
+            while content := file.read(_BLOCK_BYTES) + file.readline(_MAX_LINE_BYTES):
                 digest.update(content)
-                yield split_lines(content)
-    except (OSError, pa.ArrowInvalid) as error:
-        raise InputError(f"dataset file {path} was altered or is unreadable: {error}") from error
+                yield first_index, content
+                first_index += int(np.count_nonzero(np.frombuffer(content, np.uint8) == ord("\n")))
+    except OSError as error:
+        raise _build_read_error(path, error) from error
     check_file_hash(path, digest.hexdigest(), expected_hash)
+
+
+def _build_read_error(path: Path, error: Exception) -> InputError:
+    return InputError(f"dataset file {path} was altered or is unreadable: {error}")
