@@ -1,9 +1,11 @@
+import os
 import shutil
 from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
 
+from exactring import files
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import hash_chunk_state, hash_manifest
 from exactring.cluster.chunk_listing import ChunkListing
@@ -121,6 +123,32 @@ def test_voter_that_no_publication_frees_keeps_no_superseded_lone_manifest(store
         store.mark_published((1, step), frees_checkpoints=False)
     names = sorted(path.name for path in store.checkpoints.directory.iterdir())
     assert names == ["step-000000004", "step-000000010"]
+
+
+def test_late_commit_is_stored_while_a_new_generation_deletes_its_step(store, monkeypatch):
+    sync_file = files.sync_file
+
+    def sync_and_delete(file):
+        sync_file(file)
+        store.delete_checkpoints(Retention(20, (20,)))
+
+    monkeypatch.setattr(files, "sync_file", sync_and_delete)
+    assert commit_entries(store, 2, LEDGER[5:9])
+    assert store.read_machine_state().manifest_hashes == ()
+
+
+def test_step_that_is_deleted_during_a_listing_is_left_out(store, monkeypatch):
+    for step in (3, 4):
+        store.checkpoints.write_chunks(step, [ChunkState(0, hash_chunk_state(b"a"), b"a")])
+    scandir = os.scandir
+
+    def delete_and_scan(path):
+        if str(path).endswith("step-000000003"):
+            os.rename(path, store.checkpoints.directory.with_name("deleted"))
+        return scandir(path)
+
+    monkeypatch.setattr(os, "scandir", delete_and_scan)
+    assert list(store.read_machine_state(has_listing=True).listing) == [4]
 
 
 def test_non_voter_refuses_a_damaged_or_stale_copy(store, non_voter):

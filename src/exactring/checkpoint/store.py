@@ -66,7 +66,7 @@ class CheckpointStore:
         """Return the newest step up to last_step with a chunk file, after any unfinished one."""
         steps: list[int] = []
         for step in sorted((s for s in self._list_steps() if s <= last_step), reverse=True):
-            suffixes = {path.suffix for path in self._get_step_directory(step).glob("*.chunks*")}
+            suffixes = {path.suffix for path in self._list_files(step, "*.chunks*")}
             if ".chunks" in suffixes:
                 return [*steps, step]
             if suffixes and not steps:
@@ -83,14 +83,17 @@ class CheckpointStore:
 
     def count_other_bytes(self, steps: Collection[int]) -> int:
         """Return the size of the chunk files of all steps except steps."""
-        directories = (self._get_step_directory(s) for s in self._list_steps() if s not in steps)
-        return sum(path.stat().st_size for item in directories for path in item.glob("*.chunks"))
+        byte_count = 0
+        for step in set(self._list_steps()).difference(steps):
+            with contextlib.suppress(FileNotFoundError):  # a deleted step's bytes are free
+                byte_count += sum(p.stat().st_size for p in self._list_files(step, "*.chunks"))
+        return byte_count
 
     def delete_later_chunks(self, last_step: int, retained_step: int) -> None:
         """Delete the chunk files after last_step, except those of retained_step."""
         for step in self._list_steps():
             if last_step < step != retained_step:
-                for path in self._get_step_directory(step).glob("*.chunks"):
+                for path in self._list_files(step, "*.chunks"):
                     path.unlink(missing_ok=True)
 
     def delete_lone_manifests(self, below_step: int, retained_steps: Collection[int]) -> None:
@@ -98,27 +101,31 @@ class CheckpointStore:
         for step in self._list_steps():
             if step >= below_step or step in retained_steps:
                 continue
-            directory = self._get_step_directory(step)
-            # Another thread may delete the step, or begin to write its chunks, at any time.
-            with contextlib.suppress(OSError):
-                paths = list(directory.iterdir())
-                if paths and all(".manifest" in path.suffixes for path in paths):
+            paths = self._list_files(step, "*")
+            if paths and all(".manifest" in path.suffixes for path in paths):
+                with contextlib.suppress(OSError):  # a write or a deletion has begun meanwhile
                     for path in paths:
                         path.unlink()
-                    directory.rmdir()
+                    self._get_step_directory(step).rmdir()
 
     def _list_steps(self) -> list[int]:
         directories = self.directory.glob("step-" + "[0-9]" * 9)
         return [int(directory.name.removeprefix("step-")) for directory in directories]
 
+    def _list_files(self, step: int, pattern: str) -> list[Path]:
+        """Another thread or worker may delete the step at any time; it then has no files."""
+        try:
+            return list(self._get_step_directory(step).glob(pattern))
+        except FileNotFoundError:
+            return []
+
     def _get_step_directory(self, step: int) -> Path:
         return self.directory / f"step-{step:09d}"
 
     def locate_chunks(self, step: int) -> dict[tuple[int, bytes], list[ChunkLocation]]:
-        directory = self._get_step_directory(step)
-        markers = {path.name for path in directory.glob("*.damaged")}
+        markers = {path.name for path in self._list_files(step, "*.damaged")}
         locations: dict[tuple[int, bytes], list[ChunkLocation]] = {}
-        for path in directory.glob("*.chunks"):
+        for path in self._list_files(step, "*.chunks"):
             for location in _read_cached_index(path):
                 if not markers or _get_damage_marker(location).name not in markers:
                     key = location.chunk_index, location.state_hash

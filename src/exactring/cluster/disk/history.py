@@ -308,8 +308,10 @@ class HistoryStore:
     ) -> _State:
         by_hash = {hash_manifest(manifest): manifest for manifest in manifests}
         for checkpoint in record.checkpoints:
-            if checkpoint.manifest_hash in by_hash:
-                self.checkpoints.write_manifest(checkpoint.step, by_hash[checkpoint.manifest_hash])
+            if (manifest := by_hash.get(checkpoint.manifest_hash)) is not None:
+                # If record arrives late, a later publication may be deleting its step.
+                with suppress(FileNotFoundError):
+                    self.checkpoints.write_manifest(checkpoint.step, manifest)
         if job is not None:
             state = replace(state, job=self._write_blob("job", ".json", [msgspec.json.encode(job)]))
         if state.ledger is None or (entries and entries[0].step == 0):

@@ -33,6 +33,7 @@ def answer_request(
     except DamagedHistoryError as error:
         restart_as_new_disk(error)
     except OSError as error:
+        _logger.warning("cannot answer %s: %s", type(request).__name__, error)
         reply = protocol.DiskFailed(error.strerror or repr(error), is_reply=True)
     send(reply)
 
