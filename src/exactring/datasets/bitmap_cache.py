@@ -26,9 +26,18 @@ def read_bitmap_part(path: Path, part_index: int) -> bytes:
 
 
 class BitmapCache:
-    """request_part(bitmap_hash, part_index) returns read_bitmap_part of the coordinator's copy."""
+    """request_part(bitmap_hash, part_index) returns read_bitmap_part of the coordinator's copy.
 
-    def __init__(self, data_directory: Path, request_part: Callable[[str, int], bytes]) -> None:
+    count_progress is called for each stored part.
+    """
+
+    def __init__(
+        self,
+        data_directory: Path,
+        request_part: Callable[[str, int], bytes],
+        count_progress: Callable[[], None] = lambda: None,
+    ) -> None:
+        self._count_progress = count_progress
         self._directory, self._request_part = data_directory / BITMAP_DIRECTORY, request_part
 
     def load_bitmaps(self, job: Job, dataset: Path | None) -> Bitmaps:
@@ -41,7 +50,9 @@ class BitmapCache:
 
         def store_parts(parts: Iterator[bytes]) -> Bytes:
             with replace_durably(path) as file:
-                file.writelines(parts)
+                for part in parts:
+                    file.write(part)
+                    self._count_progress()
             return open_bitmap(path, bitmap_hash, record_count)
 
         with suppress(InputError):

@@ -70,7 +70,7 @@ def _get_dataset(settings: WorkerSettings, plan: Plan) -> Path | None:
     return settings.dataset or (parse_path(plan.dataset_path) if plan.dataset_path else None)
 
 
-def _load_bitmaps(resources: Resources, plan: Plan) -> Bitmaps:
+def load_bitmaps(resources: Resources, plan: Plan) -> Bitmaps:
     settings = resources.settings
 
     def request_part(bitmap_hash: str, part_index: int) -> bytes:
@@ -80,7 +80,7 @@ def _load_bitmaps(resources: Resources, plan: Plan) -> Bitmaps:
         except UnavailableError as error:
             raise ChunksUnavailableError(f"cannot fetch the excluded records: {error}") from error
 
-    cache = BitmapCache(settings.data_directory, request_part)
+    cache = BitmapCache(settings.data_directory, request_part, resources.watchdog.count_progress)
     with resources.watchdog.declare_wait("peers"):  # each request has its own timeout
         return cache.load_bitmaps(plan.job, _get_dataset(settings, plan))
 
@@ -102,7 +102,7 @@ def create_engine(
     resources: Resources, plan: Plan, layout: Layout, prefetcher: PagePrefetcher | None = None
 ) -> Engine:
     """prefetcher is that of the same job's previous engine, which has opened the shard cache."""
-    job, schedule = plan.job, Schedule(plan.job, _load_bitmaps(resources, plan))
+    job, schedule = plan.job, Schedule(plan.job, load_bitmaps(resources, plan))
     source = prefetcher or _open_records(resources.settings, plan, schedule)
     weights = ComputeWeights(layout)
     trainer = SliceTrainer(job, layout, weights, resources.pool)

@@ -11,7 +11,7 @@ import numpy as np
 from exactring import failpoints
 from exactring.cluster.protocol import Plan, Probation
 from exactring.cluster.record import Retention
-from exactring.cluster.worker.engine import Engine
+from exactring.cluster.worker.engine import Engine, load_bitmaps
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
@@ -53,6 +53,8 @@ def run_probation(
     )
     with _name_check("disk"), resources.watchdog.watch_operation():
         _check_disk(resources, state_bytes, probation.retention)
+    with _name_check("data"):  # in the next block, a long download would count as a stalled disk
+        load_bitmaps(resources, probation.plan)
     with _name_check("data"), resources.watchdog.watch_operation():
         source = get_engine(probation.plan, layout).source
         if source and not isinstance(source, PagePrefetcher):
