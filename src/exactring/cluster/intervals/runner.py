@@ -10,8 +10,6 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from msgspec.structs import replace
-
 from exactring import failpoints
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.intervals.client import IntervalClient
@@ -24,8 +22,9 @@ from exactring.datasets.source import open_source
 from exactring.errors import OverflowRefusal
 from exactring.kernels.threads import ThreadPool
 from exactring.ledger.comparison import describe_mismatch
-from exactring.ledger.entry import LedgerEntry, link_entry
+from exactring.ledger.entry import LedgerEntry
 from exactring.object_store import parse_path
+from exactring.step.ledger_entries import build_start_entry, build_step_entry
 from exactring.step.local_trainer import LocalTrainer
 
 HEARTBEAT_INTERVAL_S = 0.1
@@ -105,14 +104,7 @@ class IntervalRunner:
 
 def _compare_first_step(trainer: LocalTrainer, expected: LedgerEntry) -> Mismatch | None:
     digest = trainer.compute_weights_digest()
-    actual = LedgerEntry(
-        step=0, weights_hash=digest.weights_hash, tensor_hashes=digest.tensor_hashes
-    )
-    actual = link_entry(trainer.job, None, actual)
-    if expected.step > 0:
-        actual = replace(
-            expected, weights_hash=actual.weights_hash, tensor_hashes=actual.tensor_hashes
-        )
+    actual = build_start_entry(trainer.job, expected if expected.step > 0 else None, digest)
     return _compare_entries(trainer, expected, actual)
 
 
@@ -126,19 +118,8 @@ def _compare_next_step(
         return Mismatch(expected.step, message, "")
     samples, digest = trainer.samples, trainer.compute_weights_digest()
     assert samples is not None
-    actual = LedgerEntry(
-        step=trainer.step,
-        weights_hash=digest.weights_hash,
-        samples_hash=samples.samples_hash,
-        sample_count=samples.sample_count,
-        data_cursor=samples.next_cursor,
-        loss=summary.loss,
-        bound_counts=summary.bound_counts,
-        tensor_hashes=digest.tensor_hashes,
-        backward_count=summary.backward_count,
-        backward_digest=summary.backward_digest,
-    )
-    return _compare_entries(trainer, expected, link_entry(trainer.job, previous, actual))
+    actual = build_step_entry(trainer.job, previous, trainer.step, samples, summary, digest)
+    return _compare_entries(trainer, expected, actual)
 
 
 def _compare_entries(

@@ -5,8 +5,6 @@ import math
 import time
 from collections.abc import Callable
 
-from msgspec.structs import replace
-
 from exactring import failpoints
 from exactring.cluster.protocol import (
     FirstStepCompleted,
@@ -23,10 +21,10 @@ from exactring.cluster.worker.state.saving import SaveFlags, Saver, is_save_due
 from exactring.errors import MismatchError
 from exactring.job.layout import Layout
 from exactring.ledger.comparison import describe_mismatch
-from exactring.ledger.entry import LedgerEntry, link_entry
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.step_summary import summarize_step
 from exactring.step.executor import StepExecutor
+from exactring.step.ledger_entries import build_start_entry, build_step_entry
 from exactring.step.pipeline import StepPipeline
 
 _STEP_TIME_DECAY = 0.75
@@ -68,18 +66,12 @@ class StepLoop:
         job, entries = self._plan.job, self._retained_state.entries
         self._held_state.verify_checksums(self._resources.pool)
         digest = self._executor.synchronize_weights(entries[-1].step if entries else 0)
-        actual = LedgerEntry(
-            step=0, weights_hash=digest.weights_hash, tensor_hashes=digest.tensor_hashes
-        )
-        actual = link_entry(job, None, actual)
+        actual = build_start_entry(job, entries[-1] if entries else None, digest)
         if not entries:
             if job.model.warm_start_hash not in (None, digest.weights_hash):
                 raise MismatchError("the weights of model.warm_start do not match their ledger")
             entries.append(actual)
         elif entries[-1].weights_hash != digest.weights_hash:
-            actual = replace(
-                entries[-1], weights_hash=actual.weights_hash, tensor_hashes=actual.tensor_hashes
-            )
             names = [tensor.name for tensor in self._layout.tensors]
             raise MismatchError(describe_mismatch(entries[-1], actual, names))
 
@@ -148,19 +140,8 @@ class StepLoop:
         if summary.overflow is not None:
             self._held_state.rollback()
             return summary.overflow, SaveFlags(0)
-        entry = LedgerEntry(
-            step=step,
-            weights_hash=outcome.digest.weights_hash,
-            samples_hash=samples.samples_hash,
-            sample_count=samples.sample_count,
-            data_cursor=samples.next_cursor,
-            loss=summary.loss,
-            bound_counts=summary.bound_counts,
-            tensor_hashes=outcome.digest.tensor_hashes,
-            backward_count=summary.backward_count,
-            backward_digest=summary.backward_digest,
-        )
-        self._retained_state.commit_step(link_entry(job, previous, entry), self._start.generation)
+        entry = build_step_entry(job, previous, step, samples, summary, outcome.digest)
+        self._retained_state.commit_step(entry, self._start.generation)
         self._retained_state.slice_size = len(self._pipeline.positions)
         return None, SaveFlags(outcome.flags)
 
