@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from exactring.checkpoint.manifest import hash_manifest
 from exactring.checkpoint.store import CheckpointStore
@@ -63,10 +64,11 @@ class Interval(Struct):
         self.snapshots, self.mismatch_disk_id = {}, disk_id
 
 
-class Progress(Struct):
+class Progress(Struct, forbid_unknown_fields=True):
     run_id: str
     replay_hash: str
     intervals: list[Interval]  # in step order, from the replay's first step to the bundle's last
+    checksum: str | None = None  # only in a file, of the other fields; commit 8639098 wrote none
 
     def find_head(self) -> CheckpointId | None:
         """Return the last saved step up to which every step matches."""
@@ -107,6 +109,19 @@ def create_progress(run: RunSettings) -> Progress:
     return Progress(secrets.token_hex(16), replay_hash, list(map(Interval, start_steps, ends)))
 
 
+def _encode_progress(progress: Progress) -> bytes:
+    return msgspec.msgpack.encode(replace(progress, checksum=hash_json(progress)))
+
+
+def _decode_progress(content: bytes) -> Progress:
+    """Without the checksum, one flipped bit of a step could claim steps that were not replayed."""
+    stored = msgspec.msgpack.decode(content, type=Progress)
+    progress = replace(stored, checksum=None)
+    if stored.checksum not in (None, hash_json(progress)):
+        raise msgspec.DecodeError("its checksum does not match")
+    return progress
+
+
 class ProgressStore:
     """Stores a Progress, and its matching prefix as the history that all readers of a run know."""
 
@@ -122,7 +137,7 @@ class ProgressStore:
         """Return the stored progress, or that of a new replay."""
         progress = create_progress(self._run)
         try:
-            stored = msgspec.msgpack.decode(self._path.read_bytes(), type=Progress)
+            stored = _decode_progress(self._path.read_bytes())
         except FileNotFoundError:
             stored = progress
         except (OSError, *DECODE_ERRORS) as error:
@@ -134,13 +149,13 @@ class ProgressStore:
         for interval in stored.intervals:
             if len(interval.mismatches) >= MAX_ATTEMPT_COUNT and not interval.confirmed_mismatch:
                 interval.mismatches.clear()  # the hardware may have been replaced
-        write_durably(self._path, msgspec.msgpack.encode(stored))  # it marks the directory's kind
+        write_durably(self._path, _encode_progress(stored))  # it marks the directory's kind
         self._history_store.open_for_writing()
         self.store_progress(stored)
         return stored
 
     def store_progress(self, progress: Progress) -> None:
-        if (content := msgspec.msgpack.encode(progress)) != self._stored_content:
+        if (content := _encode_progress(progress)) != self._stored_content:
             write_durably(self._path, content)
             self._stored_content = content
         if (head := progress.find_head()) and head != self._stored_head:
