@@ -1,10 +1,12 @@
 """What a coordinator or a local cluster refuses before it writes anything."""
 
+from pathlib import Path
 from typing import get_args
 
 from exactring.cluster.settings import RunSettings
 from exactring.collective.plan import Collective
 from exactring.errors import InputError
+from exactring.object_store import parse_path
 
 MIN_FAILURE_TIMEOUT_S = 0.25  # the leader checks heartbeats every 50 ms
 MAX_DURATION_S = 86_400
@@ -21,6 +23,16 @@ def check_range(name: str, value: object, minimum: float, maximum: int) -> None:
     if not is_in_range or (is_integer and not isinstance(value, int)):
         kind = "an integer" if is_integer else "a number"
         raise InputError(f"{name} = {value!r} must be {kind} from {minimum} to {maximum}")
+
+
+def encode_path(path: Path) -> str:
+    """Return the absolute path for a message to another process, which holds only Unicode."""
+    text = str(parse_path(path).absolute())
+    try:
+        text.encode()
+    except UnicodeError:
+        raise InputError(f"the path {text!a} is not valid UTF-8; rename it") from None
+    return text
 
 
 def check_archive_count(run: RunSettings) -> None:
@@ -56,4 +68,6 @@ def check_run_settings(run: RunSettings) -> None:
         raise InputError(
             f"collective = {options.collective!r} must be one of {get_args(Collective)}"
         )
+    for path in filter(None, (run.paths.dataset, run.paths.warm_start, options.backup_path)):
+        encode_path(path)
     prove_bounds(run.job, Layout(run.job))

@@ -1,6 +1,6 @@
 """Reading the published state of a run from its coordinators or from its directory."""
 
-import os
+import sys
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -148,7 +148,7 @@ class DirectoryReader:
 
     def read_dataset_path(self, dataset_hash: str) -> str | None:
         content = find_dataset_path(self._coordinator_directory, dataset_hash)
-        return os.fsdecode(content) or None
+        return content.decode(sys.getfilesystemencoding(), "replace") or None  # no hash covers it
 
     def stop_job(self, timeout_s: float) -> Status:
         """Save and stop the job if it is running, and return its final status."""

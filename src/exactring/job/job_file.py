@@ -127,10 +127,13 @@ def parse_job_file(path: Path) -> tuple[JobFile, JobPaths]:
         raise InputError(f"job file {path}: {error}") from error
     if (job_file.data.path is None) == (job_file.data.synthetic is None):
         raise InputError(f"job file {path}: [data] needs exactly one of path and synthetic")
-    dataset, warm_start = (
-        None if name is None else join_path(path.parent, name).resolve()
-        for name in (job_file.data.path, job_file.model.warm_start)
-    )
+    try:
+        dataset, warm_start = (
+            None if name is None else join_path(path.parent, name).resolve()
+            for name in (job_file.data.path, job_file.model.warm_start)
+        )
+    except (ValueError, RuntimeError) as error:  # a null character, or a loop of symbolic links
+        raise InputError(f"job file {path}: data.path or model.warm_start: {error}") from error
     return job_file, JobPaths(dataset, warm_start)
 
 

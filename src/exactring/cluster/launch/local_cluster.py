@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from exactring.cluster.disk.run_directory import MACHINES_DIRECTORY, list_machine_directories
-from exactring.cluster.run_checks import check_range, check_run_settings
+from exactring.cluster.run_checks import check_range, check_run_settings, encode_path
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, RunSettings, WorkerSettings
 from exactring.errors import InputError
 from exactring.object_store import parse_path
@@ -47,6 +47,7 @@ def check_counts(settings: LocalClusterSettings) -> None:
 def check_settings(settings: LocalClusterSettings) -> None:
     check_counts(settings)
     check_run_settings(settings.run)
+    encode_path(settings.run_directory)
     if (min_workers := settings.run.options.min_workers) > settings.worker_count:
         raise InputError(
             f"min_workers = {min_workers} exceeds workers = {settings.worker_count}, "
@@ -132,7 +133,7 @@ def plan_machines(settings: LocalClusterSettings, url: str) -> list[WorkerSettin
 
 def encode_settings(settings: LocalClusterSettings) -> bytes:
     """Encode settings for the launcher process, with every path made absolute."""
-    return msgspec.msgpack.encode(settings, enc_hook=lambda path: str(parse_path(path).absolute()))
+    return msgspec.msgpack.encode(settings, enc_hook=encode_path)
 
 
 def decode_settings(content: bytes) -> LocalClusterSettings:
