@@ -1,9 +1,17 @@
-"""Unpacking and comparing what a released commit stored."""
+"""Writing, unpacking and comparing what a released commit stored."""
 
+import contextlib
 import tarfile
 from pathlib import Path
 
 HASH_NAMES = "job_hash", "saved_step", "weights_hash", "chain_hash"
+
+
+def write_archive(write_files, directory, archive_path):
+    """Call write_files() in the empty directory, and archive what it leaves there."""
+    with tarfile.open(archive_path, "w:xz") as archive, contextlib.chdir(directory):
+        write_files()
+        archive.add(".")
 
 
 def extract_archive(name, directory):

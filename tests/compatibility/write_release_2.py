@@ -5,17 +5,16 @@ All its rows are made up. Arguments: EMPTY_DIRECTORY ARCHIVE DOCS_OF_THE_RELEASE
 """
 
 import json
-import os
 import re
 import shutil
 import subprocess
 import sys
-import tarfile
 from pathlib import Path
 
 import pyarrow.csv
 import pyarrow.parquet
 
+from tests.compatibility.archives import write_archive
 from tests.compatibility.write_fixtures import (
     JOB,
     PREPARE_OPTIONS,
@@ -40,7 +39,8 @@ def write_key_pair():
     subprocess.run(["openssl", "pkey", "-in", "key", "-pubout", "-out", "lender.pub"], check=True)
 
 
-def write_fixtures():
+def write_fixtures(docs):
+    write_examples(docs)
     pyarrow.csv.write_csv(build_loans(1, 400), "loans.csv")
     pyarrow.parquet.write_table(build_loans(2, 200), "week-2.parquet")
     Path("job.toml").write_text(SAMPLED_JOB)
@@ -74,9 +74,5 @@ def write_fixtures():
 
 
 if __name__ == "__main__":
-    archive_path, docs_path = (Path(argument).resolve() for argument in sys.argv[2:])
-    os.chdir(sys.argv[1])
-    write_examples(docs_path)
-    write_fixtures()
-    with tarfile.open(archive_path, "w:xz") as archive:
-        archive.add(".")
+    directory, archive_path, docs = (Path(argument).resolve() for argument in sys.argv[1:])
+    write_archive(lambda: write_fixtures(docs), directory, archive_path)

@@ -7,6 +7,8 @@ import signal
 from collections import Counter
 from random import Random
 
+import msgspec
+
 HANG_TIMEOUT_S = 120
 NESTING_DEPTH = 100_000
 INTEGERS = [0, 1, 2, -1, 63, 255, 256, 65_536, 2**31 - 1, 2**31, 2**40, 2**62, 2**63 - 1, 2**64 - 1]
@@ -73,6 +75,13 @@ def mutate_json(random, content):
             return mutate_bytes(random, content)
     document = mutate_document(random, json.loads(content))
     return json.dumps(document, sort_keys=True, separators=(",", ":")).encode() + b"\n"
+
+
+def mutate_msgpack(random, content):
+    """Return other MessagePack of nearly the same structure, or damaged MessagePack."""
+    if random.random() < 0.2:
+        return mutate_bytes(random, content)
+    return msgspec.msgpack.encode(mutate_document(random, msgspec.msgpack.decode(content)))
 
 
 def mutate_document(random, document):

@@ -1,7 +1,11 @@
 """Edited datasets and bundles, with and without hashes that are consistent with the edit."""
 
+import base64
 import hashlib
+import json
 import shutil
+import tomllib
+import zlib
 from pathlib import Path
 
 import msgspec
@@ -15,14 +19,17 @@ from exactring.data.encoding import encode_inputs
 from exactring.datasets.dataset import DatasetSource
 from exactring.datasets.source import open_source
 from exactring.decoding import DECODE_ERRORS
-from exactring.errors import InputError, MismatchError
+from exactring.errors import InputError, MismatchError, OverflowRefusal
 from exactring.ingest.job_loading import load_job
-from exactring.job.spec import Job, hash_job
+from exactring.job.record_sets import pack_ranges
+from exactring.job.spec import Exclusion, Job, hash_job
 from exactring.kernels.threads import ThreadPool
 from exactring.saved_state.checksums import write_checksums
 from exactring.step.local_trainer import LocalTrainer
-from tests.fuzz.cases import mutate_bytes, mutate_json, restore_files
+from tests.compatibility.archives import extract_archive
+from tests.fuzz.cases import mutate_bytes, mutate_document, mutate_json, restore_files
 from tests.support.bundles import edit_summary, forge_ledger
+from tests.support.jobs import build_job
 from tests.support.tables import Preparer, assert_batches_equal, build_loan_columns, format_csv
 
 GOLDEN = Path(__file__).parents[1] / "audit" / "golden"
@@ -94,6 +101,62 @@ def test_a_damaged_job_file_is_refused_or_loaded(fuzzer, tmp_path):
     assert fuzzer.run_cases(400, run_case).keys() == {"refused", "loaded"}
 
 
+def format_toml(value):
+    if isinstance(value, dict):
+        return "{" + ", ".join(f'"{key}" = {format_toml(v)}' for key, v in value.items()) + "}"
+    if isinstance(value, list):
+        return "[" + ", ".join(map(format_toml, value)) + "]"
+    return '""' if value is None else json.dumps(value)
+
+
+def test_a_job_file_with_other_values_is_refused_or_trains(fuzzer, tmp_path):
+    """It has constraints, selected columns, an input rate and exclusions of every kind."""
+    extract_archive("release-3", tmp_path)
+    path, pool = tmp_path / "job.toml", ThreadPool(1)
+    document = tomllib.loads(path.read_text()) | {"global_batch_size": 64}
+    document["data"]["exclusions"] = [
+        {"column": "loan_id", "values": ["L3", 4], "from_step": 2},
+        {"column": "opened", "minimum": "2020-06", "maximum": "2020Q3"},
+        {"start": 30, "stop": 40, "reason": "test"},
+    ]
+
+    def run_case(random):
+        name = random.choice(["model", "optimizer", "data"])
+        edited = document | {name: mutate_document(random, document[name])}
+        path.write_text("\n".join(f"{key} = {format_toml(item)}" for key, item in edited.items()))
+        try:
+            job, paths = load_job(path)
+            if max(job.model.hidden_sizes) > 1024:
+                return "too large for a test"
+            LocalTrainer(job, open_source(job, paths.dataset), pool).run_step()
+        except (InputError, OverflowRefusal):
+            return "refused"
+        assert msgspec.json.decode(msgspec.json.encode(job), type=Job) == job
+        return "trained"
+
+    assert fuzzer.run_cases(150, run_case).keys() >= {"refused", "trained"}
+
+
+def test_edited_packed_ranges_are_refused_or_change_the_job_hash(fuzzer):
+    pairs = np.arange(4, 4000).reshape(-1, 2)
+    exclusion = Exclusion(start=4, stop=3999, records=pack_ranges(pairs))
+    job = msgspec.structs.replace(build_job(), exclusions=(exclusion,))
+    planes, document = zlib.decompress(exclusion.records.packed_ranges), msgspec.to_builtins(job)
+
+    def run_case(random):
+        edited = mutate_bytes(random, planes) if random.random() < 0.97 else planes * 600
+        packed = base64.b64encode(zlib.compress(edited, 1)).decode()
+        document["exclusions"][0]["records"]["packed_ranges"] = packed
+        try:
+            decoded = msgspec.json.decode(json.dumps(document), type=Job)
+        except DECODE_ERRORS:
+            return "refused"
+        assert (hash_job(decoded) == hash_job(job)) == (edited == planes)
+        return "decoded"
+
+    assert fuzzer.run_cases(100, run_case).keys() == {"refused", "decoded"}
+
+
 @pytest.mark.parametrize("name", ["rows.csv", "rows.parquet"])
 def test_a_damaged_table_is_refused_or_encoded(fuzzer, preparer, tmp_path, name):
     path = tmp_path / name
@@ -134,10 +197,24 @@ def forge_file(random, bundle, path):
         forge_ledger(bundle)
 
 
-@pytest.mark.parametrize("name", ["loans", "synthetic", "version-2"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "loans",
+        "synthetic",
+        "version-2",
+        "warm-bundle",
+        "bitmap-bundle",
+        pytest.param("bundle", marks=pytest.mark.slow),
+    ],
+)
 def test_an_edited_bundle_fails_with_a_message(fuzzer, tmp_path, name, monkeypatch):
     monkeypatch.setattr("os.fsync", lambda _: None)
-    bundle = shutil.copytree(GOLDEN / name / "bundle", tmp_path / "bundle")
+    if name.endswith("bundle"):
+        extract_archive("release-3", tmp_path)
+    else:
+        shutil.copytree(GOLDEN / name / "bundle", tmp_path / name)
+    bundle = tmp_path / name
     original = verify_bundle(bundle)
     paths = sorted(path for path in bundle.rglob("*") if path.is_file())
     documents = [path for path in paths if path.suffix == ".json"]
