@@ -1,12 +1,17 @@
-"""The manual covers the command line and the benchmarks, and its links resolve."""
+"""The manual covers the command line and the benchmarks; its listings and links work."""
 
+import hashlib
+import json
 import re
 from pathlib import Path
 
+import numpy as np
 import pytest
 import typer
 
 from exactring.cli.main import app
+from exactring.cluster import protocol
+from exactring.numerics.weights_hash import hash_master_chunk
 
 ROOT = Path(__file__).parents[2]
 DOCUMENT_PATHS = sorted(
@@ -21,6 +26,34 @@ def read_prose(path):
 def list_anchors(path):
     headings = re.findall(r"^#+ (.*)", read_prose(path), re.M)
     return [re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+
+def run_listings(page):
+    """Return the names that the page's Python listings define."""
+    names = {"hashlib": hashlib, "json": json}
+    exec("\n".join(re.findall(r"```python\n(.*?)```", (ROOT / page).read_text(), re.S)), names)
+    return names
+
+
+@pytest.mark.parametrize("value_count", [1, 128, 129, 65_536])
+def test_the_listing_of_the_chunk_digest_is_right(value_count):
+    master = np.random.default_rng(0).integers(-(2**31), 2**31, value_count, np.int32)
+    digest = run_listings("docs/hashes.md")["hash_chunk"](master.tobytes())
+    assert digest == hash_master_chunk(master)
+
+
+def test_the_listing_of_the_chain_hash_is_right():
+    compute_chain_hash, chain_hash = run_listings("docs/run-formats.md")["compute_chain_hash"], ""
+    ledger = (ROOT / "tests/audit/golden/version-2/bundle/ledger.jsonl").read_text()
+    for entry in map(json.loads, ledger.splitlines()):
+        chain_hash = compute_chain_hash(chain_hash, entry)
+        assert chain_hash == entry["chain_hash"]
+
+
+def test_the_transcript_of_a_failover_names_real_messages():
+    names = re.findall(r"-> .{8}.? +([A-Z]\w+)", (ROOT / "docs/fault-model.md").read_text())
+    assert len(set(names)) > 5
+    assert [name for name in names if not hasattr(protocol, name)] == []
 
 
 def test_every_option_is_documented():
