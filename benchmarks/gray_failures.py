@@ -1,4 +1,4 @@
-"""Measure a running cluster's answer to one sick machine.
+"""Measure a running cluster's answer to one faulty machine.
 
 Start `observe` on any host, and cause the fault --delay seconds later: `throttle` on the machine
 makes it run a share of the time, and tc(8) or a cgroup's io.max cap its link or its disk.

@@ -8,7 +8,7 @@ from tests.faults.disks import read_event_log
 from tests.faults.workloads import Workload
 from tests.support.waiting import wait_until
 
-VICTIM = "machine-1.0"
+TARGET_WORKER = "machine-1.0"
 MAX_SEGMENT_COUNT = 9  # Workload has nine dense chunks
 RING_FAILPOINTS = [
     "ring.reduce",
@@ -54,11 +54,11 @@ def kill_at_each_hop(run, options, failpoint):
     """A worker meets each segment at another hop, so its n-th hit in a step selects the hop."""
     run.start(4, *options)
     # Which workers of a machine hold replicas is up to the placement.
-    name = f"{failpoint}@{'machine-1' if failpoint == 'ring.replicate' else VICTIM}"
+    name = f"{failpoint}@{'machine-1' if failpoint == 'ring.replicate' else TARGET_WORKER}"
     is_once_per_step = failpoint in ("ring.summary", "ring.result")
     for skip_count in range(2 if is_once_per_step else MAX_SEGMENT_COUNT):
         run.wait_for_step(run.find_highest_step() + 1, state="running", worker_count=4)
-        trigger_failpoint(run, f"step.before_commit@{VICTIM}", "pause")
+        trigger_failpoint(run, f"step.before_commit@{TARGET_WORKER}", "pause")
         wait_until(run.processes["train"].has_stopped_process)
         run.arm_failpoint(name, f"kill {skip_count}")
         run.processes["train"].send_signal(signal.SIGCONT)

@@ -243,11 +243,11 @@ def test_other_faults_interrupt_handovers(create_scenario, seed):
         ]
         leaving = generator.sample(joined, min(len(joined) - 2, generator.randint(1, 4)))
         staying = [machine for machine in joined if machine not in leaving]
-        victim = generator.choice(["coordinator-0", generator.choice(staying)])
+        target = generator.choice(["coordinator-0", generator.choice(staying)])
         fault = generator.choice([faults.crash_hosts, faults.pause_hosts, faults.isolate_hosts])
         send_sigterm(cluster, *leaving)
         time.sleep(generator.uniform(0, 0.8))
-        hold_fault(cluster, generator, fault, victim)
+        hold_fault(cluster, generator, fault, target)
         for machine in leaving:
             assert cluster.processes.pop(machine).wait_for_exit() == 0
             faults.wipe_disk(cluster, machine)

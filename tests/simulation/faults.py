@@ -47,14 +47,16 @@ class Faults:
             self._faults += [self.roll_back_store] * 2
         else:
             self._faults += [self.roll_back_disk, self.roll_back_disk, self.destroy_machine]
-        self._victim = self._draw_machine()
+        self._target_machine = self._draw_machine()
 
     def inject_fault(self):
         world = self._world
         self._store_backups.append((world.store.record, world.store.epoch))
-        self._snapshots.setdefault(self._victim, [])
-        if self._victim in world.disks:
-            self._snapshots[self._victim].append(world.disks[self._victim].take_snapshot())
+        self._snapshots.setdefault(self._target_machine, [])
+        if self._target_machine in world.disks:
+            self._snapshots[self._target_machine].append(
+                world.disks[self._target_machine].take_snapshot()
+            )
         fault = self._random.choice(self._faults)
         world.log("fault", fault.__name__, fault())
 
@@ -189,7 +191,7 @@ class Faults:
             self._world.clock.call_later(HALF_OUTAGE_S, self._world.start_workers, name)
 
     def roll_back_disk(self):
-        world, name = self._world, self._victim
+        world, name = self._world, self._target_machine
         if name in world.disks:
             self.restart_machine(name)
             empty_disk = Disk(world.create_id("disk"))
@@ -213,7 +215,7 @@ class Faults:
         return [self.destroy_machine(name) for name in names]
 
     def destroy_machine(self, name=None):
-        world, name = self._world, name or self._victim
+        world, name = self._world, name or self._target_machine
         if name in world.disks:
             self.restart_machine(name)
             del world.workers[name], world.disks[name]

@@ -1,4 +1,4 @@
-"""Whom the leader blames, given the heartbeats of sick machines and of healthy but unequal ones."""
+"""Whom the leader blames, given the heartbeats of faulty and of healthy but unequal machines."""
 
 import re
 from random import Random
@@ -27,13 +27,13 @@ HEALTHY = TimeUsage(
     received_byte_count=30_000_000,
 )
 WAITING = replace(HEALTHY, working_s=0.1, processor_s=0.1, waiting_s=0.9)
-SICK_RANK = 2
+FAULTY_RANK = 2
 
 
 def create_training_world(machine_count=16, **scenario_fields):
     world = create_large_world(machine_count, timeout_s=0.5, **scenario_fields)
     run_until_event(world, "training_resumed")
-    return world, sorted(world.workers)[SICK_RANK]
+    return world, sorted(world.workers)[FAULTY_RANK]
 
 
 def get_status(world):
@@ -45,30 +45,30 @@ def list_quarantined(world):
     return {re.search(r"machine-\d+", line)[0] for line in lines}
 
 
-def report_usage(world, sick, sick_usage, other_usage):
+def report_usage(world, faulty, faulty_usage, other_usage):
     world.create_heartbeat = lambda name: Heartbeat(
-        0.0, usage=sick_usage if name == sick else other_usage
+        0.0, usage=faulty_usage if name == faulty else other_usage
     )
 
 
 @pytest.mark.parametrize(
-    ("sick_fields", "other_fields"),
+    ("faulty_fields", "other_fields"),
     [
         ({"suspended_s": 0.85, "transit_s": 0.8, "slowest_transit_s": 0.8}, {}),
         ({"working_s": 0.95, "waiting_s": 0.05}, {}),
         ({"transit_s": 0.8, "slowest_transit_s": 0.2}, {}),
-        ({}, {"transit_s": 0.7, "slowest_transit_s": 0.65, "slowest_rank": SICK_RANK}),
+        ({}, {"transit_s": 0.7, "slowest_transit_s": 0.65, "slowest_rank": FAULTY_RANK}),
     ],
     ids=["suspended", "starved", "incoming-link", "outgoing-link"],
 )
-def test_slow_machine_is_evicted_and_named(sick_fields, other_fields):
-    world, sick = create_training_world()
-    report_usage(world, sick, replace(WAITING, **sick_fields), replace(WAITING, **other_fields))
+def test_slow_machine_is_evicted_and_named(faulty_fields, other_fields):
+    world, faulty = create_training_world()
+    report_usage(world, faulty, replace(WAITING, **faulty_fields), replace(WAITING, **other_fields))
     run_until_event(world, "quarantined")
-    assert get_status(world).slow_machines == get_status(world).quarantined_machines == (sick,)
+    assert get_status(world).slow_machines == get_status(world).quarantined_machines == (faulty,)
     world.create_heartbeat = None
     run_for(world, 20)
-    assert list_quarantined(world) == {sick}
+    assert list_quarantined(world) == {faulty}
     assert world.final_status.saved_step == STEP_COUNT
 
 
@@ -106,19 +106,19 @@ def test_machines_with_stolen_time_are_evicted_together_or_not_at_all(worst_shar
 
 
 def test_some_stolen_time_on_one_machine_does_not_hide_a_slow_link_of_another():
-    world, sick = create_training_world()
+    world, faulty = create_training_world()
     usages = {
-        sick: replace(WAITING, transit_s=0.8),
+        faulty: replace(WAITING, transit_s=0.8),
         max(world.workers): replace(WAITING, suspended_s=0.22),
     }
     world.create_heartbeat = lambda name: Heartbeat(0.0, usage=usages.get(name, WAITING))
     run_until_event(world, "quarantined")
-    assert sick in list_quarantined(world)
+    assert faulty in list_quarantined(world)
 
 
 def test_eviction_ends_when_the_job_needs_the_machine():
-    world, sick = create_training_world(min_workers=15)
-    report_usage(world, sick, replace(WAITING, suspended_s=0.9), WAITING)
+    world, faulty = create_training_world(min_workers=15)
+    report_usage(world, faulty, replace(WAITING, suspended_s=0.9), WAITING)
     run_until_event(world, "quarantined")
     world.workers[max(world.workers)][0].kill()
     run_for(world, 20)
@@ -127,18 +127,18 @@ def test_eviction_ends_when_the_job_needs_the_machine():
 
 
 def test_machine_with_a_new_disk_does_not_inherit_the_eviction_of_its_name():
-    world, sick = create_training_world()
-    report_usage(world, sick, replace(WAITING, transit_s=0.8), WAITING)
+    world, faulty = create_training_world()
+    report_usage(world, faulty, replace(WAITING, transit_s=0.8), WAITING)
     run_until_event(world, "quarantined")
     world.create_heartbeat = None
     run_until_event(world, "saved")
-    kill_machines(world, [sick])
-    world.disks[sick] = Disk(world.create_id("disk"))
-    world.start_workers(sick)
+    kill_machines(world, [faulty])
+    world.disks[faulty] = Disk(world.create_id("disk"))
+    world.start_workers(faulty)
     while get_status(world).machine_count < 16:
         run_until_event(world, "training_resumed")
     assert get_status(world).slow_machines == get_status(world).quarantined_machines == ()
-    report_usage(world, sick, replace(WAITING, suspended_s=0.9), WAITING)
+    report_usage(world, faulty, replace(WAITING, suspended_s=0.9), WAITING)
     run_for(world, world.timeout_s)  # shorter than MIN_WINDOW_COUNT windows
     assert count_events(world, "quarantined") == 1
 
@@ -171,11 +171,11 @@ def test_long_step_is_not_a_stall():
 @pytest.mark.parametrize("seed", range(8))
 def test_broken_link_is_rerouted_and_an_isolated_machine_is_blamed(seed):
     world, _ = create_training_world(8)
-    left, right, sick = Random(seed).sample(sorted(world.workers), 3)
+    left, right, faulty = Random(seed).sample(sorted(world.workers), 3)
     world.cut_links.add((left, right))
     run_until_event(world, "training_resumed")
     assert get_status(world).machine_count == 8 and not list_quarantined(world)
-    world.cut_links |= {(name, sick) for name in world.workers if name != sick}
+    world.cut_links |= {(name, faulty) for name in world.workers if name != faulty}
     run_for(world, 30)
-    assert list_quarantined(world) == {sick}
+    assert list_quarantined(world) == {faulty}
     assert world.final_status.saved_step == STEP_COUNT

@@ -11,7 +11,7 @@ from exactring.cluster.control import roster
 from exactring.cluster.control.health.failure_policy import MAX_ERRORS_WITHOUT_PROGRESS
 from exactring.cluster.control.membership import recovery_timers
 from exactring.cluster.record import MachineId
-from exactring.cluster.worker.leader.connection import CONNECT_TIMEOUT
+from exactring.cluster.worker.leader.connection import CONNECT_TIMEOUT_FACTOR
 from exactring.job.spec import Exclusion, hash_job
 from tests.simulation.world import STEP_COUNT, Scenario, World, run_for
 
@@ -213,7 +213,7 @@ def wait_for_next_plan(world, worker, timeout_s):
 def test_unsaved_steps_survive_staggered_reconnections(partition_s):
     world = partition_exclusive_leader(partition_s)
     holders, others = split_workers(world)
-    for workers, delay_s in ((others, 1), (holders, 1 + CONNECT_TIMEOUT)):
+    for workers, delay_s in ((others, 1), (holders, 1 + CONNECT_TIMEOUT_FACTOR)):
         for worker in workers:
             worker.connects_after_s = world.clock.now_s + delay_s
     trained_step = others[0].step

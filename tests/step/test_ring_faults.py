@@ -89,7 +89,7 @@ def check_recovery(cluster, expected_digest, step=1):
     indirect=True,
 )
 def test_an_abort_at_every_frame_is_recovered(cluster, expected_digest):
-    victim, keys = cluster.workers[2], []
+    target, keys = cluster.workers[2], []
 
     def record_key(send, header, payload):
         keys.append(header.key)
@@ -98,7 +98,7 @@ def test_an_abort_at_every_frame_is_recovered(cluster, expected_digest):
     with start_cluster(
         JOB, MACHINES, factor_group_size=cluster.plan.factor_group_size
     ) as rehearsal:
-        intercept_frames(rehearsal.workers[victim.rank], record_key)
+        intercept_frames(rehearsal.workers[target.rank], record_key)
         rehearsal.run_all(lambda worker: worker.run_step(1))
     assert {key.kind for key in keys} >= {Kind.DENSE_PARTIAL, Kind.SPARSE_RETURN, Kind.SUMMARY}
     for key in sorted(keys):
@@ -108,7 +108,7 @@ def test_an_abort_at_every_frame_is_recovered(cluster, expected_digest):
                 raise RingAborted("injected")
             send(header, payload)
 
-        intercept_frames(victim, abort_at_key)
+        intercept_frames(target, abort_at_key)
         run_failing_step(cluster)
         restart_step(cluster)
     check_recovery(cluster, expected_digest)

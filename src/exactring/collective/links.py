@@ -35,7 +35,7 @@ _COMPUTE_THREADS_PER_IO_THREAD = 2
 # A first packet to another host can take seconds in a large network, so those dials overlap.
 _MIN_DIAL_THREAD_COUNT, _MAX_DIAL_THREAD_COUNT = 3, 128
 _MIN_GOODBYE_WAIT_S = 0.05  # for the rest of a frame; a link that needs longer is not kept
-_REOPEN_TIMEOUT = 0.2  # link timeouts, after which a kept connection is replaced
+_REOPEN_TIMEOUT_FACTOR = 0.2  # link timeouts, after which a kept connection is replaced
 # In link timeouts. Links that fail together were last heard at most 0.375 apart.
 _SILENCE_THRESHOLD = 0.6
 _MAX_UNSENT_SOCKET_BYTES = 256 << 10
@@ -180,7 +180,7 @@ class Links:
         if connection := self._endpoint.take_outgoing_link((member.host, member.port)):
             try:
                 self._register_dial(connection)
-                timeout_s = _REOPEN_TIMEOUT * self._plan.link_timeout_s
+                timeout_s = _REOPEN_TIMEOUT_FACTOR * self._plan.link_timeout_s
                 reopen_link(connection, timeout_s, self._key, self._rank)
             except OSError:
                 connection.close()

@@ -10,9 +10,9 @@ from exactring.cluster.control.events import TICK_INTERVAL_S
 from exactring.cluster.record import MachineId
 
 # In failure timeouts. A worker that is silent for longer counts as lost.
-ACKNOWLEDGEMENT_TIMEOUT = 6
+ACKNOWLEDGEMENT_TIMEOUT_FACTOR = 6
 # After the last new worker. It exceeds the retry interval of one that has never connected.
-JOIN_TIMEOUT = 0.5
+JOIN_TIMEOUT_FACTOR = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -50,14 +50,14 @@ class DoneDelivery:
 
     async def deliver_done(self, done: protocol.Done, is_cancelled: Callable[[], bool]) -> None:
         """Send done on each connection, new ones too, until all workers acknowledge or time out."""
-        timeout_s = ACKNOWLEDGEMENT_TIMEOUT * self._failure_timeout_s
+        timeout_s = ACKNOWLEDGEMENT_TIMEOUT_FACTOR * self._failure_timeout_s
         deadline_s = time.monotonic() + timeout_s
         notified_ids: set[int] = set()
         while (now_s := time.monotonic()) < deadline_s and not is_cancelled():
             for connection_id in self._worker_ids.keys() - notified_ids:
                 notified_ids.add(connection_id)
                 self._send(connection_id, done)
-            is_joining = now_s < self._joined_at_s + JOIN_TIMEOUT * self._failure_timeout_s
+            is_joining = now_s < self._joined_at_s + JOIN_TIMEOUT_FACTOR * self._failure_timeout_s
             if not is_joining and all(now_s > t + timeout_s for t in self._heard_at_s.values()):
                 break
             await asyncio.sleep(TICK_INTERVAL_S)

@@ -20,7 +20,7 @@ from exactring.errors import ExactringError, MismatchError
 MIN_POLL_INTERVAL_S = 0.2
 POLL_INTERVAL_PER_MACHINE_S = 0.01  # so that all machines send 100 reports a second at most
 # These two are multiples of the failure timeout.
-STALL_TIMEOUT = 12  # after that long without a new step, an idle machine duplicates any task
+STALL_TIMEOUT_FACTOR = 12  # after that long without a new step, an idle machine duplicates any task
 STOP_TIMEOUT = 12  # for the runners' last snapshots
 
 LogEvent = Callable[[str, dict[str, object]], None]
@@ -219,7 +219,7 @@ class Scheduler:
 
     def _start_copy(self, machine: Machine, tasks: list[Task], others: list[Machine]) -> None:
         """An idle machine duplicates a task, so that a slow or lost machine costs less time."""
-        candidates, stall_timeout_s = [], STALL_TIMEOUT * self._run.options.failure_timeout_s
+        candidates, stall_timeout_s = [], STALL_TIMEOUT_FACTOR * self._run.options.failure_timeout_s
         for task in tasks:
             steps = [item.steps[task] for item in others if task in item.steps]
             has_snapshot = machine.disk_id in self._open_tasks[task].snapshots

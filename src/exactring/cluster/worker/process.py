@@ -40,7 +40,7 @@ from exactring.datasets.bitmap_cache import BITMAP_DIRECTORY
 from exactring.errors import InputError
 from exactring.kernels.threads import ThreadPool
 
-BLOCKED_RESTART_TIMEOUT = 60  # failure timeouts; only a new process ends a deadlock
+BLOCKED_RESTART_TIMEOUT_FACTOR = 60  # failure timeouts; only a new process ends a deadlock
 LOOP_ALARM_INTERVAL = 2  # failure timeouts
 MAX_LOOP_ALARM_COUNT = 3  # in a row. A suspension of any length causes only one.
 
@@ -112,7 +112,7 @@ class _WorkerProcess:
                 self._health.restart_timers()
             heartbeat = self._health.create_heartbeat()
             self._send(heartbeat)
-            if heartbeat.blocked_s > BLOCKED_RESTART_TIMEOUT * resources.failure_timeout_s:
+            if heartbeat.blocked_s > BLOCKED_RESTART_TIMEOUT_FACTOR * resources.failure_timeout_s:
                 _logger.error(
                     "restarting, because training was blocked for %.0f s", heartbeat.blocked_s
                 )

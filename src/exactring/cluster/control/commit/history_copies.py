@@ -15,7 +15,7 @@ FAN_OUT = 8
 HEARTBEATS_PER_COPY = 10  # a copy costs every machine several fsyncs, so frequent saves share one
 # Durations, as multiples of the failure timeout.
 RETRY_INTERVAL = 0.2
-REPLY_TIMEOUT = 12
+REPLY_TIMEOUT_FACTOR = 12
 FINAL_COPY_WAIT = 1
 
 
@@ -85,6 +85,6 @@ class HistoryCopies:
         has_failed = schedule.blocked_until_s > 0 or parent.published_order <= order
         source = voter if has_failed and context.now_s >= schedule.due_at_s + interval_s else parent
         if source.published_order > max(order, (context.epoch, 0)):
-            schedule.blocked_until_s = context.now_s + REPLY_TIMEOUT * context.timeout_s
+            schedule.blocked_until_s = context.now_s + REPLY_TIMEOUT_FACTOR * context.timeout_s
             request = protocol.CopyHistory(context.term.leader_id, source.choose_worker().address)
             context.send(machine.choose_worker().connection_id, request)

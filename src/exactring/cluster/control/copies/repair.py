@@ -24,7 +24,7 @@ RETRY_INTERVAL = 12  # failure timeouts
 # of archives delays neither a spare save nor a handover.
 ROUND_CHUNK_COUNT = 128
 # The next round goes on without a few machines that need longer than these two allow together.
-ROUND_TIMEOUT = 2  # failure timeouts
+ROUND_TIMEOUT_FACTOR = 2  # failure timeouts
 MIN_COPIED_CHUNKS_PER_S = 20
 MAX_OVERDUE_SHARE = 0.25
 
@@ -138,7 +138,7 @@ class Repair:
             fetches,
             max(chunk_counts.values(), default=0) / MIN_COPIED_CHUNKS_PER_S,
         )
-        self._round_deadline_s = context.now_s + ROUND_TIMEOUT * context.timeout_s + copy_s
+        self._round_deadline_s = context.now_s + ROUND_TIMEOUT_FACTOR * context.timeout_s + copy_s
         self._next_round_at_s = context.now_s + RETRY_INTERVAL * context.timeout_s
 
     def _plan_copies(

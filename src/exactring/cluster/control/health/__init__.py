@@ -1,1 +1,1 @@
-"""The detectors of sick machines, and the one policy that quarantines them."""
+"""The detectors of faulty machines, and the one policy that quarantines them."""

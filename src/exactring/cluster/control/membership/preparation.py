@@ -21,8 +21,8 @@ from exactring.cluster.control.membership.restore import FetchPlanner, Source
 from exactring.cluster.control.roster import Worker
 from exactring.job.layout import CHUNK_VALUE_COUNT, STATE_BYTES_PER_VALUE
 
-# A preparation may take BASE_TIMEOUT failure timeouts, plus the time of its largest transfer.
-BASE_TIMEOUT = 12
+# A preparation may take this many failure timeouts, plus the time of its largest transfer.
+BASE_TIMEOUT_FACTOR = 12
 MIN_PREFETCH_BYTES_PER_S = 2_000_000
 
 
@@ -55,7 +55,9 @@ class Preparation:
         self._pending: set[Worker] = set()
         self._started_at_s = context.now_s
         byte_count = self._send_requests(in_memory, compute_link_timeout_s(context, members))
-        self._timeout_s = BASE_TIMEOUT * context.timeout_s + byte_count / MIN_PREFETCH_BYTES_PER_S
+        self._timeout_s = (
+            BASE_TIMEOUT_FACTOR * context.timeout_s + byte_count / MIN_PREFETCH_BYTES_PER_S
+        )
 
     @property
     def is_finished(self) -> bool:

@@ -25,8 +25,8 @@ from exactring.decoding import DECODE_ERRORS
 # Durations, as multiples of the failure timeout.
 RETRY_INTERVAL = 0.03  # doubles after each round of attempts, up to the limit of _draw_delay_s
 UNKNOWN_SIZE_RETRY_INTERVAL = 0.2
-CONNECT_TIMEOUT = 0.4  # may double after each timeout, up to MAX_CONNECT_TIMEOUT
-MAX_CONNECT_TIMEOUT = 4
+CONNECT_TIMEOUT_FACTOR = 0.4  # may double after each timeout, up to MAX_CONNECT_TIMEOUT_FACTOR
+MAX_CONNECT_TIMEOUT_FACTOR = 4
 HANDSHAKE_COST_S = 0.002  # the coordinator's processor time for one TLS connection, rounded up
 # Added to the connect timeout for each worker. An attempt that gives up in the coordinator's queue
 # still costs it a handshake, and so makes the others time out too.
@@ -71,7 +71,7 @@ class _Dialer:
     async def connect(self, is_delayed: bool = False) -> tuple[str, Socket]:
         """Return a leader's URL and socket. is_delayed waits before the first attempt too."""
         urls, round_count = self._resources.settings.coordinator_urls, 0
-        timeouts = dict.fromkeys(urls, CONNECT_TIMEOUT)
+        timeouts = dict.fromkeys(urls, CONNECT_TIMEOUT_FACTOR)
         while True:
             if is_delayed or round_count:
                 await asyncio.sleep(self._draw_delay_s(round_count))
@@ -85,7 +85,7 @@ class _Dialer:
                     # A longer wait for a paused coordinator would delay the failover of a ring.
                     may_wait_longer = len(urls) == 1 or not self._get_ring_size()
                     if isinstance(error, TimeoutError) and may_wait_longer:
-                        timeouts[url] = min(2 * timeouts[url], MAX_CONNECT_TIMEOUT)
+                        timeouts[url] = min(2 * timeouts[url], MAX_CONNECT_TIMEOUT_FACTOR)
                     self._log_problem(url, error)
             round_count += 1
 

@@ -15,7 +15,7 @@ from exactring.cluster.worker.resources import Resources, Send
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import open_request_connection
 
-SOURCE_TIMEOUT = 0.2  # failure timeouts, after which the worker asks the leader too
+SOURCE_TIMEOUT_FACTOR = 0.2  # failure timeouts, after which the worker asks the leader too
 
 
 class PlanRelay:
@@ -81,4 +81,4 @@ class PlanRelay:
         connection.send_frame(content)
 
     def _get_timeout_s(self) -> float:
-        return SOURCE_TIMEOUT * self._resources.failure_timeout_s
+        return SOURCE_TIMEOUT_FACTOR * self._resources.failure_timeout_s

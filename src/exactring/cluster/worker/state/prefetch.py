@@ -28,7 +28,7 @@ from exactring.transport.endpoint import open_request_connection
 MAX_PARALLEL_FETCHES = 4
 _CONVERGED_BYTE_COUNT = 4 << 20  # a round this small is not worth another one
 _MIN_ROUND_PAUSE_S = 0.1
-_IDLE_TIMEOUT = 60  # failure timeouts after which a holder forgets a silent receiver
+_IDLE_TIMEOUT_FACTOR = 60  # failure timeouts after which a holder forgets a silent receiver
 
 
 def serve_deltas(
@@ -39,7 +39,7 @@ def serve_deltas(
 ) -> None:
     """Answer request and those that follow it. An empty frame stands for a missing chunk."""
     encoders: dict[int, DeltaEncoder] = {}
-    connection.socket.settimeout(_IDLE_TIMEOUT * timeout_s)
+    connection.socket.settimeout(_IDLE_TIMEOUT_FACTOR * timeout_s)
     while True:
         chunks = request.chunk_indices
         states = retained_state.export_chunks(request.generation, chunks, timeout_s)
