@@ -9,9 +9,9 @@ from exactring import files
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import hash_chunk_state, hash_manifest
 from exactring.cluster.chunk_listing import ChunkListing
-from exactring.cluster.disk import history as history_module
-from exactring.cluster.disk import ledger_spool
-from exactring.cluster.disk.history import DamagedHistoryError, HistoryStore
+from exactring.cluster.disk import blobs, ledger_spool
+from exactring.cluster.disk.blobs import DamagedHistoryError
+from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
 from exactring.cluster.protocol import Commit, Promise, Start
 from exactring.cluster.record import CheckpointId, CommitRecord, MachineId, Retention
@@ -163,7 +163,7 @@ def test_non_voter_refuses_a_damaged_or_stale_copy(store, non_voter):
 
 
 def test_long_ledger_is_copied_and_read_in_blocks(store, non_voter, monkeypatch):
-    monkeypatch.setattr(history_module, "BLOCK_BYTES", 700)
+    monkeypatch.setattr(blobs, "BLOCK_BYTES", 700)
     assert commit_entries(store, 2, LEDGER[5:9])
     store.mark_published((1, 2))
     assert commit_entries(store, 3, LEDGER[9:11])

@@ -11,7 +11,6 @@ import zlib
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
-from typing import BinaryIO
 
 import msgspec
 from msgspec.structs import replace
@@ -20,6 +19,14 @@ from exactring.checkpoint.manifest import hash_manifest
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.chunk_listing import encode_listing
 from exactring.cluster.control.commit.acceptance import accepts_commit
+from exactring.cluster.disk.blobs import (
+    Blob,
+    DamagedHistoryError,
+    append_blob,
+    read_block,
+    read_blocks,
+    write_blob,
+)
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
 from exactring.cluster.protocol import ENTRIES_PER_PAGE, Commit, MachineState, Promise, Start
 from exactring.cluster.record import CommitRecord, History, Retention, find_first_missing_step
@@ -27,9 +34,7 @@ from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.files import (
     create_directory,
-    replace_durably,
     sync_directory,
-    sync_file,
     write_durably,
 )
 from exactring.job.spec import Job, decode_job, hash_job
@@ -37,11 +42,6 @@ from exactring.ledger.entry import LedgerEntry, decode_entries, encode_entries, 
 from exactring.locks import wait_for_lock
 
 FORMAT_VERSION = 1
-BLOCK_BYTES = 2 << 20  # a ledger is read and sent in blocks of whole lines, of about this size
-
-
-class DamagedHistoryError(OSError):
-    """The history is missing or does not match its checksums."""
 
 
 class HistoryDelta(msgspec.Struct, frozen=True):
@@ -53,14 +53,6 @@ class HistoryDelta(msgspec.Struct, frozen=True):
     ledger: bytes  # one block of JSON Lines from the requested offset; it may go past the record
 
 
-class _Blob(msgspec.Struct, frozen=True):
-    """The first byte_count bytes of a file; anything after them is an unfinished append."""
-
-    name: str
-    byte_count: int = 0
-    checksum: int = 0
-
-
 class _State(msgspec.Struct, frozen=True, kw_only=True):
     disk_id: str
     promised_epoch: int = 0
@@ -68,8 +60,8 @@ class _State(msgspec.Struct, frozen=True, kw_only=True):
     settings_hash: str | None = None
     record: CommitRecord | None = None
     published: CommitRecord | None = None
-    job: _Blob | None = None
-    ledger: _Blob | None = None
+    job: Blob | None = None
+    ledger: Blob | None = None
 
 
 class _Envelope(msgspec.Struct, frozen=True):
@@ -94,7 +86,7 @@ class HistoryStore:
             try:
                 state = self._read_state()
                 for blob in filter(None, (state.job, state.ledger)):
-                    next(self._read_blocks(blob), None)
+                    next(read_blocks(self._directory, blob), None)
             except DamagedHistoryError:
                 if self._directory.exists():
                     self._directory.rename(f"{self._directory}.damaged-{secrets.token_hex(4)}")
@@ -153,7 +145,7 @@ class HistoryStore:
         manifests = self._read_manifests(record, manifest_hashes)
         with (self._directory / state.ledger.name).open("rb") as file:
             file.seek(ledger_offset)  # the receiver checks the chain instead of the checksum
-            ledger = _read_block(file, state.ledger.byte_count)
+            ledger = read_block(file, state.ledger.byte_count)
         return HistoryDelta(record, job, list(manifests.values()), ledger)
 
     def read_published_record(self) -> CommitRecord | None:
@@ -178,9 +170,11 @@ class HistoryStore:
                 return None
             job = self._read_job(state, record)
             if is_head_only:  # `status` has no time to decode a long ledger
-                entries = decode_entries(_find_line(self._read_blocks(state.ledger), record.step))
+                entries = decode_entries(
+                    _find_line(read_blocks(self._directory, state.ledger), record.step)
+                )
             else:
-                pages = map(decode_entries, self._read_blocks(state.ledger))
+                pages = map(decode_entries, read_blocks(self._directory, state.ledger))
                 entries = list(itertools.chain.from_iterable(pages))[: record.step + 1]
         except DamagedHistoryError:
             return None
@@ -189,7 +183,7 @@ class HistoryStore:
     def read_ledger_pages(self, last_step: int) -> Iterator[list[LedgerEntry]]:
         """Yield the stored entries up to last_step."""
         ledger = self._read_state().ledger
-        for block in self._read_blocks(ledger) if ledger else ():
+        for block in read_blocks(self._directory, ledger) if ledger else ():
             yield [entry for entry in decode_entries(block) if entry.step <= last_step]
 
     def store_promise(self, promise: Promise) -> None:
@@ -313,13 +307,18 @@ class HistoryStore:
                 with suppress(FileNotFoundError):
                     self.checkpoints.write_manifest(checkpoint.step, manifest)
         if job is not None:
-            state = replace(state, job=self._write_blob("job", ".json", [msgspec.json.encode(job)]))
+            state = replace(
+                state, job=write_blob(self._directory, "job", ".json", [msgspec.json.encode(job)])
+            )
         if state.ledger is None or (entries and entries[0].step == 0):
             state = replace(
-                state, ledger=self._write_blob("ledger", ".jsonl", _encode_blocks(entries))
+                state,
+                ledger=write_blob(self._directory, "ledger", ".jsonl", _encode_blocks(entries)),
             )
         elif entries:
-            state = replace(state, ledger=self._append_blob(state.ledger, _encode_blocks(entries)))
+            state = replace(
+                state, ledger=append_blob(self._directory, state.ledger, _encode_blocks(entries))
+            )
         return replace(state, record=record)
 
     def _delete_superseded_manifests(self) -> None:
@@ -373,7 +372,7 @@ class HistoryStore:
 
     def _read_job(self, state: _State, record: CommitRecord) -> Job:
         if state.job and state.record and state.record.job_hashes[-1] == record.job_hashes[-1]:
-            return decode_job(b"".join(self._read_blocks(state.job)), self._directory)
+            return decode_job(b"".join(read_blocks(self._directory, state.job)), self._directory)
         return self._read_job_revision(record.job_hashes[-1])
 
     def _read_job_revision(self, job_hash: str) -> Job:
@@ -384,51 +383,6 @@ class HistoryStore:
                 if hash_job(job) == job_hash:
                     return job
         raise DamagedHistoryError(f"{self._directory} has no job file with {job_hash=}")
-
-    def _read_blocks(self, blob: _Blob) -> Iterator[bytes]:
-        """Yield blob's lines in blocks. A damaged blob raises before the first."""
-        path = self._directory / blob.name
-        try:
-            file = path.open("rb")
-        except FileNotFoundError as error:
-            raise DamagedHistoryError(f"{path} is missing") from error
-        with file:
-            checksum = 0
-            while block := _read_block(file, blob.byte_count):
-                checksum = zlib.crc32(block, checksum)
-            if (file.tell(), checksum) != (blob.byte_count, blob.checksum):
-                raise DamagedHistoryError(f"{path} does not match its checksum")
-            file.seek(0)
-            while block := _read_block(file, blob.byte_count):
-                yield block
-
-    def _write_blob(self, stem: str, suffix: str, blocks: Iterable[bytes]) -> _Blob:
-        blob = _Blob(f"{stem}-{secrets.token_hex(4)}{suffix}")
-        with replace_durably(self._directory / blob.name) as file:
-            return _write_blocks(file, blob, blocks)
-
-    def _append_blob(self, blob: _Blob, blocks: Iterable[bytes]) -> _Blob:
-        path = self._directory / blob.name
-        if not path.exists() or path.stat().st_size < blob.byte_count:
-            raise DamagedHistoryError(f"{path} is missing or truncated")
-        with path.open("r+b") as file:
-            file.seek(file.truncate(blob.byte_count))
-            blob = _write_blocks(file, blob, blocks)
-            sync_file(file)
-        return blob
-
-
-def _read_block(file: BinaryIO, stop_offset: int) -> bytes:
-    block = file.read(max(0, min(BLOCK_BYTES, stop_offset - file.tell())))
-    return block + file.readline(max(0, stop_offset - file.tell()))
-
-
-def _write_blocks(file: BinaryIO, blob: _Blob, blocks: Iterable[bytes]) -> _Blob:
-    """Return blob with blocks appended."""
-    for block in blocks:
-        file.write(block)
-        blob = _Blob(blob.name, blob.byte_count + len(block), zlib.crc32(block, blob.checksum))
-    return blob
 
 
 def _encode_blocks(entries: Iterable[LedgerEntry]) -> Iterator[bytes]:

@@ -14,7 +14,8 @@ from typing import BinaryIO
 
 import msgspec
 
-from exactring.cluster.disk.history import DamagedHistoryError, HistoryStore
+from exactring.cluster.disk.blobs import DamagedHistoryError
+from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.protocol import MachineRuns, StoredRun
 from exactring.decoding import DECODE_ERRORS
 from exactring.files import create_directory, open_output, sync_directory, write_durably

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from exactring import failpoints
 from exactring.cluster import protocol
-from exactring.cluster.disk.history import DamagedHistoryError
+from exactring.cluster.disk.blobs import DamagedHistoryError
 from exactring.cluster.disk.inactive_runs import (
     describe_runs,
     is_switch_requested,

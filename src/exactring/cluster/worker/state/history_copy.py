@@ -7,7 +7,8 @@ from contextlib import closing
 import msgspec
 
 from exactring.cluster import protocol
-from exactring.cluster.disk.history import DamagedHistoryError, HistoryDelta
+from exactring.cluster.disk.blobs import DamagedHistoryError
+from exactring.cluster.disk.history import HistoryDelta
 from exactring.cluster.network.chunk_transfer import HistoryRequest, send_request
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.decoding import DECODE_ERRORS
