@@ -83,3 +83,44 @@ No case crashed a kernel or reached the memory cap.
   published entries are true, not that the job finishes.
 - The fuzzers ran on one x86 processor and with the versions above. Messages from the coordinator
   to a worker, and the HTTP API, were not fuzzed.
+
+## Second review: the object store, table formats, signatures and ONNX
+
+An earlier reading of the code added after commit 38c67b3 had not opened any documentation. This one read the sources of botocore 1.45
+and urllib3 2.8, the issue threads named below, and the documentation of Hadoop's committer and of DuckLake. It also wrote real tables
+with Spark, delta-rs and PyIceberg. Each fix has a test that fails without it.
+
+| Source | What it says | What went wrong | Fix |
+|---|---|---|---|
+| botocore, `httpchecksum.py`; boto3 issue 4435, SeaweedFS issue 6548 | Over HTTPS, and only there, an upload is framed as `aws-chunked` with a trailing CRC-32. Some servers store the framing as content | With a mock of such a server, every upload was corrupt without an error. Our tests used HTTP | Optional checksums are off unless the endpoint is Amazon's. The signature then covers the payload's SHA-256 |
+| The same file; boto3 issue 4512 | A checksum header is checked against the body, also that of a range. Some servers send the whole object's | Every ranged read failed | The same |
+| botocore, `response.py` | `StreamingBody.read` translates timeouts and protocol errors, but not urllib3's `SSLError` | One damaged TLS record was a traceback, not a retry | urllib3's errors count as failed transfers |
+| botocore, `retries/standard.py` | The backoff starts at 1 s for throttling, but at 50 ms for other errors | Six attempts bridge about one second of an outage. Workers have their own retries, and `prepare` resumes | Documented |
+| Hadoop's `FileOutputCommitter`, by experiment | Files move into the output one by one, and `_temporary` is deleted at the end | After Spark's driver was killed (algorithm 2), `prepare` read 2 of 200 files without a warning | Refused while `_temporary` has a job attempt; a warning if an earlier job left `_SUCCESS` |
+| DuckLake, "Paths" | Its metadata is in a database, and its files are named `ducklake-UUID.parquet` | Superseded files would be read | Refused by that name. No real table was written |
+
+Turning the checksums off everywhere would have been simpler, but a bucket with Object Lock requires one. Requiring `_SUCCESS` would refuse
+every directory of a writer that is configured to leave none. A Spark job that aborts cleanly under algorithm 2 deletes `_temporary` and keeps its finished
+files; nothing shows that.
+
+Found right:
+
+- Delta and Iceberg tables were refused from their root, a partition, and a parent directory. A streaming sink of 12 batches, with a compacted log and
+  the partition values `a b`, `c:d`, `é%` and `x+y`, gave exactly its committed rows. Hudi, Paimon and Databricks' markers were only read against the code.
+- OpenSSL 3 verifies our signature. A key encrypted with a non-ASCII passphrase works from the variable and from a terminal, which asks once.
+- A constrained model with `--raw-columns` passes ONNX's full check. It differs from `predict` by at most 3e-8 in ONNX Runtime 1.19 and 1.32, with and without graph
+  optimization, and in the reference evaluator, also for infinities and 1e300.
+- No shared memory is left but the mapped bitmap of exclusions, which is verified only when it is mapped. Overwriting one machine's copy during
+  training gave one failed check and the clean run's chain hash, with one and with two workers.
+
+| Fuzzed | Cases | Found, and fixed |
+|---|---|---|
+| Backups: manifests, indexes, shards, ledgers | 2,100 | A recorded dataset path that is not UTF-8 ended `export` in a traceback. So did `train` in a directory with such a name |
+| The progress file of a parallel replay | 4,500 | It had no checksum, so a damaged step number counted as replayed |
+| Reports to the interval scheduler | 750 simulated replays | Nothing |
+| Page requests between machines | 50,000 | Nothing |
+| Job files with constraints, selected columns and exclusions | 7,500 | A null character in a path |
+| Packed ranges | 5,000 | Nothing. The test first demanded equal bytes, but two zlib streams can hold the same ranges |
+| Bundles with the new keys, a warm start and a bitmap | 3,600 | Nothing |
+
+Messages from the coordinator to a worker are still not fuzzed.
