@@ -1,0 +1,106 @@
+"""Time `train` for a fixed number of steps, and print the chain hash, to compare two commits.
+
+python -m benchmarks.fixed_steps dense:4096:150 weekly:65536:40 --checkout ../older
+
+A case is WORKLOAD:BATCH:STEPS. Goodput counts from the start of training to the last save. The
+mean and median step leave out the first third of the steps.
+"""
+
+import argparse
+import json
+import os
+import shlex
+import statistics
+import subprocess
+import tempfile
+from collections import Counter
+from pathlib import Path
+from typing import NamedTuple
+
+from benchmarks.observation import EXACTRING, create_credentials
+from benchmarks.workloads import add_job_options, get_job_settings, write_job_file
+
+
+class RunTiming(NamedTuple):
+    samples_per_second: float
+    mean_step_s: float
+    median_step_s: float
+    event_counts: Counter[str]
+    chain_hash: str
+
+    def format_columns(self) -> str:
+        return (
+            f"{self.samples_per_second:.0f} samples/s, step mean {self.mean_step_s * 1e3:.2f}"
+            f" median {self.median_step_s * 1e3:.2f} ms, {self.event_counts['saved']} saves,"
+            f" {self.chain_hash[:8]}"
+        )
+
+
+def build_environment(checkout: Path | None) -> dict[str, str]:
+    """Return an environment that runs the sources of checkout, with its own kernel cache."""
+    if checkout is None:
+        return dict(os.environ)
+    root = checkout.resolve()
+    return os.environ | {"PYTHONPATH": f"{root}/src", "EXACTRING_CACHE_DIR": f"{root}/.cache"}
+
+
+def time_training(
+    job_path: Path,
+    batch_size: int,
+    step_count: int,
+    train_options: list[str],
+    environment: dict[str, str],
+) -> RunTiming:
+    """Train step_count steps with TLS in a temporary run directory beside job_path."""
+    command = [*EXACTRING, "train", str(job_path), "--until-step", str(step_count), "--json"]
+    command += ["--credentials", str(create_credentials(job_path.parent)), *train_options]
+    with tempfile.TemporaryDirectory(dir=job_path.parent) as name:
+        process = subprocess.run(
+            [*command, "--run-dir", f"{name}/run"], env=environment, capture_output=True, text=True
+        )
+        if process.returncode:
+            raise RuntimeError(f"train exited with {process.returncode}: {process.stderr}")
+        lines = Path(name, "run/coordinator/events.jsonl").read_text().splitlines()
+    events = list(map(json.loads, lines))
+    start_s = next(event["time"] for event in events if event["event"] == "training_resumed")
+    saves = [event for event in events if event["event"] == "saved"]
+    durations_s = [duration_s for save in saves for duration_s in save["step_durations_s"]]
+    durations_s = durations_s[len(durations_s) // 3 :]
+    return RunTiming(
+        samples_per_second=step_count * batch_size / (saves[-1]["time"] - start_s),
+        mean_step_s=statistics.mean(durations_s),
+        median_step_s=statistics.median(durations_s),
+        event_counts=Counter(event["event"] for event in events),
+        chain_hash=json.loads(process.stdout)["chain_hash"],
+    )
+
+
+def parse_case(case: str) -> tuple[str, int, int]:
+    workload, batch_size, step_count = case.split(":")
+    return workload, int(batch_size), int(step_count)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="+", type=parse_case)
+    parser.add_argument("--checkout", type=Path, help="run its sources, not the installed package")
+    parser.add_argument("--train-options", default="", help="passed to `exactring train`")
+    parser.add_argument(
+        "--directory",
+        type=Path,
+        default=Path(tempfile.gettempdir(), "exactring-benchmarks"),
+        help="on a real disk; keeps datasets between calls",
+    )
+    add_job_options(parser)
+    options = parser.parse_args()
+    train_options = shlex.split(options.train_options)
+    environment = build_environment(options.checkout)
+    for workload, batch_size, step_count in options.cases:
+        settings = get_job_settings(options)
+        job_path = write_job_file(workload, options.directory, batch_size, **settings)
+        timing = time_training(job_path, batch_size, step_count, train_options, environment)
+        print(f"{workload} {batch_size}: {timing.format_columns()}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
