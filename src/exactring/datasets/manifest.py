@@ -11,7 +11,15 @@ from msgspec import UNSET, Meta, UnsetType
 
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
-from exactring.job.spec import MAX_LISTED_RANGE_COUNT, Count, DataSummary, Index, RecordSet, Spec
+from exactring.job.spec import (
+    MAX_LISTED_RANGE_COUNT,
+    Count,
+    DataSummary,
+    Index,
+    RecordSet,
+    Spec,
+    count_included_records,
+)
 
 DATASET_FORMAT_VERSIONS = (1, 2)
 DEFAULT_FORMAT_VERSION = 2
@@ -117,9 +125,9 @@ class Manifest(Spec, frozen=True, kw_only=True):
 
     @property
     def included_count(self) -> int:
-        if self.excluded_records is not UNSET:
-            return self.record_count - self.excluded_records.count
-        return self.record_count - sum(stop - start for start, stop in self.excluded_ranges)
+        return count_included_records(
+            self.record_count, self.excluded_ranges, self.excluded_records
+        )
 
 
 class _Versioned(msgspec.Struct):

@@ -54,6 +54,15 @@ class RecordSet(Spec, frozen=True, kw_only=True):
             check_packed_ranges(self, start, stop)
 
 
+def count_included_records(
+    record_count: int, ranges: tuple[tuple[int, int], ...], records: RecordSet | UnsetType
+) -> int:
+    """The excluded records are either in the disjoint ranges or in records."""
+    if records is not UNSET:
+        return record_count - records.count
+    return record_count - sum(stop - start for start, stop in ranges)
+
+
 def _get_bitmap_hash(records: RecordSet | UnsetType) -> str | None:
     return None if records is UNSET or records.bitmap_hash is UNSET else records.bitmap_hash
 
@@ -89,9 +98,9 @@ class DataSummary(Spec, frozen=True, kw_only=True):
 
     @property
     def included_count(self) -> int:
-        if self.excluded_records is not UNSET:
-            return self.record_count - self.excluded_records.count
-        return self.record_count - sum(stop - start for start, stop in self.excluded_ranges)
+        return count_included_records(
+            self.record_count, self.excluded_ranges, self.excluded_records
+        )
 
 
 class Exclusion(Spec, frozen=True, kw_only=True):
