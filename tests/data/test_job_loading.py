@@ -82,8 +82,8 @@ def test_bad_exclusion_is_refused(write_job, exclusion, message):
 
 
 def test_values_that_match_no_record_are_named(write_job, caplog):
-    load_job(write_job('column = "name"\nvalues = ["L01", "L1", "l02"]'))
-    assert "no record for 2 of its 3 values: 'L1', 'l02'" in caplog.text
+    load_job(write_job('column = "name"\nvalues = ["L01", "L100", "K02"]'))
+    assert "no record for 2 of its 3 values: 'L100', 'K02'" in caplog.text
 
 
 def test_altered_keys_and_another_dataset_are_refused(preparer, write_job):

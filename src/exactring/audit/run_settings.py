@@ -13,7 +13,7 @@ from exactring.cluster.backup.shards import is_backup
 from exactring.cluster.run_reader import BackupReader
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
 from exactring.datasets.manifest import Manifest, hash_manifest, read_manifest
-from exactring.datasets.stored_exclusions import StoredExclusions
+from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions
 from exactring.errors import InputError, MismatchError
 from exactring.files import create_directory, write_durably
 from exactring.ingest.job_loading import collect_value_exclusions, load_job
@@ -36,8 +36,9 @@ def load_job_or_bundle(path: Path, dataset: Path | None = None) -> tuple[Job, Jo
 
 
 def _load_job_file(path: Path, dataset: Path | None) -> tuple[Job, JobPaths, StoredExclusions]:
-    job, paths = load_job(path, read_warm_start)
-    exclusions = collect_value_exclusions(path, paths.dataset)
+    distinct: list[StoredExclusion] = []
+    job, paths = load_job(path, read_warm_start, distinct.append)
+    exclusions = collect_value_exclusions(path, paths.dataset, distinct)
     if dataset is not None:
         paths = msgspec.structs.replace(paths, dataset=dataset.resolve())
     if paths.warm_start is not None:

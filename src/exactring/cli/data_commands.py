@@ -152,7 +152,7 @@ def run_prepare(
         _declare_option("--format-version", "N", "Default: 2. Use 1 to rebuild an old dataset."),
     ] = None,
     reader_version: Annotated[
-        int, _declare_option("--reader-version", "N", "Use 1 to repeat an earlier misreading.")
+        int, _declare_option("--reader-version", "N", "Use 1 or 2 to repeat a misreading.")
     ] = DEFAULT_READER_VERSION,
     separator: SeparatorOption = None,
     decimal_mark: DecimalMarkOption = None,

@@ -22,8 +22,12 @@ DIGEST_TYPE = np.dtype("S16")
 MAX_DIGEST_COUNT = 10_000_000  # in base64, they must fit a bundle's limit of 256 MiB a document
 
 # "text", "number" and "date" say how cells become digests. "unrecorded" stands for an exclusion
-# of an earlier release, which stored only the column.
-ExclusionKind = Literal["text", "number", "date", "missing", "range", "unrecorded"]
+# of an earlier release, which stored only the column. The variant kinds refine a "text" item:
+# "folded" has the folded form of each text that differs from it, and "distinct" the included keys.
+ExclusionKind = Literal[
+    "text", "number", "date", "missing", "range", "unrecorded", "folded", "distinct"
+]
+VARIANT_KINDS = "folded", "distinct"
 
 
 class StoredExclusion(Spec, frozen=True, kw_only=True, omit_defaults=True):
@@ -80,7 +84,7 @@ def find_dropped_column(parent: StoredExclusions, child: StoredExclusions) -> st
     """Return a column with an exclusion in parent that child neither has nor lifts."""
     kept = {item.replace_digests(): item.digest_array for item in merge_exclusions(child.items)}
     for item in parent.items:
-        if item.kind == "unrecorded" or item.column in child.lifted_columns:
+        if item.kind in ("unrecorded", *VARIANT_KINDS) or item.column in child.lifted_columns:
             continue
         digests = kept.get(item.replace_digests())
         if digests is None or not np.isin(item.digest_array, digests).all():

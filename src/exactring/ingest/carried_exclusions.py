@@ -10,9 +10,12 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, ColumnKind, ValueRules
 from exactring.datasets.stored_exclusions import (
     DIGEST_TYPE,
+    VARIANT_KINDS,
+    ExclusionKind,
     StoredExclusion,
     StoredExclusions,
     find_dropped_column,
+    merge_exclusions,
 )
 from exactring.errors import InputError
 from exactring.ingest.filters import (
@@ -23,6 +26,7 @@ from exactring.ingest.filters import (
     parse_date_values,
 )
 from exactring.ingest.fitting.vocabulary import Vocabularies
+from exactring.ingest.key_folding import fold_keys
 from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.options import ColumnFilter, PrepareOptions, normalize_name
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
@@ -57,7 +61,12 @@ def _digest_filter(column_filter: ColumnFilter, rules: ValueRules) -> Iterator[S
     if "" in values:
         yield StoredExclusion(column=name, kind="missing")
     if values := [text for text in values if text]:
-        yield _digest_values(name, classify_values(values), values, rules)
+        yield (item := _digest_values(name, classify_values(values), values, rules))
+        if item.kind == "text":
+            keys = build_text_array(map(get_canonicalizer(rules), values))
+            folded = fold_keys(keys)
+            if len(folded := folded.filter(pc.not_equal(folded, keys))) > 0:
+                yield digest_tokens(name, "folded", folded)
 
 
 def _digest_values(
@@ -72,7 +81,11 @@ def _digest_values(
         with np.errstate(over="ignore"):
             numbers = [np.array(values, np.float64).astype(dtype) for dtype in ("f4", "f8")]
         tokens = [_format_tokens("number", item) for item in numbers]
-    texts = hash_keys(_DIGEST_DOMAIN, hash_column_keys(name, pa.concat_arrays(tokens)))
+    return digest_tokens(name, kind, pa.concat_arrays(tokens))
+
+
+def digest_tokens(name: str, kind: ExclusionKind, tokens: pa.Array) -> StoredExclusion:
+    texts = hash_keys(_DIGEST_DOMAIN, hash_column_keys(name, tokens))
     digests = bytes.fromhex(get_text_buffers(texts)[1].tobytes().decode())
     return StoredExclusion(column=name, kind=kind, digests=digests)
 
@@ -167,7 +180,7 @@ def carry_exclusions(
                 "earlier release, which did not store them; pass those exclusions once more, or "
                 f"pass --lift-exclusion {item.column} to include the records again"
             )
-    return [item for item in items if item.kind != "unrecorded"]
+    return merge_exclusions(item for item in items if item.kind != "unrecorded")
 
 
 def _lift_exclusion(
@@ -186,10 +199,32 @@ def _lift_exclusion(
     lifted = [*digest_filters(filters, rules), _digest_values(name, "text", [value], rules)]
     if classify_values([value.strip(), "0.5"]) == "number":
         lifted.append(_digest_values(name, "number", [value], rules))
-    digests = np.concatenate([item.digest_array for item in lifted])
-    kept = (
-        item.replace_digests(np.setdiff1d(item.digest_array, digests).tobytes())
+    digests = np.concatenate([item.digest_array for item in lifted if item.kind != "folded"])
+    key = build_text_array([get_canonicalizer(rules)(value)])
+    distinct, folded = (
+        digest_tokens(name, "distinct", key),
+        digest_tokens(name, "folded", fold_keys(key)),
+    )
+    # An excluded key takes its variants with it, but a variant is lifted alone.
+    is_excluded = _has_digest(items, distinct, "text")
+    removed = {"distinct": digests[:0], "folded": folded.digest_array[: int(is_excluded)]}
+    reduced = (
+        item.replace_digests(
+            np.setdiff1d(item.digest_array, removed.get(item.kind, digests)).tobytes()
+        )
         for item in items
         if item.digests or item not in lifted
     )
-    return [item for item in kept if item.digests or item.kind not in ("text", "number", "date")]
+    digest_kinds = "text", "number", "date", *VARIANT_KINDS
+    kept = [item for item in reduced if item.digests or item.kind not in digest_kinds]
+    if not any((item.column, item.kind) == (name, "text") for item in kept):
+        return [item for item in kept if item.column != name or item.kind not in VARIANT_KINDS]
+    is_variant = _has_digest(kept, folded, "text") or _has_digest(kept, folded, "folded")
+    return [*kept, distinct] if is_variant and not _has_digest(kept, distinct, "distinct") else kept
+
+
+def _has_digest(items: Sequence[StoredExclusion], value: StoredExclusion, kind: str) -> bool:
+    """Return whether an item of this kind has the digest of value. An empty key has none."""
+    return any(
+        item.kind == kind and np.isin(value.digest_array, item.digest_array).any() for item in items
+    )

@@ -54,7 +54,10 @@ class RowMatcher:
             self._values.remove("")
         self._is_matched = np.zeros(len(self._values), np.bool_)
         self.interprets_cells = True  # so it raises InputError for a cell of another kind
-        values = self._values
+        values, self.text_keys = (
+            self._values,
+            build_text_array([]),
+        )  # canonical, if compared as text
         if column_filter.values is None:
             self._match = build_range_matcher(column_filter)
         elif (kind := classify_values(values)) == "date":
@@ -63,7 +66,8 @@ class RowMatcher:
         elif kind == "number":
             self._targets, self._match = np.array(values, np.float64), self._match_numbers
         else:
-            keys = pc.dictionary_encode(build_text_array(map(get_canonicalizer(rules), values)))
+            self.text_keys = build_text_array(map(get_canonicalizer(rules), values))
+            keys = pc.dictionary_encode(self.text_keys)
             self._keys, self._key_indices = (
                 Vocabularies([keys.dictionary]),
                 np.asarray(keys.indices),
@@ -77,6 +81,11 @@ class RowMatcher:
         if is_match.any():
             self.has_matched = True
         return is_match
+
+    def add_matches(self, is_matched: Mask) -> None:
+        """Count these of text_keys as matched, because another spelling of theirs was."""
+        self._is_matched[self._key_indices[is_matched]] = True
+        self.has_matched |= bool(is_matched.any())
 
     def describe_misses(self) -> str | None:
         """Return which of the filter's values matched nothing, or None if all did."""

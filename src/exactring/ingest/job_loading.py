@@ -1,6 +1,6 @@
 """From a job file to a job, with everything that the file only refers to resolved."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from datetime import date
 from decimal import Decimal
 from functools import partial
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from exactring.datasets.bitmaps import open_bitmaps
 from exactring.datasets.manifest import read_data_summary, read_manifest
 from exactring.datasets.stored_exclusions import (
+    StoredExclusion,
     StoredExclusions,
     merge_exclusions,
     read_dataset_exclusions,
@@ -28,11 +29,18 @@ from exactring.job.record_sets import pack_ranges
 from exactring.job.spec import MAX_LISTED_RANGE_COUNT, Exclusion, Job, JobPaths, WarmStart
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
 
+_KeepDistinct = Callable[[StoredExclusion], None]
+
 
 def load_job(
-    job_path: Path, read_warm_start: Callable[[Path], WarmStart] | None = None
+    job_path: Path,
+    read_warm_start: Callable[[Path], WarmStart] | None = None,
+    keep_distinct: _KeepDistinct = lambda _: None,
 ) -> tuple[Job, JobPaths]:
-    """Read the job file. read_warm_start describes the bundle in a directory."""
+    """Read the job file. read_warm_start describes the bundle in a directory.
+
+    keep_distinct receives the included keys that resemble excluded ones.
+    """
     (job_file, paths), numeric_indices = parse_job_file(job_path), None
     if paths.dataset is not None:
         data = read_data_summary(paths.dataset)
@@ -54,7 +62,7 @@ def load_job(
     exclusions = [
         exclusion
         for section in job_file.data.exclusions
-        for exclusion in _resolve_section(section, paths.dataset, bitmaps)
+        for exclusion in _resolve_section(section, paths.dataset, bitmaps, keep_distinct)
     ]
     paths = replace(paths, bitmaps=bitmaps)
     job_file = _normalize_column_names(job_file)
@@ -63,8 +71,13 @@ def load_job(
     return job, paths
 
 
-def collect_value_exclusions(job_path: Path, dataset: Path | None) -> StoredExclusions:
-    """Return the exclusions by value of a valid job file and of its dataset."""
+def collect_value_exclusions(
+    job_path: Path, dataset: Path | None, distinct: Sequence[StoredExclusion]
+) -> StoredExclusions:
+    """Return the exclusions by value of a valid job file and of its dataset.
+
+    distinct has what load_job passed to keep_distinct.
+    """
     if dataset is None:
         return StoredExclusions()
     exclusions = read_dataset_exclusions(dataset)
@@ -73,12 +86,15 @@ def collect_value_exclusions(job_path: Path, dataset: Path | None) -> StoredExcl
         from exactring.ingest.carried_exclusions import digest_filters  # loads PyArrow
 
         added = digest_filters(filters, read_manifest(dataset).preprocessing.rules)
-        return replace(exclusions, items=merge_exclusions([*exclusions.items, *added]))
+        return replace(exclusions, items=merge_exclusions([*exclusions.items, *added, *distinct]))
     return exclusions
 
 
 def _resolve_section(
-    section: ExclusionSection, dataset: Path | None, bitmaps: dict[str, bytes]
+    section: ExclusionSection,
+    dataset: Path | None,
+    bitmaps: dict[str, bytes],
+    keep_distinct: _KeepDistinct,
 ) -> list[Exclusion]:
     """Add the section's bitmap to bitmaps, if it needs one."""
     has_index = (section.start, section.stop) != (None, None)
@@ -89,7 +105,9 @@ def _resolve_section(
         if section.column is None and section.start is not None and section.stop is not None:
             return [build_exclusion(start=section.start, stop=section.stop)]
         if section.column is not None and not has_index:
-            return _resolve_column(_build_filter(section), dataset, bitmaps, build_exclusion)
+            return _resolve_column(
+                _build_filter(section), dataset, bitmaps, build_exclusion, keep_distinct
+            )
     raise InputError(
         "each of data.exclusions needs either start and stop, or column and values, "
         "or column and minimum and/or maximum"
@@ -101,6 +119,7 @@ def _resolve_column(
     dataset: Path | None,
     bitmaps: dict[str, bytes],
     build_exclusion: Callable[..., Exclusion],
+    keep_distinct: _KeepDistinct,
 ) -> list[Exclusion]:
     if dataset is None:
         raise InputError(
@@ -109,7 +128,7 @@ def _resolve_column(
     # Imported here, so that only jobs with such an exclusion load PyArrow.
     from exactring.ingest.key_columns import find_matching_records
 
-    selected = find_matching_records(dataset, column_filter)
+    selected = find_matching_records(dataset, column_filter, keep_distinct)
     if selected.bitmap is not None:
         records = selected.describe_bitmap()
         bitmaps[str(records.bitmap_hash)] = selected.bitmap.tobytes()

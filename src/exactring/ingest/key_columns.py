@@ -2,7 +2,7 @@
 
 import hashlib
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -17,10 +17,16 @@ from exactring.datasets.manifest import (
     get_keys_name,
     read_manifest,
 )
-from exactring.datasets.stored_exclusions import read_dataset_exclusions
+from exactring.datasets.stored_exclusions import StoredExclusion, read_dataset_exclusions
 from exactring.errors import InputError
-from exactring.ingest.carried_exclusions import subtract_exclusions
+from exactring.ingest.carried_exclusions import digest_tokens, subtract_exclusions
 from exactring.ingest.filters import RowMatcher
+from exactring.ingest.key_variants import (
+    FoldedIndex,
+    VariantSearch,
+    describe_distinct_keys,
+    describe_keys,
+)
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.selected_records import SelectedRecords
@@ -28,7 +34,7 @@ from exactring.ingest.tables.chunk import Column, Mask
 from exactring.ingest.tables.dates import parse_dates
 from exactring.ingest.tables.lines import split_lines
 from exactring.ingest.tables.numbers import parse_numbers
-from exactring.ingest.tables.text import DEFAULT_MISSING_VALUES, parse_texts
+from exactring.ingest.tables.text import DEFAULT_MISSING_VALUES, build_text_array, parse_texts
 from exactring.resources import count_available_cores
 
 _BLOCK_BYTES = 1 << 20  # a block of one-letter keys takes about 20 times its size
@@ -56,11 +62,14 @@ def format_keys(column: Column, kind: ColumnKind) -> pa.Array:
     return pc.if_else(is_integer, texts, parse_texts(Column(column.name, column.spelling, others)))
 
 
-def find_matching_records(directory: Path, column_filter: ColumnFilter) -> SelectedRecords:
+def find_matching_records(
+    directory: Path, column_filter: ColumnFilter, keep_distinct: Callable[[StoredExclusion], None]
+) -> SelectedRecords:
     """Return the records of a dataset that column_filter selects.
 
-    Raises InputError if it selects none, unless `prepare` has excluded them. Logs the values
-    that match no record.
+    Raises InputError if it selects none, unless `prepare` has excluded them, or if a value occurs
+    only in another spelling. Logs the values that match no record. keep_distinct receives the
+    keys that are variants of a value that occurs too.
     """
     manifest = read_manifest(directory)
     key_columns, form = manifest.key_columns, manifest.preprocessing.rules.canonical_form
@@ -78,16 +87,27 @@ def find_matching_records(directory: Path, column_filter: ColumnFilter) -> Selec
     if remaining is None:
         return records
     matcher = RowMatcher(remaining, rules)
+    search = VariantSearch(FoldedIndex(matcher.text_keys))
 
     def match_block(block: tuple[int, bytes]) -> tuple[int, Mask]:
         first_index, content = block
         column = _build_stored_column(path, name, content, rules, first_index)
+        if len(matcher.text_keys) > 0:
+            search.add_keys(column.cells)
         return first_index, matcher.match_rows(column)
 
     blocks = _read_blocks(path, key_columns[names.index(name)].file_hash)
     with OrderedPool(min(count_available_cores(), _MAX_THREAD_COUNT)) as pool:
         for first_index, is_match in pool.map_items(match_block, blocks):
             records.add_mask(first_index, is_match)
+    if variants := search.list_variants(is_distinct=False):
+        raise InputError(
+            f"{describe_keys(name, variants)}. The job's spelling matches no record, so write the "
+            "values as the dataset has them, or pass the exclusion to `prepare`"
+        )
+    if variants := search.list_variants(is_distinct=True):
+        _logger.warning(describe_distinct_keys(name, variants))
+        keep_distinct(digest_tokens(name, "distinct", build_text_array(variants)))
     if (message := matcher.describe_misses()) is not None:
         if records.count == 0:
             raise InputError(message)

@@ -15,8 +15,8 @@ DEFAULT_MIN_CATEGORY_COUNT = 2
 DEFAULT_MAX_CATEGORIES = 1 << 24
 MAX_CATEGORIES = 1 << 26
 MAX_FOOTER_ROWS = 100
-READER_VERSIONS = (1, 2)
-DEFAULT_READER_VERSION = 2
+READER_VERSIONS = (1, 2, 3)
+DEFAULT_READER_VERSION = 3
 
 
 @functools.lru_cache(maxsize=1 << 13)  # each call of Model.predict asks for every column
@@ -39,7 +39,7 @@ class Dialect:
     # Whether a note with as many fields as the header keeps a global index. None: only with
     # excluded_rows, whose indices may count it.
     keeps_padded_notes: bool | None = None
-    reader_version: int = DEFAULT_READER_VERSION  # 1 only rebuilds datasets; see docs/data.md
+    reader_version: int = DEFAULT_READER_VERSION  # others rebuild datasets; see docs/data.md
 
     def __post_init__(self) -> None:
         if self.column_names is not None and (

@@ -5,11 +5,14 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+import msgspec
 import numpy as np
+import pyarrow as pa
 
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import (
     EXCLUSIONS_NAME,
+    VARIANT_KINDS,
     StoredExclusion,
     StoredExclusions,
     encode_exclusions,
@@ -17,10 +20,12 @@ from exactring.datasets.stored_exclusions import (
 )
 from exactring.errors import InputError, MismatchError
 from exactring.files import write_durably
-from exactring.ingest.carried_exclusions import StoredMatcher, digest_filters
+from exactring.ingest.carried_exclusions import StoredMatcher, digest_filters, digest_tokens
 from exactring.ingest.filters import RowMatcher
+from exactring.ingest.key_variants import VariantMatcher
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.tables.chunk import Chunk, Mask
+from exactring.ingest.tables.text import build_text_array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 from exactring.numerics.sampling.ranges import convert_ranges_to_mask, merge_ranges
 
@@ -49,7 +54,7 @@ class RowSelector:
     carried are the exclusions of an earlier dataset, which apply besides those of options.
     """
 
-    STATE_FIELDS = ("_filter_matchers",)
+    STATE_FIELDS = "_filter_matchers", "_variant_matchers"
 
     def __init__(
         self,
@@ -61,11 +66,26 @@ class RowSelector:
         self._rules, self._original, self._carried = rules, original, carried
         self._excluded_ranges = merge_ranges(options.excluded_rows)
         self._filter_matchers = [RowMatcher(item, rules, True) for item in options.excluded_filters]
-        self._matchers: list[tuple[str, RowMatcher | StoredMatcher]] = [
+        self._matchers: list[tuple[str, RowMatcher | StoredMatcher | VariantMatcher]] = [
             (normalize_name(item.column), matcher)
             for item, matcher in zip(options.excluded_filters, self._filter_matchers, strict=True)
         ]
-        self._matchers += [(normalize_name(item.column), StoredMatcher(item)) for item in carried]
+        keys: dict[str, list[pa.Array]] = {
+            item.column: [] for item in carried if item.kind == "text"
+        }
+        for item, matcher in zip(options.excluded_filters, self._filter_matchers, strict=True):
+            if len(matcher.text_keys) > 0:
+                keys.setdefault(normalize_name(item.column), []).append(matcher.text_keys)
+        self._variant_matchers = [
+            VariantMatcher(name, pa.concat_arrays([build_text_array([]), *parts]), carried)
+            for name, parts in keys.items()
+        ]
+        self._matchers += [
+            (normalize_name(item.column), StoredMatcher(item))
+            for item in carried
+            if item.kind not in VARIANT_KINDS
+        ]
+        self._matchers += [(matcher.name, matcher) for matcher in self._variant_matchers]
         # Then a matcher that parses cells sees no row that another one excludes by its text.
         self._matchers.sort(key=lambda item: item[1].interprets_cells)
         self.column_names = [name for name, _ in self._matchers]  # that the exclusions read
@@ -96,11 +116,16 @@ class RowSelector:
     def describe_misses(self) -> list[str]:
         """Describe the exclusions that have values, or a range, without a matching record.
 
-        Also name each carried range without a maximum, which may cover all the newest records.
+        Also name the variants of excluded keys, and each carried range without a maximum, which
+        may cover all the newest records.
         """
-        return [
-            message for item in self._filter_matchers if (message := item.describe_misses())
-        ] + [
+        by_name = {matcher.name: matcher for matcher in self._variant_matchers}
+        for name, matcher in self._matchers:
+            if isinstance(matcher, RowMatcher) and len(matcher.text_keys) > 0:
+                matcher.add_matches(by_name[name].match_found_keys(matcher.text_keys))
+        messages = [item.describe_misses() for item in self._filter_matchers]
+        messages += [text for item in self._variant_matchers for text in item.describe_variants()]
+        return list(filter(None, messages)) + [
             f"the exclusion {item.column}={item.minimum}.. of --preprocessing still applies; pass "
             "it to --lift-exclusion if it only held out records for validation"
             for item in self._carried
@@ -115,7 +140,14 @@ class RowSelector:
                 f"{self._original.dataset_hash}"
             )
         if self.exclusions != StoredExclusions():
-            write_durably(directory / EXCLUSIONS_NAME, encode_exclusions(self.exclusions))
+            distinct = (
+                digest_tokens(matcher.name, "distinct", build_text_array(matcher.distinct_keys))
+                for matcher in self._variant_matchers
+                if matcher.distinct_keys
+            )
+            items = merge_exclusions([*self.exclusions.items, *distinct])
+            exclusions = msgspec.structs.replace(self.exclusions, items=items)
+            write_durably(directory / EXCLUSIONS_NAME, encode_exclusions(exclusions))
 
     def _match_rows(self, chunk: Chunk) -> Mask:
         start, stop = chunk.first_index, chunk.first_index + chunk.row_count
@@ -123,7 +155,12 @@ class RowSelector:
             return ~self._original.excluded_records.build_mask(start, stop)
         is_included = ~convert_ranges_to_mask(self._excluded_ranges, start, stop)
         for name, matcher in self._matchers:
-            rows = np.flatnonzero(is_included | (not matcher.interprets_cells))
+            is_variant_matcher = isinstance(matcher, VariantMatcher)
+            if is_variant_matcher and chunk.notation.reader_version < 3:
+                continue
+            rows = np.flatnonzero(
+                is_included | (not (matcher.interprets_cells or is_variant_matcher))
+            )
             is_match = matcher.match_rows(chunk.get_column(name, self._rules).take_rows(rows))
             is_included[rows[is_match]] = False
         return is_included

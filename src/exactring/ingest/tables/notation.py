@@ -88,6 +88,10 @@ class Notation:
         """Return "day-first", "month-first", or None if the order in this column is unknown."""
         return None
 
+    def read_files(self, name: str) -> Iterator[Iterator[pa.Array]]:
+        """Yield the cells of this column for each file of the input, in parts."""
+        return iter(())
+
 
 class NotationFinder:
     """Searches the files of one input on demand, and remembers what each shows. Thread-safe.
@@ -165,6 +169,11 @@ class NotationFinder:
             column_decimal_marks=self.stored_column_marks | self.column_marks or msgspec.UNSET,
             converts_periods=self.stored.converts_periods,
         )
+
+    def read_files(self, name: str) -> Iterator[Iterator[pa.Array]]:
+        for index in range(len(self._locks)):
+            tables = self._read_columns(index, [name])
+            yield (simplify_cells(part) for table in tables for part in table[name].chunks)
 
     def _has_unambiguous_mark(self, name: str, sentinels: tuple[float, ...]) -> bool:
         return any(
@@ -264,6 +273,9 @@ class FileNotation(Notation):
         if order is not None and name in finder.names["date"]:
             finder.record_order(name, order)
         return order
+
+    def read_files(self, name: str) -> Iterator[Iterator[pa.Array]]:
+        return self._finder.read_files(name)
 
     def _find_evidence(self, kind: str, names: tuple[str, ...]) -> str | None:
         return self._finder.find_evidence(self._source_index, kind, names, self._head)

@@ -1,0 +1,73 @@
+"""The form of a key that survives another export: 00007, L-007 and l7 become 7, L7 and L7.
+
+Stored digests depend on it, so docs/data-formats.md specifies it.
+"""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from exactring.ingest.tables.lines import get_text_buffers
+from exactring.job.arrays import Bytes, Int64Array
+from exactring.kernels.jit import compile_kernel, inline_kernel
+
+_ZERO, _NINE, _LOWER_A, _LOWER_Z, _POINT, _COMMA = b"09az.,"
+_SPACE, _HYPHEN, _UNDERSCORE, _APOSTROPHE, _QUOTE, _EQUALS = b" -_'\"="
+_CASE_OFFSET = ord("a") - ord("A")
+_MIN_SEGMENTED_BYTES = 11  # as 123-45-6789 has; a short 1-23 is another key than 12-3
+
+
+@inline_kernel
+def _is_digit(byte: int) -> bool:
+    return _ZERO <= byte <= _NINE
+
+
+@compile_kernel(
+    "void(Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True), int64[::1],"
+    " uint8[::1])"
+)
+def _fold_texts(
+    offsets: Int64Array, content: Bytes, new_offsets: Int64Array, folded: Bytes
+) -> None:
+    size = 0
+    for row in range(len(offsets) - 1):
+        start, stop = offsets[row], offsets[row + 1]
+        if stop - start > 1 and content[start] == _APOSTROPHE:
+            start += 1
+        elif stop - start > 3 and content[start] == _EQUALS and content[start + 1] == _QUOTE:
+            start, stop = start + 2, stop - (content[stop - 1] == _QUOTE)
+        is_in_prefix = True  # before the first significant digit
+        for index in range(start, stop):
+            byte = content[index]
+            if index + 1 < stop:
+                precedes_digit = _is_digit(content[index + 1])
+                if byte == _ZERO and is_in_prefix and precedes_digit:
+                    continue
+                if index > start and byte in (_SPACE, _HYPHEN, _UNDERSCORE, _COMMA):
+                    splits_digits = precedes_digit and _is_digit(content[index - 1])
+                    groups_thousands = byte in (_SPACE, _COMMA) and (stop - index) % 4 == 0
+                    if (
+                        not splits_digits
+                        or groups_thousands
+                        or stop - start >= _MIN_SEGMENTED_BYTES
+                    ):
+                        continue
+            is_in_prefix &= not (_is_digit(byte) or byte == _POINT)
+            folded[size] = byte - _CASE_OFFSET * (_LOWER_A <= byte <= _LOWER_Z)
+            size += 1
+        new_offsets[row + 1] = size
+
+
+def fold_keys(keys: pa.Array) -> pa.Array:
+    """Return keys without case, padding zeros, separators and a spreadsheet's text guard.
+
+    keys is of type large_string, without nulls. Only the empty key folds to the empty text.
+    """
+    offsets, content = get_text_buffers(keys)
+    if content[offsets[0] : offsets[-1]].max(initial=0) > 127:
+        offsets, content = get_text_buffers(pc.utf8_upper(keys))
+    new_offsets = np.zeros(len(offsets), np.int64)
+    folded = np.empty(offsets[-1] - offsets[0], np.uint8)
+    _fold_texts(offsets, content, new_offsets, folded)
+    buffers = [None, pa.py_buffer(new_offsets), pa.py_buffer(folded)]
+    return pa.Array.from_buffers(pa.large_string(), len(keys), buffers)

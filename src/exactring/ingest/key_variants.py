@@ -1,0 +1,164 @@
+"""Variants of excluded keys: other spellings with the same folded form (journal/weekly.md).
+
+A variant is excluded too, unless it is a distinct key: one file had both spellings when the
+exclusion was given, or --lift-exclusion named it.
+"""
+
+import functools
+import heapq
+import threading
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT
+from exactring.datasets.stored_exclusions import StoredExclusion
+from exactring.ingest.carried_exclusions import StoredMatcher, hash_column_keys
+from exactring.ingest.fitting.vocabulary import Vocabularies
+from exactring.ingest.key_folding import fold_keys
+from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
+from exactring.ingest.tables.text import build_text_array, encode_texts
+from exactring.job.arrays import Int32Array
+
+_MAX_LISTED_COUNT = 5
+
+
+class VariantSearch:
+    """Finds the variants of keys, which are canonical texts, in one file."""
+
+    def __init__(self, index: "FoldedIndex") -> None:
+        self._index = index
+        self._has_exact_key = np.zeros(index.group_count, np.bool_)
+        self._variants: dict[str, int] = {}
+
+    def add_column(self, column: Column) -> None:
+        keys = encode_texts(column)[0].drop_null()
+        groups = self._index.find_groups(fold_keys(keys))
+        if (groups >= 0).any():
+            keys, groups = keys.filter(groups >= 0), groups[groups >= 0]
+            is_exact = self._index.match_keys(keys)
+            self._has_exact_key[groups[is_exact]] = True
+            variants = keys.filter(~is_exact).to_pylist()
+            self._variants.update(zip(variants, groups[~is_exact].tolist(), strict=True))
+
+    def list_variants(self, is_distinct: bool) -> list[str]:
+        """Return those beside their excluded key if is_distinct is true, and else the others."""
+        has_key = self._has_exact_key
+        return [key for key, group in self._variants.items() if has_key[group] == is_distinct]
+
+
+class FoldedIndex:
+    """Canonical keys, in groups of one folded form."""
+
+    def __init__(self, keys: pa.Array) -> None:
+        self._keys, folded = keys, pc.unique(fold_keys(keys))
+        self._groups, self.group_count = Vocabularies([folded]), len(folded)
+
+    @functools.cached_property
+    def _key_table(self) -> Vocabularies:
+        return Vocabularies([self._keys])
+
+    def find_groups(self, folded_keys: pa.Array) -> Int32Array:
+        """Return the index of each one's group, or a negative number."""
+        return self._groups.find_categories(folded_keys) - RESERVED_CATEGORY_COUNT
+
+    def match_keys(self, keys: pa.Array) -> Mask:
+        return self._key_table.find_categories(keys) >= RESERVED_CATEGORY_COUNT
+
+
+class VariantMatcher:
+    """Says which rows of the column name have a variant of an excluded key. Thread-safe.
+
+    keys are those of this command's options, and carried has the exclusions of --preprocessing.
+    It must not receive the rows that have an excluded key itself.
+    """
+
+    STATE_FIELDS = "_is_group_matched", "_examples", "distinct_keys"
+    interprets_cells = False
+
+    def __init__(self, name: str, keys: pa.Array, carried: Iterable[StoredExclusion]) -> None:
+        self.name, self._index = name, FoldedIndex(keys)
+        self._stored = {item.kind: StoredMatcher(item) for item in carried if item.column == name}
+        self._is_group_matched = np.zeros(self._index.group_count, np.bool_)
+        self._examples: list[str] = []
+        self.distinct_keys: set[str] = set()  # that were found beside one of keys
+        self._search_result: pa.Array | None = None
+        self._lock = threading.Lock()
+
+    def match_rows(self, column: Column) -> Mask:
+        texts, codes = encode_texts(column)
+        keys = texts.fill_null("")
+        folded = fold_keys(keys)
+        groups = self._index.find_groups(folded)
+        is_carried = self._match_carried(keys, folded)
+        rows = np.flatnonzero(is_carried | (groups >= 0))
+        rows = rows[~self._match_stored("distinct", keys.take(rows))]
+        if len(new_rows := rows[~is_carried[rows]]) > 0:
+            is_distinct = pc.is_in(keys.take(new_rows), self._search_distinct_keys(column))
+            distinct_rows = new_rows[convert_to_mask(is_distinct)]
+            self.distinct_keys.update(keys.take(distinct_rows).to_pylist())
+            rows = np.setdiff1d(rows, distinct_rows)
+        self._is_group_matched[groups[rows][groups[rows] >= 0]] = True
+        with self._lock:
+            examples = {*self._examples, *keys.take(rows).to_pylist()}
+            self._examples = heapq.nsmallest(_MAX_LISTED_COUNT + 1, examples)
+        return np.isin(codes, rows)
+
+    def match_found_keys(self, keys: pa.Array) -> Mask:
+        """Return which of the constructor's keys had a variant that was excluded."""
+        return self._is_group_matched[self._index.find_groups(fold_keys(keys))]
+
+    def describe_variants(self) -> list[str]:
+        messages = [describe_distinct_keys(self.name, self.distinct_keys)] * bool(
+            self.distinct_keys
+        )
+        if self._examples:
+            messages.append(
+                f"{describe_keys(self.name, self._examples)}; those records are excluded too. "
+                "With --preprocessing, --lift-exclusion COLUMN=VALUE keeps one that is another key"
+            )
+        return messages
+
+    def _match_carried(self, keys: pa.Array, folded: pa.Array) -> Mask:
+        is_match = self._match_stored("folded", folded)
+        if "text" in self._stored:
+            rows = np.flatnonzero(convert_to_mask(pc.not_equal(keys, folded)))
+            is_match[rows] |= self._match_stored("text", folded.take(rows))
+        return is_match
+
+    def _match_stored(self, kind: str, keys: pa.Array) -> Mask:
+        if kind not in self._stored or len(keys) == 0:
+            return np.zeros(len(keys), np.bool_)
+        return self._stored[kind].match_hashes(hash_column_keys(self.name, keys))
+
+    def _search_distinct_keys(self, column: Column) -> pa.Array:
+        """Read the column of the whole input, at the first variant and only once."""
+        with self._lock:
+            if self._search_result is None:
+                keys = []
+                for parts in column.notation.read_files(self.name):
+                    search = VariantSearch(self._index)
+                    for cells in parts:
+                        search.add_column(replace(column, cells=cells))
+                    keys += search.list_variants(is_distinct=True)
+                self._search_result = build_text_array(keys)
+            return self._search_result
+
+
+def describe_keys(column_name: str, variants: Sequence[str] | set[str]) -> str:
+    listed = ", ".join(map(repr, heapq.nsmallest(_MAX_LISTED_COUNT, variants)))
+    listed += ", ..." * (len(variants) > _MAX_LISTED_COUNT)
+    return (
+        f"column {column_name!r} has keys that differ from an excluded one only in case, leading "
+        f"zeros or separators: {listed}"
+    )
+
+
+def describe_distinct_keys(column_name: str, keys: Sequence[str] | set[str]) -> str:
+    return (
+        f"{describe_keys(column_name, keys)}. The excluded spelling occurs beside them, so they "
+        "are other keys and stay; if they are not, exclude them too"
+    )
