@@ -84,6 +84,16 @@ def test_a_file_with_a_temporary_name_is_skipped(tmp_path, suffix):
     assert list_names(tmp_path, tmp_path) == ["a.parquet"]
 
 
+@pytest.mark.parametrize(
+    "name", ["b.tmp.parquet", "b.temp.snappy.parquet", "b.inprogress.parquet", "b.tmp/c.parquet"]
+)
+def test_a_temporary_part_of_a_path_is_skipped_unless_it_is_named(tmp_path, name):
+    kept_names = ["city=a.tmp/a.parquet", "loans.pending.parquet", "tmp/temp.parquet"]
+    write_files(tmp_path, *kept_names, name)
+    assert list_names(tmp_path, tmp_path) == kept_names
+    assert list_names(tmp_path, tmp_path / name.split("/")[0]) == [name]
+
+
 @pytest.mark.parametrize("suffix", [".bak", "~", ".part", ".crdownload", ".6eF5b5da"])
 def test_a_backup_or_download_is_skipped_unless_it_is_named(tmp_path, suffix):
     kept_names = ["a.parquet", "b.parquet.gzip", "c.parquet.20240131"]

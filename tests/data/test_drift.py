@@ -101,7 +101,17 @@ def test_broken_column_is_refused(trained, name, change, message):
     assert warning.startswith(f"column '{name}': ")
 
 
-@pytest.mark.parametrize(("name", "fill_value"), [("score", -1), ("score", 999), ("job", "none")])
+@pytest.mark.parametrize(
+    ("name", "fill_value"),
+    [
+        ("score", -1),
+        ("score", 999),
+        ("score", 690.3),
+        ("collection", 400),
+        ("job", "none"),
+        ("job", "chef"),
+    ],
+)
 def test_fill_value_instead_of_missing_values_is_refused(preparer, name, fill_value):
     def draw_table(seed, value):
         columns = draw_columns(5000, seed) | {
@@ -116,6 +126,20 @@ def test_fill_value_instead_of_missing_values_is_refused(preparer, name, fill_va
         with pytest.raises(InputError, match=f"^column '{name}': .* and 0 are missing"):
             preparer.encode_inputs(inputs)
     assert len(preparer.encode_inputs(filled, allow_unknown=[name]).labels) == 5000
+
+
+def test_segment_with_a_frequent_value_and_no_missing_one_is_not_taken_for_a_fill(preparer):
+    generator = np.random.default_rng(0)
+    years, tiers = generator.integers(0, 12, 4000), generator.integers(0, 10, 4000)
+    terms = np.where(
+        (tiers == 0) & (generator.random(4000) < 0.3), 5, generator.integers(0, 9, 4000)
+    )
+    columns = {"years": years, "tier": tiers, "term": terms, "default": years % 2}
+    for name, is_present in (("years", years >= 8), ("term", tiers == 0)):
+        columns[name] = pa.array(columns[name], mask=~is_present & (generator.random(4000) < 0.3))
+    preparer.prepare_inputs(table := pa.table(columns))
+    for rows in (table.filter(years >= 8), table.filter(tiers == 0), table.drop_null()):
+        assert len(preparer.encode_inputs(rows).labels) == len(rows)
 
 
 @pytest.mark.parametrize(
@@ -146,7 +170,7 @@ def test_newly_missing_column_is_refused_if_the_share_of_training_is_recorded(tr
         ("score", lambda row, _: 500 + row % 120),
         ("utilization", lambda *_: 0),
         ("utilization", lambda *_: 1),
-        ("collection", lambda _, value: value or 400),
+        ("collection", lambda *_: 400),
         ("score", lambda row, value: value if row % 8 else None),
     ],
 )

@@ -244,7 +244,7 @@ def test_identifiers_and_sentinels_get_a_warning(preparer):
         "pledge": ["None", None, "car", "house"] * 20,
         "score": [-999, 640, 700, 710] * 20,
     }
-    warnings = preparer.prepare_inputs(pa.table(columns)).warnings
+    warnings = preparer.prepare_inputs(pa.table(columns), numeric=["score"]).warnings
     assert [warning.split(",")[0].split(";")[0] for warning in warnings] == [
         "column 'pledge' has [''",
         "column 'reference' looks like an identifier",

@@ -24,6 +24,8 @@ class StoredNotation(Spec, frozen=True, kw_only=True):
     date_rules: ValueRules | msgspec.UnsetType = msgspec.UNSET
     # Without it, training read a pandas Period as its ordinal number.
     converts_periods: Literal[True] | msgspec.UnsetType = msgspec.UNSET
+    # Without it, training read '007 and ="007" as they are.
+    removes_text_guards: Literal[True] | msgspec.UnsetType = msgspec.UNSET
 
 
 def copy_date_rules(source: ValueRules, target: ValueRules) -> ValueRules:

@@ -5,6 +5,7 @@ fill value instead of the missing ones, or another unit. Any other significant d
 warning, because a segment has one too.
 """
 
+import functools
 import math
 import threading
 from collections.abc import Iterator, Sequence
@@ -13,11 +14,23 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from exactring.datasets.manifest import OTHER_CATEGORY, CategoricalColumn, Manifest, NumericColumn
+from exactring.datasets.manifest import (
+    OTHER_CATEGORY,
+    RESERVED_CATEGORY_COUNT,
+    CategoricalColumn,
+    Manifest,
+    NumericColumn,
+)
 from exactring.errors import InputError
 from exactring.ingest.calendar_ranges import are_period_keys, find_year_length
 from exactring.ingest.features import Features, Float32Array
-from exactring.ingest.histograms import MISSING_BIN, ColumnHistograms, allocate_histograms
+from exactring.ingest.histograms import (
+    MISSING_BIN,
+    RARE_KEY_BIN,
+    ColumnHistograms,
+    allocate_histograms,
+    find_spike,
+)
 from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.request import build_missing_column_error
 from exactring.ingest.tables.sources import Warn
@@ -28,6 +41,7 @@ Float64Array = NDArray[np.float64]
 
 MIN_REFUSED_COUNT = 10  # a few rows, such as one application, may all have a new key
 LARGE_PSI = 0.25  # the customary limit
+_SMALL_PSI = 0.1  # the customary limit of an unchanged population
 _MAX_CHECKED_SHARE = 0.9  # above it, most values were missing or unknown in training too
 _MIN_DIVERGENCE = math.log(1000)  # by Chernoff's bound, chance then explains under 1 in 1,000
 _FAR_SPAN_COUNT = 2  # lengths of the range of training, beyond which a value is far from it
@@ -68,6 +82,13 @@ def _add_values(
 class _Finding(NamedTuple):
     text: str
     is_refused: bool = False
+
+
+class _FillValue(NamedTuple):
+    row_count: int
+    excess_count: float  # over the count that training predicts
+    state: str  # completes "values are"
+    bin_index: int | None = None  # in the histogram, if training knows the value
 
 
 class TrainingProfile:
@@ -213,30 +234,93 @@ class DriftCheck:
                     self._extreme_counts[index] += count * (extreme == self._extremes[index])
 
     def _find_fill_values(self) -> Iterator[tuple[int, _Finding]]:
-        """Find the columns whose missing values have become one unknown value, as after fillna."""
+        """Find the columns whose missing values have become one value, as after fillna."""
         profile, counts, total = self._profile, self._histograms.counts, self._row_count
         if profile.histograms is None:
             return
         expected_counts = profile.missing_shares * total
         lacks_missing = 4 * counts[:, MISSING_BIN] < expected_counts
-        for column in np.flatnonzero(lacks_missing & (expected_counts >= MIN_REFUSED_COUNT)):
-            if column < self._numeric_count:
-                side = self._extreme_counts[:, column].argmax()
-                count = excess_count = self._extreme_counts[side, column]
-                value = self._extremes[side, column] * (1 if side else -1) + 0
-                is_date = profile.preprocessing.numeric_columns[column].kind == "date"
-                state = f"{'one date' if is_date else f'{value:g}'}, outside the range of training"
-            else:
-                count, state = counts[column, OTHER_CATEGORY], "unknown keys"
-                excess_count = count - 2 * profile.unknown_shares[column] * total
+        columns = np.flatnonzero(lacks_missing & (expected_counts >= MIN_REFUSED_COUNT)).tolist()
+        spikes = {column: self._find_known_value(column) for column in columns}
+        is_same_population = functools.cache(lambda: self._is_same_population(spikes))
+        for column in columns:
             expected_count = expected_counts[column]
-            if max(expected_count / 2, MIN_REFUSED_COUNT) <= excess_count <= 2 * expected_count:
-                text = (
-                    f"{_describe_count(count, total, state)}, and {counts[column, MISSING_BIN]} "
-                    f"are missing; training expects {profile.missing_shares[column]:.1%} missing, "
-                    "so leave missing values empty instead of filling them"
-                )
-                yield int(column), _Finding(text, is_refused=True)
+            for fill in filter(None, (self._find_unknown_value(column), spikes[column])):
+                excess_count = fill.excess_count
+                if max(expected_count / 2, MIN_REFUSED_COUNT) <= excess_count <= 2 * expected_count:
+                    text = (
+                        f"{_describe_count(fill.row_count, total, fill.state)}, and "
+                        f"{counts[column, MISSING_BIN]} are missing; training expects "
+                        f"{profile.missing_shares[column]:.1%} missing, so leave missing values "
+                        "empty instead of filling them"
+                    )
+                    if fill.bin_index is None or is_same_population():
+                        yield column, _Finding(text, is_refused=True)
+
+    def _find_unknown_value(self, column: int) -> _FillValue:
+        """Return the unknown keys, or the most extreme number outside the range of training."""
+        if column >= self._numeric_count:
+            count = int(self._histograms.counts[column, OTHER_CATEGORY])
+            expected_count = self._profile.unknown_shares[column] * self._row_count
+            return _FillValue(count, count - 2 * expected_count, "unknown keys")
+        side = self._extreme_counts[:, column].argmax()
+        count = int(self._extreme_counts[side, column])
+        value = self._extremes[side, column] * (1 if side else -1) + 0
+        is_date = self._profile.preprocessing.numeric_columns[column].kind == "date"
+        state = f"{'one date' if is_date else f'{value:g}'}, outside the range of training"
+        return _FillValue(count, count, state)
+
+    def _find_known_value(self, column: int) -> _FillValue | None:
+        """Return the level or frequent key that has become far more common, if there is one."""
+        profile, counts = self._profile, self._histograms.counts[column]
+        assert profile.histograms is not None
+        if column >= self._numeric_count:
+            bins = np.arange(RESERVED_CATEGORY_COUNT, RARE_KEY_BIN)
+        else:
+            bins = np.array(profile.preprocessing.numeric_columns[column].levels) - MISSING_LEVEL
+        spike = find_spike(profile.histograms.counts[column], counts, bins)
+        if spike is None or column not in self._list_compared_columns():
+            return None
+        excess_count, state = spike.excess_count, "one key"
+        if column < self._numeric_count:
+            rank = int(np.searchsorted(bins, spike.bin_index))
+            # The first and last level also have the values outside the range.
+            excess_count -= self._statistics[_OUTSIDE, column] * (rank in (0, len(bins) - 1))
+            starts = profile.limits[column, 1], *profile.preprocessing.numeric_columns[column].edges
+            state = f"{starts[rank]:g} or slightly more"
+        return _FillValue(int(counts[spike.bin_index]), excess_count, state, spike.bin_index)
+
+    def _is_same_population(self, spikes: dict[int, _FillValue | None]) -> bool:
+        """A segment can have such a spike too, but it also shifts the other values or columns.
+
+        spikes has an item for each column that lacks its missing values.
+        """
+        for column in self._list_compared_columns():
+            spike, ignored_bins = spikes.get(column), [MISSING_BIN] * (column in spikes)
+            if spike is not None and spike.bin_index is not None:
+                if self._measure_shift(column, _SMALL_PSI, [*ignored_bins, spike.bin_index]):
+                    return False
+            elif column in spikes and self._find_unknown_value(column).excess_count > 0:
+                continue
+            elif self._measure_shift(column, LARGE_PSI, ignored_bins):
+                return False
+        return True
+
+    def _list_compared_columns(self) -> list[int]:
+        is_calendar = self._profile.is_calendar
+        return [
+            i for i in range(self._compared_count) if i >= len(is_calendar) or not is_calendar[i]
+        ]
+
+    def _measure_shift(self, column: int, limit: float, ignored_bins: Sequence[int] = ()) -> float:
+        """Return the stability index if it exceeds limit by more than chance explains, or 0."""
+        training = self._profile.histograms
+        assert training is not None
+        psi, bin_count, totals = self._histograms.compare_column(training, column, ignored_bins)
+        # Without a shift, the index is chi-squared times this sum. Laurent and Massart's bound
+        # on that exceeds the limit with a probability below exp(-_MIN_DIVERGENCE).
+        chi_squared = bin_count + 2 * (math.sqrt(bin_count * _MIN_DIVERGENCE) + _MIN_DIVERGENCE)
+        return psi * (psi > limit + chi_squared * sum(1 / max(1, total) for total in totals))
 
     def _compare_missing_shares(self) -> Iterator[tuple[int, _Finding]]:
         profile, counts, total = self._profile, self._histograms.counts, self._row_count
@@ -317,17 +401,10 @@ class DriftCheck:
             yield column, _Finding(text, count >= MIN_REFUSED_COUNT and not is_sweep)
 
     def _compare_histograms(self) -> Iterator[tuple[int, _Finding]]:
-        profile, training = self._profile, self._profile.histograms
-        if training is None or self._row_count < MIN_REFUSED_COUNT:
+        if self._profile.histograms is None or self._row_count < MIN_REFUSED_COUNT:
             return
-        for column in range(self._compared_count):
-            if column < self._numeric_count and profile.is_calendar[column]:
-                continue
-            psi, bin_count = self._histograms.compare_column(training, column)
-            # Without a shift, the index is chi-squared times this sum. Laurent and Massart's bound
-            # on that exceeds the limit with a probability below exp(-_MIN_DIVERGENCE).
-            chi_squared = bin_count + 2 * (math.sqrt(bin_count * _MIN_DIVERGENCE) + _MIN_DIVERGENCE)
-            if psi > LARGE_PSI + chi_squared * (1 / self._row_count + 1 / profile.sample_count):
+        for column in self._list_compared_columns():
+            if psi := self._measure_shift(column, LARGE_PSI):
                 text = f"the distribution differs from training's (stability index {psi:.2f})"
                 yield column, _Finding(text)
 

@@ -1,6 +1,7 @@
 """Raw rows as records, with a dataset's stored preprocessing."""
 
 import copy
+import dataclasses
 import functools
 import logging
 from collections.abc import Iterator, Sequence
@@ -223,7 +224,10 @@ class InputEncoder:
             for name in weight:
                 batch.weights[:] = parse_weights(chunk.get_column(name, rules))
             names = map(normalize_name, copied_names)
-            return EncodedRows(batch, [chunk.get_column(name, rules) for name in names])
+            notation = copy.copy(chunk.notation)
+            notation.removes_text_guards = False  # an output key must join with its input row
+            raw_chunk = dataclasses.replace(chunk, notation=notation)
+            return EncodedRows(batch, [raw_chunk.get_column(name, rules) for name in names])
 
         reader = TableReader(list_sources(inputs, warn), request, self._pool, self._notation)
         reader.notations.set_kinds(

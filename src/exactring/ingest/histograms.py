@@ -1,6 +1,7 @@
 """Histograms of encoded columns, and the population stability index (PSI) between two of them."""
 
 import math
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -28,6 +29,7 @@ KEY_BIN_COUNT = 20  # the most frequent keys, whose bin is their category
 MISSING_BIN = MISSING_CATEGORY  # of either kind of column
 RARE_KEY_BIN = RESERVED_CATEGORY_COUNT + KEY_BIN_COUNT  # the other keys of the vocabulary
 _MIN_KEY_COUNT = 5  # in training; a rarer key's share is mostly sampling error
+_SPIKE_DEVIATION_COUNT = 4.5  # chance explains that in under 1 of 1,000 columns of 255 levels
 _PSEUDOCOUNT = 0.5  # keeps the index finite if only one set has values in a bin
 
 
@@ -47,6 +49,7 @@ def _count_bins(levels: Int8Array, categories: Int32Array, counts: Int64Array) -
 class Stability(NamedTuple):
     psi: float
     bin_count: int  # of the bins that either set has values in
+    totals: list[int]  # the compared values of training and of the other set
 
 
 class ColumnHistograms:
@@ -65,20 +68,58 @@ class ColumnHistograms:
         """Return each column's index against training."""
         return [self.compare_column(training, column).psi for column in range(len(self.counts))]
 
-    def compare_column(self, training: "ColumnHistograms", column: int) -> Stability:
+    def compare_column(
+        self, training: "ColumnHistograms", column: int, ignored_bins: Sequence[int] = ()
+    ) -> Stability:
         """The bins are the deciles or the frequent keys of training, and the missing value."""
-        pair = training.counts[column], self.counts[column]
+        pair = np.array([training.counts[column], self.counts[column]])
+        pair[:, list(ignored_bins)] = 0
         bins = (_assign_deciles if column < self.numeric_count else _assign_key_bins)(pair[0])
         totals = np.array([np.bincount(bins, counts) for counts in pair])
         totals = totals[:, totals.any(axis=0)] + _PSEUDOCOUNT
         expected, actual = totals / totals.sum(axis=1, keepdims=True)
-        return Stability(math.fsum((actual - expected) * np.log(actual / expected)), len(actual))
+        return Stability(
+            math.fsum((actual - expected) * np.log(actual / expected)),
+            len(actual),
+            pair.sum(axis=1).tolist(),
+        )
 
 
 def allocate_histograms(preprocessing: Preprocessing) -> ColumnHistograms:
     return ColumnHistograms(
         len(preprocessing.numeric_columns), len(preprocessing.categorical_columns)
     )
+
+
+class Spike(NamedTuple):
+    bin_index: int
+    excess_count: float
+
+
+def find_spike(training: Int64Array, counts: Int64Array, bins: Int64Array) -> Spike | None:
+    """Return the one of bins whose odds among the present values rose most, if beyond chance.
+
+    training and counts are histograms of one column. The other values must outnumber half of
+    their expected count, which a constant column or one segment does not have.
+    """
+    training_total, total = (
+        int(training[MISSING_BIN + 1 :].sum()),
+        int(counts[MISSING_BIN + 1 :].sum()),
+    )
+    rest_counts, training_counts = total - counts[bins], training[bins] + _PSEUDOCOUNT
+    training_rests = training_total - training[bins] + _PSEUDOCOUNT
+    expected_counts = rest_counts * training_counts / training_rests
+    index = int((counts[bins] - expected_counts).argmax())
+    count, expected_count = int(counts[bins[index]]), float(expected_counts[index])
+    rest_count, training_rest = int(rest_counts[index]), float(training_rests[index])
+    if 2 * rest_count * training.sum() < training_rest * counts.sum():
+        return None
+    # The variance of the log odds ratio
+    variance = sum(
+        1 / max(1, n) for n in (count, rest_count, training_counts[index], training_rest)
+    )
+    is_significant = count > expected_count * math.exp(_SPIKE_DEVIATION_COUNT * math.sqrt(variance))
+    return Spike(int(bins[index]), count - expected_count) if is_significant else None
 
 
 def summarize_sample(

@@ -142,7 +142,9 @@ class VariantMatcher:
                 for parts in column.notation.read_files(self.name):
                     search = VariantSearch(self._index)
                     for cells in parts:
-                        search.add_column(replace(column, cells=cells))
+                        search.add_column(
+                            replace(column, cells=column.notation.normalize_cells(cells))
+                        )
                     keys += search.list_variants(is_distinct=True)
                 self._search_result = build_text_array(keys)
             return self._search_result

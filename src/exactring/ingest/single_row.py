@@ -24,6 +24,7 @@ from exactring.ingest.tables.chunk import Column
 from exactring.ingest.tables.dates import parse_dates
 from exactring.ingest.tables.numbers import list_sentinels
 from exactring.ingest.tables.text import build_text_array, get_canonicalizer, list_missing_values
+from exactring.ingest.tables.text_guards import GUARD_PREFIXES
 
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d(?:[ T].*)?")  # needs no order of day and month
 _NUMBER_TYPES = frozenset({float, int, bool, type(None)})
@@ -107,6 +108,8 @@ class SingleRowParser:
         if cell is None or (type(cell) is float and math.isnan(cell)):
             return ""
         if not (type(cell) in (str, bool) or (type(cell) is int and abs(cell) < _MAX_INTEGER)):
+            raise _UnusualValueError
+        if type(cell) is str and cell.startswith(GUARD_PREFIXES):
             raise _UnusualValueError
         key = get_canonicalizer(self._rules)(str(cell))
         return "" if key in missing_keys else key

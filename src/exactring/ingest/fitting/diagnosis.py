@@ -6,7 +6,7 @@ import functools
 import math
 import re
 import shlex
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -15,9 +15,12 @@ import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ColumnKind
 from exactring.errors import InputError
+from exactring.ingest.features import Float32Array, round_to_float32
 from exactring.ingest.fitting.prepare_input import PrepareInput
+from exactring.ingest.fitting.quantiles import QuantileSampler
 from exactring.ingest.fitting.row_selection import IncludedRows
 from exactring.ingest.fitting.schema import Schema
+from exactring.ingest.fitting.sentinels import Sentinels, find_sentinels
 from exactring.ingest.fitting.weight_rounding import choose_weight_scale
 from exactring.ingest.key_columns import format_keys
 from exactring.ingest.tables.chunk import Cause, CellError, Column
@@ -76,6 +79,33 @@ def diagnose_input(data: PrepareInput, schema: Schema, error: CellError, spill_p
     raise diagnosis.build_error() from error
 
 
+def build_sentinel_error(
+    by_name: dict[str, list[Sentinels]], spellings: dict[str, str]
+) -> InputError:
+    return _join_problems(*_describe_sentinels(by_name, spellings))
+
+
+def _describe_sentinels(
+    by_name: dict[str, list[Sentinels]], spellings: dict[str, str]
+) -> tuple[list[str], list[str]]:
+    """Return a line for each problem, and the options that declare the codes."""
+    pairs = [(spellings[name], item) for name in sorted(by_name) for item in by_name[name]]
+    lines = [item.describe_codes(spelling) for spelling, item in pairs]
+    lines[1:] = [line.rpartition(", far from")[0] for line in lines[1:]]
+    return lines, [text for spelling, item in pairs for text in item.list_options(spelling)]
+
+
+def _join_problems(
+    lines: list[str], options: Sequence[str], notes: Sequence[str] = ()
+) -> InputError:
+    title = f"the input has {len(lines)} problems:\n  " if len(lines) > 1 else ""
+    if len(lines) > _MAX_PROBLEM_COUNT:
+        more = f"{len(lines) - _MAX_PROBLEM_COUNT} more problems are not listed"
+        lines = [*lines[:_MAX_PROBLEM_COUNT], more]
+    suggestion = [f"suggested options: {' '.join(dict.fromkeys(options))}"] * bool(options)
+    return InputError(title + "\n  ".join([*lines, *notes, *suggestion]))
+
+
 class _Diagnosis:
     """The problems of the included rows under the current kinds of schema."""
 
@@ -83,6 +113,11 @@ class _Diagnosis:
         self._data, self._schema = data, schema
         self._problems: dict[tuple[str, str], _Problem] = {}
         self._is_complete = True
+        kinds = schema.features
+        self._sampled_names = [
+            n for n in kinds if kinds[n] == "number" and data.refuses_sentinels(n)
+        ]
+        self._sampler = QuantileSampler(len(self._sampled_names))
         for currencies in data.notations.currencies.values():
             currencies.clear()  # or every amount would be in another currency
         row_count = 0
@@ -113,7 +148,7 @@ class _Diagnosis:
             p for p in problems if p.name not in categorical or p.cause in ("number", "date")
         ]
         lines, given_advice = [], set()
-        for problem in problems[:_MAX_PROBLEM_COUNT]:
+        for problem in problems:
             message = str(problem.error)
             finding, *advice = _ADVICE.split(message, maxsplit=1) if problem.name else [message]
             lines.append(finding if tuple(advice) in given_advice else message)
@@ -124,19 +159,23 @@ class _Diagnosis:
                 )
                 more = ", ..." * (len(problem.values) > _MAX_LISTED_COUNT)
                 lines[-1] += f" [{problem.row_count} rows{': ' * bool(listed)}{listed}{more}]"
-        if len(problems) > _MAX_PROBLEM_COUNT:
-            lines.append(f"{len(problems) - _MAX_PROBLEM_COUNT} more problems are not listed")
-        if not self._is_complete:
-            lines.append(f"only {MAX_ROW_COUNT} rows from the first problem on were searched")
-        options = dict.fromkeys(
-            item for problem in problems for item in self._list_options(problem)
-        )
+        options = [item for problem in problems for item in self._list_options(problem)]
         if self._is_second_header(problems):
-            options = {"--header-rows 2": None}
-        if options:
-            lines.append(f"suggested options: {' '.join(options)}")
-        title = f"the input has {len(problems)} problems:\n  " if len(problems) > 1 else ""
-        return InputError(title + "\n  ".join(lines))
+            options = ["--header-rows 2"]
+        sentinels = {
+            name: [
+                item
+                for item in find_sentinels(*self._sampler.count_values(index), "number")
+                if item.is_refused
+            ]
+            for index, name in enumerate(self._sampled_names)
+            if name not in categorical
+        }
+        more_lines, more_options = _describe_sentinels(sentinels, self._schema.spellings)
+        note = f"only {MAX_ROW_COUNT} rows from the first problem on were searched"
+        return _join_problems(
+            lines + more_lines, options + more_options, [note] * (not self._is_complete)
+        )
 
     def _is_second_header(self, problems: list[_Problem]) -> bool:
         has_label = any(problem.name == self._data.label for problem in problems)
@@ -164,8 +203,10 @@ class _Diagnosis:
             )
         ]
         parsers += [] if data.weight is None else [(data.weight, parse_weights)]
+        values = np.full((len(self._sampled_names), chunk.row_count), np.nan, np.float32)
+        values_by_name = dict(zip(self._sampled_names, values, strict=True))
         by_kind: dict[ColumnKind, Callable[[Column], object]] = {
-            "number": parse_numbers,
+            "number": lambda item: _store_numbers(item, values_by_name.get(item.name)),
             "date": parse_dates,
             "text": encode_texts,
         }
@@ -178,6 +219,7 @@ class _Diagnosis:
             for name, parse in sorted(parsers, key=lambda item: positions[item[0]])
             for problem in _inspect_column(chunk.get_column(name, data.rules), parse)
         ]
+        self._sampler.add_values(values, chunk.first_index + np.flatnonzero(included.is_included))
         if chunk.separator and chunk.cursor.source_row_count == chunk.table.num_rows:
             location = f"{chunk.describe_row(0)}:"
             for problem in problems:
@@ -219,6 +261,13 @@ class _Diagnosis:
                     return [f"--categorical {shlex.quote(spelling)}"] * (problem.row_count > 1)
                 return _declare_missing(spelling, values)
         return []
+
+
+def _store_numbers(column: Column, values: Float32Array | None) -> None:
+    """Parse column, which may lack its invalid rows, into the start of values."""
+    numbers = parse_numbers(column)
+    if values is not None:
+        values[: len(numbers)] = round_to_float32(numbers.astype(np.float64))
 
 
 def _has_digit(text: str) -> bool:

@@ -18,6 +18,7 @@ from exactring.datasets.manifest import (
 )
 from exactring.files import write_durably
 from exactring.ingest.features import NumericKind
+from exactring.ingest.fitting.diagnosis import build_sentinel_error
 from exactring.ingest.fitting.inference import KindProfiles
 from exactring.ingest.fitting.key_counts import (
     CountedKeys,
@@ -30,6 +31,7 @@ from exactring.ingest.fitting.parsed_rows import ParsedRows
 from exactring.ingest.fitting.passes import Passes
 from exactring.ingest.fitting.quantiles import QuantileSampler, fit_levels
 from exactring.ingest.fitting.schema import Schema
+from exactring.ingest.fitting.sentinels import Sentinels, find_sentinels
 from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.tables.lines import join_lines
 from exactring.job.arrays import Int32Array
@@ -41,11 +43,6 @@ _PERSONAL_NAME = re.compile(
     r"|(customer|client|borrower|member|loan|account).?(id|no|nr|number|name))([^a-z].*)?"
 )
 _EMAIL_ADDRESS = re.compile(r"\S+@\S+\.\w+")
-_SENTINEL = re.compile(r"(9{3,}|-9{2,}|9{3,}[78])(\.9+)?|99\.9+|-?([1-8])\3{3,}")
-_SENTINEL_DATES = (
-    *("0001-01-01", "1753-01-01", "1899-12-30", "1900-01-01", "1970-01-01"),
-    *("2099-12-31", "2999-12-31", "4712-12-31", "9999-01-01", "9999-12-31"),
-)
 
 
 class FittedColumns(NamedTuple):
@@ -66,16 +63,6 @@ def fit_columns(passes: Passes, schema: Schema, directory: Path, spill_path: Pat
         return FittedColumns(record_count, *fitter.finish_columns(), fitter.vocabularies)
 
 
-def _format_sentinel(value: np.float32, kind: NumericKind) -> str | None:
-    """Return the text of value if it is a usual code for a missing value."""
-    if kind == "date":
-        days = np.array(_SENTINEL_DATES, "datetime64[D]").astype(np.float64)
-        matches = np.flatnonzero((days <= value) & (value <= days + 1))
-        return _SENTINEL_DATES[matches[0]] if len(matches) > 0 else None
-    text = np.format_float_positional(value, trim="-")
-    return text if _SENTINEL.fullmatch(text) else None
-
-
 class _Fitter:
     STATE_FIELDS = "_sampler", "_counter"
 
@@ -90,6 +77,7 @@ class _Fitter:
         self._is_provisional = np.isin(names, self._provisional_names)
         self._profiles = KindProfiles(names, self._data.rules, self._data.reader_version)
         self.vocabularies: list[pa.Array] = [None] * len(names)
+        self._sentinels: dict[str, list[Sentinels]] = {}  # the refused ones, by column
 
     def _inspect_keys(self, texts: pa.Array, columns: Int32Array) -> None:
         is_kept = self._is_provisional[columns]
@@ -112,14 +100,18 @@ class _Fitter:
         )
         if names := [n for n in self._provisional_names if self._profiles.infer_kind(n) != "text"]:
             raise UncertainKindError(names)
-        numeric_columns = pool.map_items(
-            lambda item: self._finish_numeric(item[0], *item[1]),
-            enumerate(self._parser.numeric_kinds.items()),
+        numeric_columns = tuple(
+            pool.map_items(
+                lambda item: self._finish_numeric(item[0], *item[1]),
+                enumerate(self._parser.numeric_kinds.items()),
+            )
         )
+        if self._sentinels:
+            raise build_sentinel_error(self._sentinels, self._spellings)
         categorical_columns = pool.map_items(
             lambda item: self._finish_categorical(*item), enumerate(counted_keys)
         )
-        return tuple(numeric_columns), tuple(categorical_columns)
+        return numeric_columns, tuple(categorical_columns)
 
     def _finish_numeric(self, index: int, name: str, kind: NumericKind) -> NumericColumn:
         values, counts = self._sampler.count_values(index)
@@ -130,12 +122,12 @@ class _Fitter:
                 value_range=(float(values[0]), float(values[-1])),
                 unknown_share=round(2 / (int(counts.sum()) + 1), 4),
             )
-        for end in {0, len(values) - 1} if len(values) > 0 else ():
-            if counts[end] > 1 and (text := _format_sentinel(values[end], kind)):
-                self._data.warn(
-                    f"column {self._spellings[name]!r} often has the extreme value {text}; if that "
-                    f"is a code for a missing value, pass --missing-value=COLUMN={text}"
-                )
+        spelling = self._spellings[name]
+        for sentinels in find_sentinels(values, counts, kind):
+            if sentinels.is_refused and self._data.refuses_sentinels(name):
+                self._sentinels.setdefault(name, []).append(sentinels)
+            else:
+                self._data.warn(sentinels._replace(is_refused=False).describe_codes(spelling))
         if column.kind == "date" or len(values) == 0:
             return column
         is_integer = bool((values == np.floor(values)).all())

@@ -14,6 +14,7 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.ingest.tables.chunk import Mask, convert_to_mask
 from exactring.ingest.tables.dates import (
+    ORDINAL_DATE,
     STRPTIME_EARLIEST_YEAR,
     DateRules,
     build_date_like_pattern,
@@ -41,6 +42,7 @@ _QUANTITIES = (
     r"-?\d+ (?P<unit>days?),? \+?\d\d?:\d\d:[\d.]+",  # a duration, as pandas and DuckDB print it
 )
 _MAGNITUDES = {"k", "m", "mm", "mn", "mio", "b", "bn", "cr", "dr"}
+_ORDINAL_TIME = rf"{ORDINAL_DATE}(?:[ T]\d\d:\d\d.*)?"
 _MAX_LENGTH = 64
 _MIN_MONTH_COUNT = 3
 _MIN_QUANTITY_COUNT = 16  # fewer distinct quantities, like "36 months", work well as categories
@@ -76,6 +78,7 @@ def _list_classes(reader_version: int) -> list[tuple[str, tuple[str, ...]]]:
         (r"-\d+", ("number",)),
         ("true|false", ("boolean",)),
         (build_date_like_pattern(reader_version), ("date",)),
+        *([(_ORDINAL_TIME, ("ordinal",))] if reader_version > 2 else []),
         (
             rf"-?\d*[.,]\d+|{AFFIX}(?:{CURRENCY}){_NUMBER}|{_NUMBER}(?:{CURRENCY}){AFFIX}",
             ("number", "fraction"),
@@ -87,7 +90,13 @@ def _list_classes(reader_version: int) -> list[tuple[str, tuple[str, ...]]]:
 
 @functools.cache
 def _build_any_pattern(reader_version: int) -> str:
-    patterns = "true|false", build_date_like_pattern(reader_version), _NUMBER, _UNDERSCORED
+    patterns: tuple[str, ...] = (
+        "true|false",
+        build_date_like_pattern(reader_version),
+        _NUMBER,
+        _UNDERSCORED,
+    )
+    patterns += (_ORDINAL_TIME,)
     return "|".join((*patterns, ACCOUNTING_ZERO, _PRINTED_NUMBER, *_QUANTITIES)).replace(
         "P<unit>", ":"
     )
@@ -143,6 +152,10 @@ class KindProfiles:
         counts, units = self.get_counts(name), self._units[self.names.index(name)]
         has_format = list_date_formats(self._rules, name) != list_date_formats(self._rules, None)
         if has_format or 2 * counts["date"] > counts["all"]:
+            return "date"
+        if (
+            counts["ordinal"] + counts["date"] == counts["all"] > 0
+        ):  # else 2021-267 is a serial number
             return "date"
         # Months like 1.2024 would be out of order as numbers. Few such fractions may be chance.
         is_monthly = counts["month"] + counts["date"] == counts["all"]

@@ -76,6 +76,11 @@ class PrepareInput:
         weight: dict[str, ColumnKind] = {} if self.weight is None else {self.weight: "number"}
         self.reader.notations.set_kinds(feature_kinds | weight)
 
+    def refuses_sentinels(self, name: str) -> bool:
+        """Return whether an undeclared code in this numeric column stops `prepare`."""
+        is_declared = name in map(normalize_name, self.options.numeric)
+        return self.reader_version > 2 and self.options.preprocessing is None and not is_declared
+
     def check_weights(self) -> None:
         """Raise InputError if rounding distorts the weights that parse_targets has returned."""
         if self.options.weight is not None and self.reader_version > 1 and self.format_version > 1:

@@ -139,6 +139,7 @@ class Schema:
         for name in sorted(set(map(normalize_name, options.keys))):
             kind, counts = profiles[name].infer_kind(name), profiles[name].get_counts(name)
             is_identifier = kind == "number" and counts["number"] == counts["digits"]
+            is_identifier |= counts["ordinal"] > counts["date"]  # a range still compares its dates
             self.keys[name] = "text" if is_identifier else kind
         features: dict[str, ColumnKind] = {normalize_name(n): "text" for n in options.categorical}
         for name in map(normalize_name, options.numeric):

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import itertools
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -16,6 +16,7 @@ from exactring.ingest.tables.chunk import Chunk
 from exactring.ingest.tables.periods import format_periods, get_period_frequency
 from exactring.ingest.tables.request import ReadRequest, Selection
 from exactring.ingest.tables.sources import Source
+from exactring.ingest.tables.typed_summaries import describe_last_rows
 from exactring.object_store import S3Path
 
 # A chunk ends at the first of these limits.
@@ -29,7 +30,12 @@ _LOGICAL_TYPES = "UUID", "INTERVAL"
 
 # Each with the Parquet types, by column index, that apply_logical_type converts.
 _Table = tuple[Selection, pa.Table, dict[int, str | None]]
-_Tables = Iterator[tuple[int, Callable[[], _Table]]]  # the row count, and what loads the table
+
+
+class _Part(NamedTuple):
+    row_count: int
+    load_table: Callable[[], _Table]
+    ends_file: bool = False
 
 
 def split_arrow_source(
@@ -44,8 +50,10 @@ def split_arrow_source(
     else:
         tables = _slice_table(source, request, first_row)
     with _translate_errors(source.name):
-        for row_count, load_table in tables:
-            yield functools.partial(_build_chunk, source.name, load_table, first_row + 1, request)
+        for row_count, load_table, ends_file in tables:
+            yield functools.partial(
+                _build_chunk, source.name, load_table, first_row + 1, request, ends_file
+            )
             first_row += row_count
 
 
@@ -58,7 +66,11 @@ def _translate_errors(source_name: str) -> Iterator[None]:
 
 
 def _build_chunk(
-    source_name: str, load_table: Callable[[], _Table], first_row: int, request: ReadRequest
+    source_name: str,
+    load_table: Callable[[], _Table],
+    first_row: int,
+    request: ReadRequest,
+    ends_file: bool,
 ) -> Chunk:
     with _translate_errors(source_name):
         selection, table, logical_types = load_table()
@@ -72,7 +84,11 @@ def _build_chunk(
         table = table.set_column(index, table.column_names[index], cells)
     _check_texts(source_name, table)
     describe_row = functools.partial(_describe_row, source_name, first_row)
-    return Chunk(source_name, selection.spellings, table, describe_row)
+    dialect, last_rows = request.dialect, None
+    if ends_file and dialect.reader_version > 2 and dialect.footer_rows != 0:
+        with contextlib.suppress(pa.ArrowException):  # its parser names a column of another type
+            last_rows = describe_last_rows(table, selection.spellings)
+    return Chunk(source_name, selection.spellings, table, describe_row, csv_rows=last_rows)
 
 
 def _choose_row_count(column_count: int, row_bytes: float) -> int:
@@ -99,7 +115,7 @@ def _open_stream(source: Source) -> Any:
 
 def _read_parquet(
     source: Source, request: ReadRequest, use_threads: bool, first_row: int
-) -> _Tables:
+) -> Iterator[_Part]:
     is_remote = isinstance(source.path, S3Path)
     with _open_stream(source) as stream:
         if stream.seek(0, 2) == 0:
@@ -128,6 +144,11 @@ def _read_parquet(
         def wrap_batch(batch: pa.RecordBatch) -> _Table:
             return selection, pa.Table.from_batches([batch.select(names)]), logical_types
 
+        def count_rows(count: int, load_table: Callable[[], _Table]) -> _Part:
+            nonlocal first_row
+            first_row += count
+            return _Part(count, load_table, first_row == metadata.num_rows)
+
         # A row group of about a chunk's size is decoded by the worker that parses it. Otherwise
         # this thread waits for the slowest column of each batch.
         def is_chunk(index: int) -> bool:
@@ -136,7 +157,9 @@ def _read_parquet(
 
         for are_chunks, run in itertools.groupby(range(first_group, len(groups)), is_chunk):
             if are_chunks:
-                yield from ((int(sizes[i]), functools.partial(read_group, i)) for i in run)
+                yield from (
+                    count_rows(int(sizes[i]), functools.partial(read_group, i)) for i in run
+                )
                 continue
             # Arrow would buffer all the remote row groups of one call at once.
             for indices in ([index] for index in run) if is_remote else [list(run)]:
@@ -144,10 +167,10 @@ def _read_parquet(
                     rest = batch.slice(min(skipped_count, len(batch)))
                     skipped_count -= len(batch) - len(rest)
                     if len(rest) > 0:
-                        yield len(rest), functools.partial(wrap_batch, rest)
+                        yield count_rows(len(rest), functools.partial(wrap_batch, rest))
 
 
-def _slice_table(source: Source, request: ReadRequest, first_row: int) -> _Tables:
+def _slice_table(source: Source, request: ReadRequest, first_row: int) -> Iterator[_Part]:
     table = source.table
     assert table is not None
     if table.num_rows == 0:
@@ -163,7 +186,7 @@ def _slice_table(source: Source, request: ReadRequest, first_row: int) -> _Table
         return selection, table.slice(start, row_count), _list_logical_types(table.schema, ())
 
     for start in range(first_row, table.num_rows, row_count):
-        yield row_count, functools.partial(slice_rows, start)
+        yield _Part(row_count, functools.partial(slice_rows, start))
 
 
 def _list_index_names(schema: pa.Schema) -> list[str]:

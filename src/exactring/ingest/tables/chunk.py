@@ -127,7 +127,9 @@ class Chunk:
         parts = [part for item in names for part in self.table[item].chunks if len(part) > 0]
         if pa.types.is_dictionary(parts[0].type):
             parts = [simplify_cells(part) for part in parts]
-        cells = simplify_cells(parts[0] if len(parts) == 1 else pa.concat_arrays(parts))
+        cells = self.notation.normalize_cells(
+            parts[0] if len(parts) == 1 else pa.concat_arrays(parts)
+        )
         column = Column(
             name, self.spellings[name], cells, rules, self.notation, self.describe_row, names
         )
@@ -145,8 +147,13 @@ class Chunk:
         first, row_count = int(rows[0]), self.table.num_rows
         indices = self.first_index + rows[:_MAX_LISTED_ROW_COUNT]
         options = " ".join(f"--exclude-rows {index}:{index + 1}" for index in indices)
-        advice = f"remove the line, or pass to `prepare` {options}"
-        if self.csv_rows is not None and self.csv_rows.is_last and len(rows) == row_count - first:
+        advice = f"remove the {'line' if self.separator else 'row'}, or pass to `prepare` {options}"
+        if (
+            self.separator
+            and self.csv_rows
+            and self.csv_rows.is_last
+            and len(rows) == row_count - first
+        ):
             advice = f"pass --footer-rows {len(rows) + self.csv_rows.footer_count} to skip it"
         elif len(rows) > 1:
             advice += f" or --exclude-value COLUMN=CAPTION for the {len(rows)} such rows near it"

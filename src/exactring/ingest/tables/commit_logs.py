@@ -22,7 +22,11 @@ _HADOOP_FILE_NAME = re.compile(r"part-([mr]-)?\d{5}\b.*")
 _HADOOP_STAGING_NAME, _HADOOP_SUCCESS_NAME = "_temporary", "_SUCCESS"
 _TRANSACTION_ID = re.compile(r"-tid-(\d+)-")
 # Writers such as Flume, Flink and `hadoop fs -put` rename a file when they commit it.
-_TEMPORARY_NAME = re.compile(r".+\.(tmp|pending|in-?progress(\.[\w-]+)?|_COPYING_)", re.IGNORECASE)
+_TEMPORARY_NAME = re.compile(
+    r".+\.(tmp|pending|in-?progress(\.[\w-]+)?|_COPYING_)"
+    r"|(.+\.(te?mp|in-?progress)\.|~\$).+",  # part.tmp.parquet, or the lock file of Excel
+    re.IGNORECASE,
+)
 # Editors add a suffix to the name of a previous version, and download tools to an unfinished file.
 # The AWS CLI's suffix is 8 hexadecimal digits; a date like 20240131 is not taken for it.
 _COPY_NAME = re.compile(
@@ -53,11 +57,16 @@ class CommitLogs:
         self._read_spark_log = functools.cache(self._read_spark_log)  # type: ignore[method-assign]
         self._read_markers = functools.cache(self._read_markers)  # type: ignore[method-assign]
 
-    def explain_uncommitted_file(self, path: Path, is_named: bool) -> str | None:
-        """Return why path is not part of its table, or None. is_named: it is itself an input."""
-        if not is_named and _TEMPORARY_NAME.fullmatch(path.name):
+    def explain_uncommitted_file(self, path: Path, input_path: Path) -> str | None:
+        """Return why path is not part of its table, or None. input_path is or contains it."""
+        names = path.parts[len(input_path.parts) :]
+        if any(
+            _TEMPORARY_NAME.fullmatch(name)
+            for name in names
+            if "=" not in name or name == path.name
+        ):
             return "its name marks it as not committed by its writer"
-        if not is_named and _COPY_NAME.fullmatch(path.name):
+        if names and _COPY_NAME.fullmatch(path.name):
             return "its name marks it as a backup or an unfinished download"
         file = path.parent.resolve() / path.name
         if match := _TRANSACTION_ID.search(path.name):

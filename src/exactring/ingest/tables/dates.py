@@ -5,7 +5,7 @@ import functools
 import math
 import re
 from dataclasses import replace
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 import numpy as np
@@ -75,8 +75,10 @@ _PERIODS = (
     rf"{_RECENT_YEAR}[-/](?P<month>[1-9])",
     rf"{_YEAR}-(?P<month>\d\d)-(?P<day>\d\d)/\d{{4}}-\d\d-\d\d",  # an ISO interval, by its start
 )
+ORDINAL_DATE = r"(?:19|20)\d\d-(?:00[1-9]|0[1-9]\d|[12]\d\d|3[0-5]\d|36[0-6])"  # 2021-267
 _PATTERNS = [
-    re.compile(spelling + _TIME, re.ASCII | re.IGNORECASE) for spelling in (*_SPELLINGS, *_PERIODS)
+    re.compile(spelling + _TIME, re.ASCII | re.IGNORECASE)
+    for spelling in (*_SPELLINGS, *_PERIODS, rf"{_RECENT_YEAR}-(?P<day_of_year>\d{{3}})")
 ]
 
 # These are recognized too, so that such a column is refused and not taken for categories.
@@ -250,6 +252,11 @@ def _build_datetime(fields: dict[str, str | None], order: str | None) -> datetim
         weekday = int(fields.get("weekday") or 1)
         start = datetime.fromisocalendar(int(str(fields["year"])), int(week), weekday)
         fields, month, day = fields | {"year": str(start.year)}, str(start.month), str(start.day)
+    if day_of_year := fields.get("day_of_year"):
+        start = datetime(int(str(fields["year"])), 1, 1) + timedelta(int(day_of_year) - 1)
+        if str(start.year) != fields["year"]:
+            raise ValueError(f"year {fields['year']} has no day {day_of_year}")
+        month, day = str(start.month), str(start.day)
     if month is None:
         first, second = str(fields["first"]), str(fields["second"])
         if order is None and int(first) != int(second):

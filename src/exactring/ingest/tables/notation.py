@@ -19,6 +19,7 @@ from exactring.datasets.stored_notation import StoredNotation
 from exactring.ingest.options import DEFAULT_READER_VERSION, Dialect, normalize_name
 from exactring.ingest.tables import number_shapes
 from exactring.ingest.tables.arrow_types import has_text_type, may_hold_text, simplify_cells
+from exactring.ingest.tables.text_guards import remove_text_guards
 
 # Codes are listed, because most other words beside a number make it a category, like "36 months".
 CURRENCY = (
@@ -67,10 +68,15 @@ class Notation:
     """The notation of canonical text, and the interface of that of a file."""
 
     reader_version = DEFAULT_READER_VERSION
+    removes_text_guards = False
 
     def __init__(self) -> None:
         # For each column with more than plain numbers, the currencies found in it so far.
         self.currencies: dict[str, set[str]] = {}
+
+    def normalize_cells(self, cells: pa.Array) -> pa.Array:
+        cells = simplify_cells(cells)
+        return remove_text_guards(cells) if self.removes_text_guards else cells
 
     def find_number_format(self, name: str) -> NumberFormat:
         return NumberFormat()
@@ -168,12 +174,13 @@ class NotationFinder:
             date_orders={name: _get_only(item) for name, item in orders.items() if len(item) == 1},
             column_decimal_marks=self.stored_column_marks | self.column_marks or msgspec.UNSET,
             converts_periods=self.stored.converts_periods,
+            removes_text_guards=self.stored.removes_text_guards,
         )
 
     def read_files(self, name: str) -> Iterator[Iterator[pa.Array]]:
         for index in range(len(self._locks)):
             tables = self._read_columns(index, [name])
-            yield (simplify_cells(part) for table in tables for part in table[name].chunks)
+            yield (part for table in tables for part in table[name].chunks)
 
     def _has_unambiguous_mark(self, name: str, sentinels: tuple[float, ...]) -> bool:
         return any(
@@ -206,6 +213,7 @@ class FileNotation(Notation):
         self._finder, self._source_index, self._head = finder, source_index, head
         self._may_group_with_points = separator not in (None, ",")
         self.reader_version = finder.dialect.reader_version
+        self.removes_text_guards = bool(finder.stored.removes_text_guards)
 
     def find_number_format(self, name: str) -> NumberFormat:
         finder, names = self._finder, self._finder.names["number"]
@@ -302,7 +310,7 @@ def _join_texts(table: pa.Table, names: Sequence[str]) -> pa.Array:
         simplify_cells(p) for cells in columns if may_hold_text(cells.type) for p in cells.chunks
     ]
     texts = [part.cast(pa.large_string()) for part in parts if has_text_type(part)]
-    return pa.chunked_array(texts, pa.large_string()).combine_chunks()
+    return remove_text_guards(pa.chunked_array(texts, pa.large_string()).combine_chunks())
 
 
 def _has_match(texts: pa.Array, pattern: str) -> bool:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import replace
 
 import pyarrow as pa
+from msgspec import UNSET
 
 from exactring.datasets.stored_notation import StoredNotation
 from exactring.ingest.object_states import encode_state, restore_state
@@ -34,8 +35,11 @@ class TableReader:
         stored_notation: StoredNotation | None = None,
     ) -> None:
         if stored_notation is None:
-            is_new = request.dialect.reader_version > 1
-            stored_notation = StoredNotation(converts_periods=True) if is_new else StoredNotation()
+            version = request.dialect.reader_version
+            stored_notation = StoredNotation(
+                converts_periods=True if version > 1 else UNSET,
+                removes_text_guards=True if version > 2 else UNSET,
+            )
         request = replace(request, converts_periods=bool(stored_notation.converts_periods))
         self._sources, self._request, self._pool = sources, request, pool
         self.notations = NotationFinder(

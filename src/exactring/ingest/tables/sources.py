@@ -90,7 +90,7 @@ def _list_files(path: Path, warn: Warn) -> list[Source]:
     outer, sources = _parse_partition_values(_list_outer_partitions(root)), []
     commit_logs = CommitLogs(listings, warn)
     for file in files:
-        if cause := commit_logs.explain_uncommitted_file(file, is_named=not is_directory):
+        if cause := commit_logs.explain_uncommitted_file(file, path):
             warn(f"{file} is skipped: {cause}")
             continue
         is_parquet = _is_parquet(file)

@@ -138,6 +138,10 @@ def _find_candidate(
     return stop
 
 
+def is_caption(text: str) -> bool:
+    return bool(_CAPTION.fullmatch(text))
+
+
 def read_amounts(table: pa.Table) -> Float64Array:
     """Return value and unit, by column and row."""
     texts = pa.concat_arrays([part for cells in table.columns for part in cells.chunks])
