@@ -181,7 +181,7 @@ def test_headerless_file_takes_column_names(preparer, separator):
 @pytest.mark.parametrize(
     ("column", "values", "expected"),
     [
-        ("id", ["0003", "4", "0005", "L6", "0001"], "2 of its 5 values: '4', 'L6'"),
+        ("id", ["0003", "40", "0005", "L6", "0001"], "2 of its 5 values: '40', 'L6'"),
         ("x", ["1.50", "1.7"], "1 of its 2 values: '1.7'"),
         ("day", ["2024-01-04", "2025-01-01"], "1 of its 2 values: '2025-01-01'"),
     ],

@@ -27,15 +27,14 @@ _MAX_LISTED_COUNT = 5
 
 
 class VariantSearch:
-    """Finds the variants of keys, which are canonical texts, in one file."""
+    """Finds the variants of the keys of index among the canonical keys of one file. Thread-safe."""
 
     def __init__(self, index: "FoldedIndex") -> None:
         self._index = index
         self._has_exact_key = np.zeros(index.group_count, np.bool_)
         self._variants: dict[str, int] = {}
 
-    def add_column(self, column: Column) -> None:
-        keys = encode_texts(column)[0].drop_null()
+    def add_keys(self, keys: pa.Array) -> None:
         groups = self._index.find_groups(fold_keys(keys))
         if (groups >= 0).any():
             keys, groups = keys.filter(groups >= 0), groups[groups >= 0]
@@ -142,9 +141,8 @@ class VariantMatcher:
                 for parts in column.notation.read_files(self.name):
                     search = VariantSearch(self._index)
                     for cells in parts:
-                        search.add_column(
-                            replace(column, cells=column.notation.normalize_cells(cells))
-                        )
+                        part = replace(column, cells=column.notation.normalize_cells(cells))
+                        search.add_keys(encode_texts(part)[0].drop_null())
                     keys += search.list_variants(is_distinct=True)
                 self._search_result = build_text_array(keys)
             return self._search_result
