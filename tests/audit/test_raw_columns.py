@@ -99,7 +99,7 @@ def draw_options(generator):
         "positive_labels": ["bad"],
         "weight": "weight" if has_weight else None,
         "categorical": ["code", "tier"],
-        "numeric": ["text", *draw_subset(["flag"])],
+        "numeric": ["text", "float32", "decimal", *draw_subset(["flag"])],
         "ignore": [*draw_subset(["integer"]), *([] if has_weight else ["weight"])],
         "keys": ["id"],
         "missing_values": missing_values,

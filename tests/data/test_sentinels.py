@@ -30,13 +30,12 @@ def add_codes(values, *codes):
     [
         (SCORES, [999]),
         (SCORES, [-1]),
-        (SCORES, [-9, -8, -7]),
         (SCORES, [9999, 9998, -999]),
         (INCOMES, [9999999]),
         (INCOMES, [999999999]),
         (INCOMES, [2147483647]),
         (INCOMES, [-999]),
-        (COUNTS, [98, 96]),
+        (COUNTS, [998, 997]),
         ([value / 10 for value in MONTHS], [999.9]),
         ([value - 60 for value in MONTHS], [-9999]),
     ],
@@ -63,17 +62,26 @@ def test_isolated_code_is_refused_with_the_options_that_make_it_missing(preparer
         (add_codes([9, 19, 29, 49, 79, 99, 129, 149, 179, 199] * 50, 999), True),
         (add_codes(MONTHS, -1), True),
         (add_codes(INCOMES, 999), True),
+        (add_codes(SCORES, -9, -8, -7), True),
+        (add_codes(COUNTS, 98, 96), True),
         (add_codes(COUNTS, -2, -1), False),
         (add_codes(MONTHS, -1, -2, -3), False),
         (add_codes([value % 90 for value in MONTHS], 99), False),
         (add_codes([0, 10, 25, 50] * 125, 99), False),
         ([*SCORES, *SCORES[:11], 999], False),
     ],
-    ids=["cap", "prices", "-1", "low", "delays", "degrees", "ages", "fees", "outlier"],
+    ids=["cap", "prices", "-1", "low", "-9", "98", "delays", "degrees", "ages", "fees", "outlier"],
 )
 def test_value_that_may_be_real_is_accepted(preparer, cells, is_named):
     warnings = preparer.prepare_inputs(build_table(x=cells)).warnings
     assert any("often has the extreme value" in text for text in warnings) == is_named
+
+
+def test_code_that_is_declared_for_one_column_is_a_value_in_another(preparer):
+    table = build_table(score=add_codes(SCORES, -999), months=add_codes(MONTHS, -999))
+    result = preparer.prepare_inputs(table, missing_values=["score=-999"])
+    assert result.manifest.preprocessing.numeric_columns[0].value_range[0] == -999
+    assert result.warnings[0].startswith("column 'months' often has the extreme value -999;")
 
 
 def test_one_run_names_codes_and_invalid_cells(preparer):

@@ -113,10 +113,8 @@ class _Diagnosis:
         self._data, self._schema = data, schema
         self._problems: dict[tuple[str, str], _Problem] = {}
         self._is_complete = True
-        kinds = schema.features
-        self._sampled_names = [
-            n for n in kinds if kinds[n] == "number" and data.refuses_sentinels(n)
-        ]
+        kinds = schema.features if data.options.preprocessing is None else {}
+        self._sampled_names = [name for name, kind in kinds.items() if kind == "number"]
         self._sampler = QuantileSampler(len(self._sampled_names))
         for currencies in data.notations.currencies.values():
             currencies.clear()  # or every amount would be in another currency
@@ -166,7 +164,7 @@ class _Diagnosis:
             name: [
                 item
                 for item in find_sentinels(*self._sampler.count_values(index), "number")
-                if item.is_refused
+                if self._data.refuses_sentinels(name, item)
             ]
             for index, name in enumerate(self._sampled_names)
             if name not in categorical

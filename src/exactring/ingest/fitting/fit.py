@@ -124,7 +124,7 @@ class _Fitter:
             )
         spelling = self._spellings[name]
         for sentinels in find_sentinels(values, counts, kind):
-            if sentinels.is_refused and self._data.refuses_sentinels(name):
+            if self._data.refuses_sentinels(name, sentinels):
                 self._sentinels.setdefault(name, []).append(sentinels)
             else:
                 self._data.warn(sentinels._replace(is_refused=False).describe_codes(spelling))

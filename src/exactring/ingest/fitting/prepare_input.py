@@ -10,6 +10,7 @@ from exactring.datasets.manifest import DEFAULT_FORMAT_VERSION, ColumnKind, Valu
 from exactring.datasets.stored_notation import StoredNotation
 from exactring.errors import InputError
 from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
+from exactring.ingest.fitting.sentinels import Sentinels
 from exactring.ingest.fitting.weight_rounding import WeightRounding
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.parallel import OrderedPool
@@ -76,10 +77,15 @@ class PrepareInput:
         weight: dict[str, ColumnKind] = {} if self.weight is None else {self.weight: "number"}
         self.reader.notations.set_kinds(feature_kinds | weight)
 
-    def refuses_sentinels(self, name: str) -> bool:
-        """Return whether an undeclared code in this numeric column stops `prepare`."""
+    def refuses_sentinels(self, name: str, sentinels: Sentinels) -> bool:
+        """Return whether these undeclared codes in a numeric column stop `prepare`.
+
+        One that --missing-value gives to another column is thereby a value in this one.
+        """
+        scoped_texts = {item.rpartition("=")[2] for item in self.rules.missing_values}
         is_declared = name in map(normalize_name, self.options.numeric)
-        return self.reader_version > 2 and self.options.preprocessing is None and not is_declared
+        is_declared |= scoped_texts.issuperset(sentinels.texts)
+        return sentinels.is_refused and self.reader_version > 2 and not is_declared
 
     def check_weights(self) -> None:
         """Raise InputError if rounding distorts the weights that parse_targets has returned."""

@@ -1,6 +1,6 @@
 """Finding undeclared codes for a missing value, like -999, at the ends of a column's sample.
 
-A code that lies apart from all other values is refused. One that may be a cap or an ordinary
+A usual code that lies apart from all other values is refused. One that may be a cap or an ordinary
 value, and any date, gets a warning (journal/misread-inputs.md).
 """
 
@@ -15,7 +15,7 @@ from exactring.ingest.features import Float32Array, NumericKind
 from exactring.job.arrays import Int64Array
 
 _USUAL_CODE = re.compile(r"(9{3,}|-9{2,}|9{3,}[78])(\.9+)?|99\.9+|-?([1-8])\3{3,}")
-_SMALL_CODE = re.compile(r"-[1-9]|9[6-9]")  # these are ordinary values unless they stand out
+_SMALL_CODE = re.compile(r"-[1-9]|9[6-9]")  # may be real, as a district 98 is
 _OTHER_CODE = re.compile(r"-?9{2,}[0-8]|32767|-32768|65535|2147483647|-2147483648")
 # The codes that float32 does not hold exactly, by their rounded value
 _ROUNDED_CODES = {
@@ -73,7 +73,8 @@ def _find_number_codes(values: Float32Array, counts: Int64Array) -> Sentinels | 
     texts = list(itertools.takewhile(_is_code, map(_format_value, values[:_MAX_CODE_COUNT])))
     for code_count in range(len(texts), 0, -1):
         if counts[:code_count].sum() > 1 and _is_isolated(values, counts, code_count):
-            return Sentinels(texts[:code_count], True)
+            codes = texts[:code_count]
+            return Sentinels(codes, codes == ["-1"] or not all(map(_SMALL_CODE.fullmatch, codes)))
     if not texts or counts[0] < 2:
         return None
     if _USUAL_CODE.fullmatch(texts[0]):
