@@ -28,7 +28,18 @@ two currencies, is not detectable this way, and a segment of very small loans ca
 The fourth was added after a trial on HMEQ, whose debt ratio is 21% missing. `fillna(-1)` moved the mean probability from 0.133 to 0.071 and
 `fillna(999)` to 0.224, with only a warning, because 20% of unknown values are below the limit. A lower limit would refuse a new maximum loan amount. So the
 check needs both signs: under a quarter of the expected missing values, and half to twice as many rows with one extreme value or with unknown keys.
-A fill value inside the range, such as the mean, still gets only the warning of the stability index.
+
+A fill value inside the range is a level whose odds rose by about the missing count. It was tried on 120 public tables with missing values (Rdatasets and HMEQ),
+split 60 to 40 at random:
+
+| Rule | Segments refused, of 1,405 | Complete cases refused, of 116 | Found of 100 files: mean, median, 0 |
+|---|---|---|---|
+| The odds doubled | 71 | 1 | 86, 82, 92 |
+| Also: the other values and columns are stable | 0 | 1 | 85, 81, 92 |
+| Any significant rise, with that condition (chosen) | 0 | 1 | 87, 84, 94 |
+
+No plain holdout was refused. A segment has spikes too, but it also shifts something else. A fill that leaves no significant spike, such as 0 in a count that is mostly 0,
+resembles dropping the incomplete rows, and can get only the warning of the stability index.
 
 Warnings use Chernoff's bound at 1 in 1,000, so one row is reported only for a value that training practically never had. In
 tests/data/test_drift.py, 120 inputs of 1 to 5,000 ordinary rows print nothing.

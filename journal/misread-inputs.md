@@ -33,8 +33,18 @@ A total has all its fields, and skipping it on a heuristic could drop a record a
 **Small weights are refused, not rescaled.** A scale chosen from the data would differ between two weeks, and change the loss without a trace in the
 options. The limit, a mean relative error of 2% in either class, accepts every weight of at least 0.1.
 
-**Undeclared sentinels stay values.** `-999` gets the lowest level, apart from the others, and a rule that refused it would also refuse capped values.
-Declared ones were the misreading: `9,999` removed 9.999, `-999%` and `999.9000244` were kept, and so was `9999-12-31 23:59:59`.
+**An undeclared sentinel is refused if it lies apart.** At first it only got a warning, for fear of refusing caps. But a monotonic constraint makes 999 the
+safest score, and a later file with empty cells gets an untrained level. A cap has no gap before it, so the gap decides. Of 31,034 numeric columns in 2,293 public tables (Rdatasets), the first rule refused 11.
+The doubtful ones, such as a district 98, all had one or two digits, so those codes, except a lone -1, get only the warning. Reading a code as missing without asking was rejected:
+-7 and -8 may mean different things. Dates stay a warning, because 9999-12-31 for "open" is in the right order.
+Declared ones were misread too: `9,999` removed 9.999, `-999%` and `999.9000244` were kept, and so was `9999-12-31 23:59:59`.
+
+**A spelling that codes share counts only if the whole column has it.** `2021-267`, `III/2024`, `03-24` and `3122024` became categories or numbers out of order. A majority would also take
+serial numbers. With the stricter rule, none of 34,615 public columns changed its kind. The suggested `--date-format` is derived from the first value's tokens, because a list of patterns
+ended in advice to pass `--categorical`.
+
+**Parquet is searched for totals only behind an unusual last row.** Running sums over every file would cost the reading thread time for what only a converted spreadsheet has.
+In the 2,293 tables it found one row, a true mean.
 
 **Date formats left the hash.** They say how a file is spelled, as the decimal mark does, and the same table as Parquet had another hash. The price is a new hash
 for an old command with `--date-format`.

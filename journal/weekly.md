@@ -29,6 +29,19 @@ is the hash of the vocabulary's hash, so an excluded key is found in a vocabular
 the column; it is refused until the exclusion is repeated or lifted. A job's exclusions carry over too. That at first broke a job
 file copied from last week, whose exclusion then matched no record; such an exclusion is now accepted.
 
+**An exclusion also matches a key's folded form.** The exclusion of `7` did not match `00007`, so the borrower returned without a message
+when an export began to pad. But `007` and `7` are documented as two keys, and some systems have identifiers that differ only in case.
+
+| Option | Why not |
+|---|---|
+| Fold in the canonical text | It merges real keys, and changes dataset hashes. |
+| Refuse every variant | It refuses a clean file with case-sensitive identifiers, every week. |
+| Hash each padding and case of each cell | It needs no new digests, but 20 and more hashes for each key. |
+| Keep a variant whenever its file also has the excluded spelling | A cumulative export has old rows with `7` and new ones with `00007`. |
+| Decide that once, when the value is given, and store the distinct keys (chosen) | A new key that is a variant by chance is excluded until it is lifted. That costs one borrower's rows, and is printed. |
+
+A job is refused instead, because the same job file must not give other weights. The folded form is upper case, so that usual identifiers need no second hash.
+
 **Erased keys are deleted and new ones appended, and step 0 maps the rows.**
 
 | Option | Why not |

@@ -95,11 +95,11 @@ def draw_options(generator):
         *draw_subset(["unknown", "tier=0.10"]),
     ]
     has_weight, format_version = generator.random() < 0.5, generator.choice([1, 2])
-    return {
+    options = {
         "positive_labels": ["bad"],
         "weight": "weight" if has_weight else None,
         "categorical": ["code", "tier"],
-        "numeric": ["text", "float32", "decimal", *draw_subset(["flag"])],
+        "numeric": ["text", "decimal", *draw_subset(["flag"])],  # they may have undeclared codes
         "ignore": [*draw_subset(["integer"]), *([] if has_weight else ["weight"])],
         "keys": ["id"],
         "missing_values": missing_values,
@@ -113,6 +113,8 @@ def draw_options(generator):
         "excluded_filters": draw_subset([ColumnFilter(column="key", values=["B"])]),
         "format_version": format_version,
     }
+    options["numeric"] += ["integer"] * ("integer" not in options["ignore"])
+    return options
 
 
 def build_inputs(preprocessing, values, are_keys_hashed):

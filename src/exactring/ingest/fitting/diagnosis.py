@@ -16,6 +16,7 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import ColumnKind
 from exactring.errors import InputError
 from exactring.ingest.features import Float32Array, round_to_float32
+from exactring.ingest.fitting.date_formats import find_date_formats
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.quantiles import QuantileSampler
 from exactring.ingest.fitting.row_selection import IncludedRows
@@ -24,7 +25,7 @@ from exactring.ingest.fitting.sentinels import Sentinels, find_sentinels
 from exactring.ingest.fitting.weight_rounding import choose_weight_scale
 from exactring.ingest.key_columns import format_keys
 from exactring.ingest.tables.chunk import Cause, CellError, Column
-from exactring.ingest.tables.dates import STRPTIME_EARLIEST_YEAR, DateRules, parse_date, parse_dates
+from exactring.ingest.tables.dates import parse_dates
 from exactring.ingest.tables.numbers import parse_numbers
 from exactring.ingest.tables.targets import parse_labels, parse_weights
 from exactring.ingest.tables.text import encode_texts, get_text_rules
@@ -34,27 +35,6 @@ _MAX_VALUE_COUNT = 256  # distinct ones that are kept of each problem
 _MAX_LISTED_COUNT = 5
 _MAX_PROBLEM_COUNT = 60
 _ADVICE = re.compile(r"(?:; |\. )(?=[Pp]ass |If |convert |correct )")
-_DATE_FORMATS = (
-    *(mark.join(order) for mark in "/-." for order in (("%d", "%m", "%Y"), ("%m", "%d", "%Y"))),
-    *(mark.join(order) for mark in "/-." for order in (("%d", "%m", "%y"), ("%m", "%d", "%y"))),
-    *("%y-%m-%d", "%d-%b-%y", "%d%b%y", "%d %b %y", "%b-%y", "%b %y", "%b%y", "%y-%b", "%m/%y"),
-    *(
-        "%m.%Y",
-        "%Y.%m",
-        "%m%Y",
-        "%Y_%m",
-        "%m_%Y",
-        "%Y %m",
-        "FY%Y",
-        "FY%y",
-        "FY %Y",
-        "%qQ%y",
-        "%yQ%q",
-        "Q%q-%y",
-    ),
-    *("Q%q %y", "Q%q'%y", "Q%q/%y", "FY%y Q%q", "Q%q FY%y", "FY%Y Q%q", "Q%q FY%Y", "T%q %Y"),
-)
-_TIME_FORMATS = "", " %H:%M", " %H:%M:%S", " %I:%M %p", " %I:%M:%S %p"
 
 
 @dataclasses.dataclass
@@ -244,7 +224,7 @@ class _Diagnosis:
                 return [f"--exclude-value {shlex.quote(f'{spelling}=')}"]
             case "weight" if scale := choose_weight_scale(np.array(problem.weight_range)):
                 return [f"--weight-scale {scale:.17g}"]
-            case "date" if formats := _find_date_formats(values):
+            case "date" if formats := find_date_formats(list(filter(_has_digit, values))):
                 pattern = shlex.quote(
                     f"{spelling}={formats[0] if len(formats) == 1 else 'PATTERN'}"
                 )
@@ -305,15 +285,3 @@ def _list_values(column: Column) -> list[str]:
         texts, _ = encode_texts(dataclasses.replace(column, rules=get_text_rules(column.rules)))
         return list(pc.drop_null(texts)[:_MAX_VALUE_COUNT].to_pylist())
     return []
-
-
-def _find_date_formats(values: list[str]) -> list[str]:
-    """Return the usual patterns that read all values, apart from words like "open"."""
-    values = [text for text in values if _has_digit(text)]
-
-    def is_match(date_format: str) -> bool:
-        rules = DateRules((date_format,), STRPTIME_EARLIEST_YEAR)
-        return bool(values) and all(math.isfinite(parse_date(text, rules)) for text in values)
-
-    candidates = ((item + time_format for time_format in _TIME_FORMATS) for item in _DATE_FORMATS)
-    return [found for items in candidates if (found := next(filter(is_match, items), None))]

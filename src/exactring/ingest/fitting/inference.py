@@ -14,7 +14,9 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.ingest.tables.chunk import Mask, convert_to_mask
 from exactring.ingest.tables.dates import (
-    ORDINAL_DATE,
+    PACKED_DATE_PATTERN,
+    RARE_DATE_PATTERN,
+    SHORT_PERIOD_PATTERN,
     STRPTIME_EARLIEST_YEAR,
     DateRules,
     build_date_like_pattern,
@@ -42,9 +44,9 @@ _QUANTITIES = (
     r"-?\d+ (?P<unit>days?),? \+?\d\d?:\d\d:[\d.]+",  # a duration, as pandas and DuckDB print it
 )
 _MAGNITUDES = {"k", "m", "mm", "mn", "mio", "b", "bn", "cr", "dr"}
-_ORDINAL_TIME = rf"{ORDINAL_DATE}(?:[ T]\d\d:\d\d.*)?"
 _MAX_LENGTH = 64
 _MIN_MONTH_COUNT = 3
+_MIN_SHORT_PERIOD_COUNT = 9  # fewer may be bands, like 01-05 and 06-10
 _MIN_QUANTITY_COUNT = 16  # fewer distinct quantities, like "36 months", work well as categories
 
 
@@ -65,7 +67,18 @@ def _list_classes(reader_version: int) -> list[tuple[str, tuple[str, ...]]]:
         (r"(?:19|20)\d\d\.[1-9]", ("number", "fraction", "month", "early month")),
         (r"(?:19|20)\d\d\.1[0-2]", ("number", "fraction", "month", "last month")),
     ]
+    # As numbers, 03.23, 32023, 20233 and 3122023 would be out of order.
+    packed_dates = [
+        (r"0[1-9]\.[012]\d", ("number", "fraction", "month", "later month")),
+        (r"1[0-2]\.[012]\d", ("number", "fraction", "month")),
+        (r"[1-9]20[0-3]\d|20[0-3]\d[1-9]", ("number", "digits", "month", "early month")),
+        (r"1[0-2]20[0-3]\d|20[0-3]\d1[0-2]", ("number", "digits", "month", "last month")),
+        (rf"0(?:{PACKED_DATE_PATTERN})", ("number", "digits", "code", "packed date")),
+        (PACKED_DATE_PATTERN, ("number", "digits", "packed date")),
+    ]
+    rare_dates = [(RARE_DATE_PATTERN, ("rare date",)), (SHORT_PERIOD_PATTERN, ("short period",))]
     return [
+        *(packed_dates if reader_version > 2 else ()),
         *(unpadded_months if reader_version > 1 else ()),
         # Without 10.2020, which may be a month.
         (r"-?\d+\.(?:\d{1,3}|\d{5,})|-?\d{3,}\.\d+", ("number", "fraction")),
@@ -78,7 +91,7 @@ def _list_classes(reader_version: int) -> list[tuple[str, tuple[str, ...]]]:
         (r"-\d+", ("number",)),
         ("true|false", ("boolean",)),
         (build_date_like_pattern(reader_version), ("date",)),
-        *([(_ORDINAL_TIME, ("ordinal",))] if reader_version > 2 else []),
+        *(rare_dates if reader_version > 2 else ()),
         (
             rf"-?\d*[.,]\d+|{AFFIX}(?:{CURRENCY}){_NUMBER}|{_NUMBER}(?:{CURRENCY}){AFFIX}",
             ("number", "fraction"),
@@ -96,7 +109,7 @@ def _build_any_pattern(reader_version: int) -> str:
         _NUMBER,
         _UNDERSCORED,
     )
-    patterns += (_ORDINAL_TIME,)
+    patterns += (RARE_DATE_PATTERN, SHORT_PERIOD_PATTERN) * (reader_version > 2)
     return "|".join((*patterns, ACCOUNTING_ZERO, _PRINTED_NUMBER, *_QUANTITIES)).replace(
         "P<unit>", ":"
     )
@@ -150,17 +163,14 @@ class KindProfiles:
         categories would silently discard the order of the values.
         """
         counts, units = self.get_counts(name), self._units[self.names.index(name)]
-        has_format = list_date_formats(self._rules, name) != list_date_formats(self._rules, None)
-        if has_format or 2 * counts["date"] > counts["all"]:
-            return "date"
-        if (
-            counts["ordinal"] + counts["date"] == counts["all"] > 0
-        ):  # else 2021-267 is a serial number
+        if self._has_plain_dates(name):
             return "date"
         # Months like 1.2024 would be out of order as numbers. Few such fractions may be chance.
         is_monthly = counts["month"] + counts["date"] == counts["all"]
         month_count = counts["later month"] + min(counts["early month"], counts["last month"])
         if is_monthly and month_count >= _MIN_MONTH_COUNT and not is_declared_numeric:
+            return "date"
+        if _has_only_rare_dates(counts) and not (is_declared_numeric and counts["number"]):
             return "date"
         if counts["segments"] == counts["all"] > 0:  # a code like 101_001
             return "text"
@@ -174,6 +184,15 @@ class KindProfiles:
             number_count += units.total()
         return "number" if 2 * number_count > counts["all"] else "text"
 
+    def is_doubtful_date(self, name: str) -> bool:
+        """Return whether the column is one of dates only by spellings that codes have too."""
+        return self.infer_kind(name) == "date" and not self._has_plain_dates(name)
+
+    def _has_plain_dates(self, name: str) -> bool:
+        counts = self.get_counts(name)
+        has_format = list_date_formats(self._rules, name) != list_date_formats(self._rules, None)
+        return has_format or 2 * counts["date"] > counts["all"]
+
     def _add_units(self, units: list[str], columns: Int32Array) -> None:
         with self._lock:
             for column, unit in zip(columns, units, strict=True):
@@ -185,6 +204,19 @@ class KindProfiles:
         with self._lock:
             for column, count in enumerate(np.bincount(columns).tolist()):
                 self._counts[column][count_name] += count
+
+
+def _has_only_rare_dates(counts: Counter[str]) -> bool:
+    """A column with 2021-400 beside 2021-267 has serial numbers."""
+    minimum_counts = {
+        "rare date": 1,
+        "packed date": _MIN_MONTH_COUNT,
+        "short period": _MIN_SHORT_PERIOD_COUNT,
+    }
+    return any(
+        counts[name] + counts["date"] == counts["all"] >= minimum and counts[name] > 0
+        for name, minimum in minimum_counts.items()
+    )
 
 
 def _match_texts(texts: pa.Array, pattern: str) -> Mask:

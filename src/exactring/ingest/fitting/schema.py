@@ -139,7 +139,8 @@ class Schema:
         for name in sorted(set(map(normalize_name, options.keys))):
             kind, counts = profiles[name].infer_kind(name), profiles[name].get_counts(name)
             is_identifier = kind == "number" and counts["number"] == counts["digits"]
-            is_identifier |= counts["ordinal"] > counts["date"]  # a range still compares its dates
+            # A key that only resembles a date keeps its text. A range still compares it as one.
+            is_identifier |= self._data.reader_version > 2 and profiles[name].is_doubtful_date(name)
             self.keys[name] = "text" if is_identifier else kind
         features: dict[str, ColumnKind] = {normalize_name(n): "text" for n in options.categorical}
         for name in map(normalize_name, options.numeric):

@@ -75,10 +75,26 @@ _PERIODS = (
     rf"{_RECENT_YEAR}[-/](?P<month>[1-9])",
     rf"{_YEAR}-(?P<month>\d\d)-(?P<day>\d\d)/\d{{4}}-\d\d-\d\d",  # an ISO interval, by its start
 )
-ORDINAL_DATE = r"(?:19|20)\d\d-(?:00[1-9]|0[1-9]\d|[12]\d\d|3[0-5]\d|36[0-6])"  # 2021-267
+_MORE_PARTS_OF_YEAR = (
+    r"s(?P<half>[12])",
+    r"(?P<half>[12])s",
+    rf"{_MONTH} ?- ?(?:{'|'.join(_MONTHS)})",  # Jan-Mar
+)
+_MORE_PERIODS = (
+    *(f"{_RECENT_YEAR}{_GAP}{part}" for part in _MORE_PARTS_OF_YEAR),
+    *(f"{part}{_GAP}{_RECENT_YEAR}" for part in _MORE_PARTS_OF_YEAR),
+    rf"{_RECENT_YEAR}-(?P<day_of_year>\d{{3}})",
+    rf"{_YEAR}-(?P<month>\d\d)-(?P<day>\d\d) (?:to|-) \d{{4}}-\d\d-\d\d",
+)
 _PATTERNS = [
     re.compile(spelling + _TIME, re.ASCII | re.IGNORECASE)
-    for spelling in (*_SPELLINGS, *_PERIODS, rf"{_RECENT_YEAR}-(?P<day_of_year>\d{{3}})")
+    for spelling in (*_SPELLINGS, *_PERIODS, *_MORE_PERIODS)
+]
+QUARTER_SPELLINGS = [
+    (str(number), roman, word)
+    for number, (roman, word) in enumerate(
+        (("i", "first"), ("ii", "second"), ("iii", "third"), ("iv", "fourth")), start=1
+    )
 ]
 
 # These are recognized too, so that such a column is refused and not taken for categories.
@@ -109,6 +125,35 @@ _OTHER_PERIODS = (
     r"[1-9]\.(?:19|20)\d\d|(?:0?[1-9]|1[0-2])[_ ](?:19|20)\d\d|(?:19|20)\d\d[_ :]\d\d?",
     r"\\?/date\(-?\d+(?:[-+]\d{4})?\)\\?/|#\d{1,4}[-/]\d\d?[-/]\d{1,4}#",  # of .NET and Access
 )
+# Reader version 2 took these for categories. Each resembles a code, so they make a column one of
+# dates only if it has nothing else.
+_QUARTER = rf"(?:{'|'.join(map('|'.join, QUARTER_SPELLINGS))})"
+_RARE_PART = (
+    rf"(?:{_ANY_PART}|{_QUARTER}[º°.]? ?(?:{_PERIOD_WORD}|кв\.?)|i{{1,3}}|iv"
+    rf"|{_MONTH} ?- ?{_MONTH})"
+)
+_ISO_DAY, _MONTH_DIGITS, _DAY_DIGITS = (
+    r"\d{4}-\d\d-\d\d",
+    "(?:0[1-9]|1[0-2])",
+    r"(?:0[1-9]|[12]\d|3[01])",
+)
+_RARE_DATES = (
+    rf"{_RECENT_YEAR}(?:{_GAP}| \(){_RARE_PART}\)?|{_RARE_PART}(?:{_GAP}| of | de ){_RECENT_YEAR}",
+    rf"{_RECENT_YEAR}-(?:00[1-9]|0[1-9]\d|[12]\d\d|3[0-5]\d|36[0-6])(?:[ T]\d\d:\d\d.*)?",
+    rf"(?:week [a-z]+ |w/?[ce] )(?:{_ISO_DAY}|\d\d?/\d\d?/\d{{4}})|{_ISO_DAY} (?:to|-) {_ISO_DAY}",
+    rf"(?:b|timestamp\()?'{_ISO_DAY}[ \d:]*'\)?|datetime\.date\(\d{{4}}, \d\d?, \d\d?\)",
+    rf"{_DAY_DIGITS}_{_DAY_DIGITS}_{_RECENT_YEAR}",
+)
+_SHORT_PERIODS = (
+    rf"m?{_MONTH_DIGITS}-[012]\d|[012]\d[-/m]{_MONTH_DIGITS}|[012]\d_?{_MONTH}|{_MONTH}_[012]\d",
+    r"(?:[1-4]t|t[1-4][-/ ])[012]\d",
+)
+RARE_DATE_PATTERN, SHORT_PERIOD_PATTERN = (
+    re.sub(r"\?P<\w+>", "?:", f"(?i:{'|'.join(items)})") for items in (_RARE_DATES, _SHORT_PERIODS)
+)
+# 3122023 for 03122023, as a number has it
+PACKED_DATE_PATTERN = rf"(?:[1-9]|{_DAY_DIGITS}){_DAY_DIGITS}(?:19[3-9]|20[0-6])\d"
+_PACKED_LENGTHS = {"%d%m%Y": 8, "%m%d%Y": 8, "%m%Y": 6}
 
 
 def build_date_like_pattern(reader_version: int) -> str:
@@ -222,12 +267,15 @@ def parse_date(text: str, rules: DateRules) -> float:
 def _apply_format(text: str, date_format: str, earliest_year: int | None) -> float | None:
     """Return None if text does not have date_format, and NaN if its century is ambiguous."""
     if "%q" in date_format:  # the quarter, which strptime lacks
-        for quarter in range(1, 5):
-            literal_format = f"{date_format.replace('%q', str(quarter))} %m"
-            seconds = _apply_format(f"{text} {3 * quarter - 2}", literal_format, earliest_year)
-            if seconds is not None:
-                return seconds
+        for index, names in enumerate(QUARTER_SPELLINGS):
+            for name in names:
+                literal_format = f"{date_format.replace('%q', name)} %m"
+                seconds = _apply_format(f"{text} {3 * index + 1}", literal_format, earliest_year)
+                if seconds is not None:
+                    return seconds
         return None
+    if text.isdecimal() and len(text) + 1 == _PACKED_LENGTHS.get(date_format):
+        text = f"0{text}"  # a number has lost it
     for spelling in (text, f"{text} 00:00:00", f"{text}T00:00:00"):  # canonical text lacks midnight
         with contextlib.suppress(ValueError, re.error):
             moment = datetime.strptime(spelling, date_format)
