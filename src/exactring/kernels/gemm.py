@@ -9,6 +9,7 @@ import itertools
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
@@ -24,7 +25,12 @@ from exactring.kernels.intrinsics import (
     emit_broadcast,
 )
 from exactring.kernels.jit import inline_kernel
-from exactring.kernels.memory import CACHE_LINE_BYTES, emit_prefetch, get_address
+from exactring.kernels.memory import (
+    CACHE_LINE_BYTES,
+    define_stack_allocator,
+    emit_prefetch,
+    get_address,
+)
 from exactring.kernels.vectors import Vector, load_lanes
 
 TILE_ROWS = 8
@@ -212,13 +218,7 @@ def multiply_tile(
     )
 
 
-@define_intrinsic(types.CPointer(types.int32))
-def allocate_tile(site: CallSite) -> Value:
-    """Return aligned memory for int32[TILE_ROWS, PANEL_WIDTH] on the caller's stack."""
-    with site.builder.goto_entry_block():
-        pointer = site.builder.alloca(INT32, TILE_ROWS * PANEL_WIDTH)
-    pointer.align = CACHE_LINE_BYTES
-    return pointer
+allocate_tile = define_stack_allocator(np.int32, TILE_ROWS * PANEL_WIDTH)
 
 
 @inline_kernel

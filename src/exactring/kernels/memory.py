@@ -1,9 +1,11 @@
 """Raw addresses in kernels. Unlike array views, they cost no reference counting in a loop."""
 
+from collections.abc import Callable
 from typing import Any
 
+import numpy as np
 from llvmlite import ir
-from numba import types
+from numba import from_dtype, types
 from numba.core import cgutils
 
 from exactring.job.arrays import Int64Array
@@ -59,6 +61,23 @@ def fetch_and_add(counters: Int64Array, index: int | tuple[int, ...], amount: An
     """Add amount to counters[index] atomically, and return the value before."""
     previous: int = add_to_word(get_address(counters, index), amount)
     return previous
+
+
+def define_stack_allocator(dtype: type[np.integer], count: int) -> Callable[[], Any]:
+    """Return a function that gives a kernel count aligned elements on its stack, as a pointer.
+
+    They live until the calling kernel returns, even an inlined one. Heap allocations above 1 KiB
+    take one lock for all threads of a worker, so the tasks of a parallel loop should avoid them.
+    """
+
+    @define_intrinsic(types.CPointer(from_dtype(np.dtype(dtype))))
+    def allocate_on_stack(site: CallSite) -> Value:
+        with site.builder.goto_entry_block():
+            pointer = site.builder.alloca(ir.IntType(8 * np.dtype(dtype).itemsize), count)
+        pointer.align = CACHE_LINE_BYTES
+        return pointer
+
+    return allocate_on_stack
 
 
 @define_intrinsic(types.CPointer(types.uint8))

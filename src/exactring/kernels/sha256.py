@@ -5,16 +5,17 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
-from numba import types
+from numba import carray, types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel, helper_kernel
 from exactring.kernels.lanes import LANE_COUNT, Lanes, build_constant, load_vector, transpose_lanes
-from exactring.kernels.memory import copy_bytes, emit_prefetch, get_address
+from exactring.kernels.memory import copy_bytes, define_stack_allocator, emit_prefetch, get_address
 
 DIGEST_BYTES = 32
+SPARE_ADDRESS_COUNT = 2 * LANE_COUNT  # after the entries of an address table
 
 _BLOCK_BYTES = 64
 _MAX_TAIL_BYTES = 2 * _BLOCK_BYTES  # a partial block and the padding
@@ -99,12 +100,13 @@ def _define_hash_group(
 
 
 _hash_group = intrinsic(_define_hash_group)
+_allocate_tails = define_stack_allocator(np.uint8, LANE_COUNT * _MAX_TAIL_BYTES)
 
 
 @helper_kernel
 def allocate_address_table(capacity: int) -> Int64Array:
     """Return an array for capacity addresses, with the spare entries that hashing needs."""
-    return np.empty(capacity + 2 * LANE_COUNT, np.int64)
+    return np.empty(capacity + SPARE_ADDRESS_COUNT, np.int64)
 
 
 @compile_kernel("void(int64[::1], int64[::1], int64, int64)")
@@ -114,13 +116,14 @@ def hash_scattered_messages(
     """Write the digest of the message_size bytes at address sources[i] to address targets[i]."""
     if message_count == 0:
         return
-    for index in range(message_count, message_count + 2 * LANE_COUNT):
+    for index in range(message_count, message_count + SPARE_ADDRESS_COUNT):
         # The unused lanes of the last group repeat the last message.
         sources[index], targets[index] = sources[message_count - 1], targets[message_count - 1]
     remainder = message_size % _BLOCK_BYTES
     body_size = message_size - remainder
     tail_size = _BLOCK_BYTES if remainder < _BLOCK_BYTES - 8 else _MAX_TAIL_BYTES
-    tails = np.zeros((LANE_COUNT, _MAX_TAIL_BYTES), np.uint8)
+    tails = carray(_allocate_tails(), (LANE_COUNT, _MAX_TAIL_BYTES))
+    tails.fill(0)
     for lane in range(LANE_COUNT):
         tails[lane, remainder] = 0x80
         for byte in range(8):

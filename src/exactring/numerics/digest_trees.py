@@ -3,17 +3,17 @@
 from typing import NamedTuple
 
 import numpy as np
-from numba import types
+from numba import carray, types
 
 from exactring.errors import CorruptionError
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
 from exactring.kernels.jit import compile_kernel, inline_kernel
-from exactring.kernels.memory import get_address
+from exactring.kernels.memory import define_stack_allocator, get_address
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.sha256 import (
     DIGEST_BYTES,
-    allocate_address_table,
+    SPARE_ADDRESS_COUNT,
     hash_scattered_messages,
 )
 from exactring.kernels.signatures import Bytes2D, Bytes3D, Int64s1D, describe_tuple
@@ -32,6 +32,9 @@ _TREE_DIGEST_COUNT = _LEVEL_STARTS[-1] + 2  # whole cache lines
 _CHECKSUM_INDEX = _TREE_DIGEST_COUNT - 1
 _CHUNKS_PER_TASK = 32
 _FLAGS_PER_WORD = 8
+_TABLE_COUNT = 4  # of update_trees; those of a single chunk are on its stack
+_STACK_TABLE_SIZE = _MAX_LEAF_COUNT + SPARE_ADDRESS_COUNT
+_allocate_tables = define_stack_allocator(np.int64, _TABLE_COUNT * _STACK_TABLE_SIZE)
 
 
 class TreeArrays(NamedTuple):
@@ -123,8 +126,11 @@ def update_trees(
         if not 0 <= chunk < len(slots) or slots[chunk] < 0:
             return False
         capacity += leaf_counts[chunk]
+    tables = carray(_allocate_tables(), (_TABLE_COUNT, _STACK_TABLE_SIZE))
+    if capacity > _MAX_LEAF_COUNT:
+        tables = np.empty((_TABLE_COUNT, capacity + SPARE_ADDRESS_COUNT), np.int64)
     # A queue entry is chunk * _MAX_LEAF_COUNT + the node's index in its level.
-    queue, count = np.empty(capacity + 1, np.int64), 0
+    queue, parents, sources, targets, count = tables[0], tables[1], tables[2], tables[3], 0
     for chunk in chunk_indices:
         flags = changed_leaves[slots[chunk]]
         flag_words = flags.view(np.int64)
@@ -138,10 +144,9 @@ def update_trees(
                     count += flags[leaf] != 0
                 flag_words[word] = 0
 
-    sources, targets = allocate_address_table(count), allocate_address_table(count)
     node_words = nodes.view(np.int64)
     for level in range(len(_LEVEL_STARTS)):
-        parent_count, entries = 0, queue[:count].copy()
+        parent_count, entries = 0, queue[:count]
         _adjust_checksums(node_words, slots, entries, level, 1)
         for entry in range(count):
             chunk, index = divmod(queue[entry], _MAX_LEAF_COUNT)
@@ -152,13 +157,13 @@ def update_trees(
             sources[entry] = below + index * _MESSAGE_BYTES
             targets[entry] = tree + (_LEVEL_STARTS[level] + index) * DIGEST_BYTES
             parent = chunk * _MAX_LEAF_COUNT + index // _FAN_OUT
-            is_new = parent_count == 0 or queue[parent_count - 1] != parent
+            is_new = parent_count == 0 or parents[parent_count - 1] != parent
             if is_new and leaf_counts[chunk] > _LEAVES_PER_NODE[level]:
-                queue[parent_count] = parent
+                parents[parent_count] = parent
                 parent_count += 1
         hash_scattered_messages(sources, targets, count, _MESSAGE_BYTES)
         _adjust_checksums(node_words, slots, entries, level, -1)
-        count = parent_count
+        queue, parents, count = parents, queue, parent_count
 
     for position, chunk in enumerate(chunk_indices):
         level = 0

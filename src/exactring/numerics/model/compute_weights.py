@@ -8,6 +8,7 @@ import mmap
 from typing import Any
 
 import numpy as np
+from numba import carray
 from numpy.typing import NDArray
 
 from exactring.errors import CorruptionError
@@ -18,7 +19,13 @@ from exactring.kernels.buffers import allocate_arrays, round_up
 from exactring.kernels.gemm import PANEL_WIDTH, QUAD_BYTES, UNSIGNED_OFFSET, pack_quads
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.lanes import LANE_COUNT
-from exactring.kernels.memory import CACHE_LINE_BYTES, copy_bytes, get_address, prefetch
+from exactring.kernels.memory import (
+    CACHE_LINE_BYTES,
+    copy_bytes,
+    define_stack_allocator,
+    get_address,
+    prefetch,
+)
 from exactring.kernels.vectors import (
     add_bytes,
     add_transposed_bytes,
@@ -36,6 +43,8 @@ from exactring.numerics.model.weight_sums import count_chunk_sums
 _BLOCK_COLUMNS = 4 * LANE_COUNT  # matrix columns that one transposition covers
 _PREFETCH_ROW_DISTANCE = 16
 _SCATTER_LIMIT = 768  # more changed weights in a chunk touch most of its cache lines anyway
+_SCATTER_CAPACITY = _SCATTER_LIMIT + 2 * CACHE_LINE_BYTES
+_allocate_indices = define_stack_allocator(np.uint32, _SCATTER_CAPACITY)
 
 # Columns of the chunk locations. Offsets and panel strides are in bytes, and a chunk with no
 # panel stride is stored as its plain compute bytes at _OFFSET.
@@ -273,7 +282,7 @@ def _add_to_matrix(quads: Int32Array, location: Int64Array, differences: Bytes) 
 @helper_kernel
 def _scatter_to_matrix(storage: Bytes, location: Int64Array, differences: Bytes) -> bool:
     """Add a chunk's differences one by one; return false, with nothing added, if they are many."""
-    indices = np.empty(_SCATTER_LIMIT + 2 * CACHE_LINE_BYTES, np.uint32)
+    indices = carray(_allocate_indices(), _SCATTER_CAPACITY)
     vector_count, count = len(differences) - len(differences) % CACHE_LINE_BYTES, 0
     for start in range(0, vector_count, CACHE_LINE_BYTES):
         mask = find_nonzero_bytes(differences, start)
