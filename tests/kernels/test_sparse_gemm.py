@@ -3,52 +3,44 @@
 import numpy as np
 import pytest
 
-from exactring.kernels import sparse_gemm
+from exactring.kernels import row_groups
 from exactring.kernels.backend import get_backend_index
 from exactring.kernels.buffers import allocate_arrays, round_up
 from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS
 from exactring.kernels.jit import helper_kernel, inline_kernel
 from exactring.kernels.memory import get_address
-from exactring.kernels.sparse_gemm import (
-    GROUP_ROWS,
-    STRIP_WIDTH,
-    allocate_products,
-    get_tile_shape,
-    group_rows,
-    multiply_rows,
-)
+from exactring.kernels.row_groups import GROUP_ROWS, WINDOW_BYTES, group_rows
+from exactring.kernels.sparse_gemm import allocate_products, multiply_rows
 
 WIDTH = 1024
 
-pytestmark = pytest.mark.skipif(not sparse_gemm.IS_SUPPORTED, reason="needs AVX-512 VBMI2")
+pytestmark = pytest.mark.skipif(not row_groups.IS_SUPPORTED, reason="needs AVX-512 VBMI2")
 
 
 @helper_kernel
 def write_tile(tile, rows, totals):
     for index, row in enumerate(rows):
-        for column in range(totals.shape[1]):
-            totals[row, column] = tile[index, column]
+        for column in range(PANEL_WIDTH):
+            totals[row, column] = tile[index * PANEL_WIDTH + column]
 
 
 @inline_kernel
 def multiply_matrices(backend, is_signed, left, depth, panels, totals):
-    """Return the steps that the groups keep, or 0 if the dense tile ran."""
-    groups = group_rows(backend, left, len(totals), depth, (0, WIDTH))
-    tile, (tile_rows, tile_width) = allocate_products(groups), get_tile_shape(groups)
-    for column in range(0, WIDTH, tile_width):
+    """Return each group's first step, and then the step count."""
+    groups, tile = group_rows(backend, left, len(totals), depth, WIDTH), allocate_products()
+    for column in range(0, WIDTH, PANEL_WIDTH):
         address = get_address(panels, (column // PANEL_WIDTH, 0, 0))
-        for start in range(0, len(totals), tile_rows):
-            right = address, panels.strides[0], (depth + 3) // 4
-            multiply_rows(backend, is_signed, left, groups, start, right, get_address(tile, (0, 0)))
-            rows = groups.rows[start : start + tile_rows]
-            write_tile(tile, rows, totals[:, column : column + tile_width])
-    return 4 * groups.quad_starts[-1]
+        for start in range(0, len(totals), GROUP_ROWS):
+            panel = address, panels.strides[0], (depth + 3) // 4
+            multiply_rows(backend, is_signed, left, groups, start, panel, get_address(tile, 0))
+            write_tile(tile, groups.rows[start : start + GROUP_ROWS], totals[:, column:])
+    return groups.step_starts
 
 
 def check_product(left, right, is_signed):
-    """left is uint8[row, step], and right is uint8[column, step]. Return the kept step count."""
+    """left is uint8[row, step], and right is uint8[column, step]. Return the steps by group."""
     row_count, depth = left.shape
-    stride = round_up(depth, STRIP_WIDTH)
+    stride = round_up(depth, WINDOW_BYTES)
     padded_left, padded_right, totals = allocate_arrays(
         [
             ((round_up(row_count, TILE_ROWS), stride), np.uint8),
@@ -60,33 +52,56 @@ def check_product(left, right, is_signed):
     padded_left[:row_count, :depth], padded_right[:, :depth] = left, right
     panels = padded_right.view(np.int32).reshape(-1, PANEL_WIDTH, stride // 4).transpose(0, 2, 1)
     operands = padded_left, depth, panels.copy()
-    kept_count = multiply_matrices(get_backend_index(), is_signed, *operands, totals)
+    step_starts = multiply_matrices(get_backend_index(), is_signed, *operands, totals)
     left, right = (left.view(np.int8), right) if is_signed else (left, right.view(np.int8))
     assert np.array_equal(totals, left.astype(np.float64) @ right.T.astype(np.float64))
-    return kept_count
+    return np.diff(step_starts).tolist()
 
 
-@pytest.mark.parametrize("seed", range(16))
+@pytest.mark.parametrize("seed", range(24))
 def test_random_sparse_operands_of_odd_shapes(seed):
     generator = np.random.default_rng(seed)
-    row_count = generator.choice([48, 49, 101, 256])
-    depth = [512, 513, 575, 1031, 2048, 4096][seed % 6]
+    row_count = generator.choice([64, 65, 127, 256])
+    depth = [512, 513, 575, 1031, 2048, 4096, 4065][seed % 7]
     left = generator.integers(0, 256, (row_count, depth), np.uint8)
-    left[generator.random(left.shape) > generator.choice([0.001, 0.05, 0.12])] = 0
-    left[generator.integers(row_count)] = 255 - seed % 2 * 127
+    left[generator.random(left.shape) > generator.choice([0.001, 0.05, 0.25])] = 0
+    if row_count == 256:
+        left[generator.integers(row_count)] = 255 - seed % 2 * 127
     right = generator.integers(0, 256, (WIDTH, depth), np.uint8)
     right[:4] = np.array([[255], [127], [128], [0]])
-    assert check_product(left, right, is_signed=seed % 2 == 1) > 0
+    assert len(check_product(left, right, is_signed=seed % 2 == 1)) >= row_count // GROUP_ROWS
 
 
-def test_rows_with_the_same_zeros_share_a_group():
+def test_rows_with_the_same_zeros_share_a_lane():
     generator = np.random.default_rng(0)
-    patterns = generator.permutation(np.arange(512) % 8) == np.arange(8)[:, None]
-    left = generator.permutation(np.repeat(patterns, GROUP_ROWS, axis=0)).astype(np.uint8)
-    assert check_product(left, np.ones((WIDTH, 512), np.uint8), is_signed=False) == 512
+    patterns = np.arange(512) % 8 == np.arange(8)[:, None]
+    left = generator.permutation(np.repeat(patterns, 8, axis=0)).astype(np.uint8)
+    assert check_product(left, np.ones((WIDTH, 512), np.uint8), is_signed=False) == [16, 16]
 
 
-@pytest.mark.parametrize("value", [0, 255])
-def test_constant_operand_keeps_no_step_or_takes_the_dense_tile(value):
-    left = np.full((50, 600), value, np.uint8)
-    assert check_product(left, np.full((WIDTH, 600), 128, np.uint8), is_signed=False) == 0
+def test_values_of_the_next_half_window_fill_a_step():
+    left = np.zeros((64, 512), np.uint8)
+    left[:, [0, 40, 50, 63, 64]] = 1
+    assert check_product(left, np.ones((WIDTH, 512), np.uint8), is_signed=False) == [2, 2]
+
+
+@pytest.mark.parametrize(("row_count", "group_count"), [(72, 2), (95, 3)])
+def test_last_rows_form_a_group_only_if_they_are_many(row_count, group_count):
+    generator = np.random.default_rng(0)
+    left = generator.integers(0, 256, (row_count, 512), np.uint8)
+    left[generator.random(left.shape) > 0.2] = 0
+    right = generator.integers(0, 256, (WIDTH, 512), np.uint8)
+    assert len(check_product(left, right, is_signed=True)) == group_count
+
+
+def test_pairs_without_zeros_share_a_group():
+    left = np.zeros((256, 4096), np.uint8)
+    left[3::40] = 255
+    step_counts = check_product(left, np.full((WIDTH, 4096), 128, np.uint8), is_signed=False)
+    assert step_counts == [0] * 7 + [1024]
+
+
+@pytest.mark.parametrize(("value", "expected"), [(0, [0, 0, 0]), (255, [])])
+def test_constant_operand_has_no_step_or_takes_the_dense_tile(value, expected):
+    left = np.full((70, 600), value, np.uint8)
+    assert check_product(left, np.full((WIDTH, 600), 128, np.uint8), is_signed=False) == expected

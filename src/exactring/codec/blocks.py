@@ -64,11 +64,6 @@ def store_word(site: CallSite, pointer: Value, offset: Value, word: Value) -> No
 
 
 @define_vector_function(types.int64)
-def count_ones(site: CallSite, word: Value) -> Value:
-    return site.builder.ctpop(word)
-
-
-@define_vector_function(types.int64)
 def clear_lowest_one(site: CallSite, word: Value) -> Value:
     """Numba's own word & (word - 1) is undefined for the most negative word."""
     return site.builder.and_(word, site.builder.sub(word, INT64(1)))

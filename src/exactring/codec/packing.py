@@ -22,7 +22,12 @@ from exactring.codec.blocks import (
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.random import draw_bits
-from exactring.kernels.vectors import count_trailing_zeros, shift_right_logical, store_lanes
+from exactring.kernels.vectors import (
+    count_ones,
+    count_trailing_zeros,
+    shift_right_logical,
+    store_lanes,
+)
 
 _EMPTY, _FULL, _MASKED = range(3)
 _MODES_PER_BYTE = 4
@@ -144,7 +149,7 @@ def _gather_lanes(target: Pointer, source: Pointer, mask: int) -> None:
     if HAS_COMPRESS:
         blocks.store_compressed(target, blocks.load_block(source, 0), mask)
         return
-    for index in range(blocks.count_ones(mask)):
+    for index in range(count_ones(mask)):
         target[index], mask = source[count_trailing_zeros(mask)], blocks.clear_lowest_one(mask)
 
 
@@ -153,7 +158,7 @@ def _scatter_lanes(target: Pointer, source: Pointer, mask: int) -> None:
     if HAS_COMPRESS:
         blocks.add_expanded(target, source, mask)
         return
-    for index in range(blocks.count_ones(mask)):
+    for index in range(count_ones(mask)):
         target[count_trailing_zeros(mask)] += source[index]
         mask = blocks.clear_lowest_one(mask)
 
@@ -182,13 +187,13 @@ def pack_with_buffer(values: NDArray[Any], buffer: Bytes) -> Bytes:
             continue
         codes, mask = blocks.encode_zigzag(block), blocks.find_nonzero_lanes(block)
         width, mode = blocks.measure_bit_width(codes), _MASKED
-        if (BLOCK_SIZE - blocks.count_ones(mask)) * width < _MIN_SAVED_BITS:
+        if (BLOCK_SIZE - count_ones(mask)) * width < _MIN_SAVED_BITS:
             offset, mode = _write_block(packed, offset, codes, width), _FULL
         else:
             blocks.store_word(packed, offset, mask)
             offset += _WORD_BYTES
             _gather_lanes(blocks.advance_pointer(pool, pool_count), source, mask)
-            pool_count += blocks.count_ones(mask)
+            pool_count += count_ones(mask)
             if pool_count >= BLOCK_SIZE:
                 pool_offset, pool_count = (
                     _write_pool(packed, pool_offset, pool),
@@ -243,13 +248,13 @@ def add_packed(values: NDArray[Any], payload: Bytes) -> bool:
             return False
         mask = blocks.load_word(packed, offset)
         offset += _WORD_BYTES
-        if pool_index + blocks.count_ones(mask) > 2 * BLOCK_SIZE:
+        if pool_index + count_ones(mask) > 2 * BLOCK_SIZE:
             pool_offset = _read_pool(packed, pool_offset, len(payload), max_width, pool)
             pool_index -= BLOCK_SIZE
             if pool_offset < 0:
                 return False
         _scatter_lanes(target, blocks.advance_pointer(pool, pool_index), mask)
-        pool_index += blocks.count_ones(mask)
+        pool_index += count_ones(mask)
     _copy_values(
         blocks.advance_pointer(data, whole_count * BLOCK_SIZE), tail, len(values) % BLOCK_SIZE
     )

@@ -8,7 +8,7 @@ pointer is an integer or a tuple, and no bound is checked.
 
 import functools
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, TypeAlias
 
 from numba import types
@@ -219,6 +219,11 @@ def count_trailing_zeros(site: CallSite, mask: Value) -> Value:
     return site.builder.cttz(mask, site.context.get_constant(types.boolean, False))
 
 
+@define_vector_function(types.int64)
+def count_ones(site: CallSite, mask: Value) -> Value:
+    return site.builder.ctpop(mask)
+
+
 @define_vector_function(types.int32)
 def sum_lanes(site: CallSite, lanes: Lanes) -> Value:
     return lanes.reduce("add")
@@ -229,12 +234,9 @@ def find_largest_lane(site: CallSite, lanes: Lanes) -> Value:
     return lanes.reduce("smax")
 
 
-@define_vector_function(types.void)
-def add_transposed_bytes(
-    site: CallSite, target: Value, target_stride: Value, source: Value, source_stride: Value
-) -> None:
-    """Transpose 16 x 16 int32 at address source, and add them to target as add_bytes does."""
-    builder = site.builder
+def emit_transposed_rows(builder: Any, *matrices: Value) -> Iterator[tuple[Value, Lanes]]:
+    """Yield the address and the lanes of each row of the target."""
+    target, target_stride, source, source_stride = matrices
 
     def locate_row(base: Value, stride: Value, row: int) -> Value:
         return builder.add(base, builder.mul(stride, INT64(row)))
@@ -242,5 +244,24 @@ def add_transposed_bytes(
     addresses = (locate_row(source, source_stride, row) for row in range(LANE_COUNT))
     rows = [load_vector(builder, address, LANE_COUNT) for address in addresses]
     for row, lanes in enumerate(transpose_lanes(rows)):
-        address = locate_row(target, target_stride, row)
-        (load_vector(builder, address, _BYTE_COUNT, 8) + lanes.reinterpret(8)).store(address)
+        yield locate_row(target, target_stride, row), lanes
+
+
+@define_vector_function(types.void)
+def transpose_words(
+    site: CallSite, target: Value, target_stride: Value, source: Value, source_stride: Value
+) -> None:
+    """Transpose 16 x 16 int32 from address source to address target. Strides are in bytes."""
+    matrices = target, target_stride, source, source_stride
+    for address, lanes in emit_transposed_rows(site.builder, *matrices):
+        lanes.store(address)
+
+
+@define_vector_function(types.void)
+def add_transposed_bytes(
+    site: CallSite, target: Value, target_stride: Value, source: Value, source_stride: Value
+) -> None:
+    """Like transpose_words, but add to target as add_bytes does."""
+    matrices = target, target_stride, source, source_stride
+    for address, lanes in emit_transposed_rows(site.builder, *matrices):
+        (load_vector(site.builder, address, _BYTE_COUNT, 8) + lanes.reinterpret(8)).store(address)

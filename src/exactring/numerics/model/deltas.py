@@ -17,13 +17,8 @@ from exactring.kernels.lanes import LANE_COUNT
 from exactring.kernels.memory import fetch_and_add, get_address, prefetch
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import draw_bits
-from exactring.kernels.sparse_gemm import (
-    RowGroups,
-    allocate_products,
-    get_tile_shape,
-    group_rows,
-    multiply_rows,
-)
+from exactring.kernels.row_groups import GROUP_ROWS, RowGroups, group_rows
+from exactring.kernels.sparse_gemm import allocate_products, multiply_rows
 from exactring.kernels.vectors import (
     broadcast_lanes,
     find_largest_lane,
@@ -142,7 +137,7 @@ def multiply_deltas(
             (len(mantissas), layer.fan_out),
         )
         statistics[BALANCE_INDEX] -= predict_product_sum(mantissas, *shape, weight_sums, offset)
-    backend, columns = network.backend, (column_start, layer.fan_in)
+    backend, columns = network.backend, layer.fan_in - column_start
     groups = group_rows(backend, mantissas.view(np.uint8), len(mantissas), layer.fan_out, columns)
     arguments = width, backend, layer, mantissas, groups, column_start, totals, statistics
     _multiply_columns(thread_state_address, task_count, arguments)
@@ -165,21 +160,18 @@ def _multiply_columns(
     sums = broadcast_lanes(0)
     first_column = column_start + task_index * task_width
     stop_column = min(first_column + task_width, layer.fan_in)
-    tile, (tile_rows, tile_width) = allocate_products(groups), get_tile_shape(groups)
-    tile_address, rows = get_address(tile, (0, 0)), groups.rows
-    for tile_column in range(first_column, stop_column, tile_width):
-        address = layer.backward_address + tile_column // PANEL_WIDTH * layer.backward_stride
-        panels = address, layer.backward_stride, quad_count
-        for start in range(0, row_count, tile_rows):
-            multiply_rows(backend, True, mantissas, groups, start, panels, tile_address)
-            for column in range(
-                tile_column, min(tile_column + tile_width, stop_column), LANE_COUNT
-            ):
-                for index in range(start, min(start + tile_rows, row_count)):
-                    products = load_lanes(tile, (index - start, column - tile_column))
-                    target = rows[np.uint64(index)], column - column_start
+    tile, rows = allocate_products(), groups.rows
+    for panel_column in range(first_column, stop_column, PANEL_WIDTH):
+        address = layer.backward_address + panel_column // PANEL_WIDTH * layer.backward_stride
+        panel = address, layer.backward_stride, quad_count
+        for start in range(0, row_count, GROUP_ROWS):
+            multiply_rows(backend, True, mantissas, groups, start, panel, get_address(tile, 0))
+            for lane in range(0, min(PANEL_WIDTH, stop_column - panel_column), LANE_COUNT):
+                for index in range(min(GROUP_ROWS, row_count - start)):
+                    products = load_lanes(tile, index * PANEL_WIDTH + lane)
+                    target = rows[np.uint64(start + index)], panel_column + lane - column_start
                     store_lanes(totals, target, products)
-                    prefetch(get_address(totals, target) + 4 * tile_width)
+                    prefetch(get_address(totals, target) + 4 * PANEL_WIDTH)
                     sums += products
     count = 2 if column_start == 0 else 1  # for the use of the totals, and for their prediction
     fetch_and_add(statistics, len(statistics) + BALANCE_INDEX, count * np.int64(sum_lanes(sums)))

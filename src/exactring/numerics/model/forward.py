@@ -15,15 +15,9 @@ from exactring.kernels.lanes import LANE_COUNT
 from exactring.kernels.memory import CACHE_LINE_BYTES, fetch_and_add, get_address, prefetch
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import draw_bits
+from exactring.kernels.row_groups import GROUP_ROWS, RowGroups, group_rows
 from exactring.kernels.signatures import describe_input
-from exactring.kernels.sparse_gemm import (
-    STRIP_WIDTH,
-    RowGroups,
-    allocate_products,
-    get_tile_shape,
-    group_rows,
-    multiply_rows,
-)
+from exactring.kernels.sparse_gemm import allocate_products, multiply_rows
 from exactring.kernels.vectors import (
     Vector,
     broadcast_lanes,
@@ -145,43 +139,40 @@ def _run_hidden_columns(
     weight_fraction = layer.weight_fraction
     fraction = weight_fraction + (INPUT_FRACTION if is_first else ACTIVATION_FRACTION)
     shift = fraction - ACTIVATION_FRACTION
-    tile, (tile_rows, tile_width) = allocate_products(groups), get_tile_shape(groups)
-    tile_address, rows = get_address(tile, (0, 0)), groups.rows
+    tile, rows = allocate_products(), groups.rows
     row_count = len(input_sums)
     saturation_counts = balance = broadcast_lanes(0)
     first_column = columns[0] + task_index * task_width
     stop_column = min(first_column + task_width, columns[1])
-    for tile_column in range(first_column, stop_column, tile_width):
-        address = layer.forward_address + tile_column // PANEL_WIDTH * layer.forward_stride
-        panels = address, layer.forward_stride, divide_up(layer.fan_in, 4)
-        for start in range(0, row_count, tile_rows):
-            multiply_rows(backend, is_first, inputs, groups, start, panels, tile_address)
-            for panel in range(0, min(tile_width, stop_column - tile_column), PANEL_WIDTH):
-                panel_column = tile_column + panel
-                panel_biases = (
-                    _load_biases(biases, panel_column, fraction),
-                    _load_biases(biases, panel_column + LANE_COUNT, fraction),
-                )
-                for index in range(min(tile_rows, row_count - start)):
-                    row = rows[np.uint64(start + index)]
-                    offset = UNSIGNED_OFFSET * input_sums[np.uint64(row)] if is_first else 0
-                    for half in range(2):
-                        column = panel_column + half * LANE_COUNT
-                        products = load_lanes(tile, index * STRIP_WIDTH + column - tile_column)
-                        totals = products + panel_biases[half] - offset
-                        if is_residual:
-                            totals += load_lanes(inputs, (row, column)) << weight_fraction
-                        if keep_limit < formats.UNIT_DROPOUT_SCALE:
-                            sample_bits = draw_bits(dropout_key, positions[np.uint64(row)])
-                            totals = scale_lanes(totals, dropout_scale, DROPOUT_FRACTION)
-                            dropout_bits = _draw_dropout_bits(sample_bits, column)
-                            totals = keep_where_below(totals, dropout_bits, keep_limit)
-                        values = (totals + (1 << shift - 1)) >> shift
-                        values = take_minimum(take_maximum(values, 0), ACTIVATION_LIMIT)
-                        saturation_counts += (values + 1) >> 8
-                        balance += products + values
-                        store_lanes(outputs, (row, column), values)
-                    prefetch(get_address(outputs, (row, panel_column + CACHE_LINE_BYTES)))
+    for panel_column in range(first_column, stop_column, PANEL_WIDTH):
+        address = layer.forward_address + panel_column // PANEL_WIDTH * layer.forward_stride
+        panel = address, layer.forward_stride, divide_up(layer.fan_in, 4)
+        panel_biases = (
+            _load_biases(biases, panel_column, fraction),
+            _load_biases(biases, panel_column + LANE_COUNT, fraction),
+        )
+        for start in range(0, row_count, GROUP_ROWS):
+            multiply_rows(backend, is_first, inputs, groups, start, panel, get_address(tile, 0))
+            for index in range(min(GROUP_ROWS, row_count - start)):
+                row = rows[np.uint64(start + index)]
+                offset = UNSIGNED_OFFSET * input_sums[np.uint64(row)] if is_first else 0
+                for half in range(2):
+                    column = panel_column + half * LANE_COUNT
+                    products = load_lanes(tile, index * PANEL_WIDTH + half * LANE_COUNT)
+                    totals = products + panel_biases[half] - offset
+                    if is_residual:
+                        totals += load_lanes(inputs, (row, column)) << weight_fraction
+                    if keep_limit < formats.UNIT_DROPOUT_SCALE:
+                        sample_bits = draw_bits(dropout_key, positions[np.uint64(row)])
+                        totals = scale_lanes(totals, dropout_scale, DROPOUT_FRACTION)
+                        dropout_bits = _draw_dropout_bits(sample_bits, column)
+                        totals = keep_where_below(totals, dropout_bits, keep_limit)
+                    values = (totals + (1 << shift - 1)) >> shift
+                    values = take_minimum(take_maximum(values, 0), ACTIVATION_LIMIT)
+                    saturation_counts += (values + 1) >> 8
+                    balance += products + values
+                    store_lanes(outputs, (row, column), values)
+                prefetch(get_address(outputs, (row, panel_column + CACHE_LINE_BYTES)))
     fetch_and_add(statistics, 0, np.int64(sum_lanes(saturation_counts)))
     fetch_and_add(statistics, len(statistics) + BALANCE_INDEX, np.int64(sum_lanes(balance)))
 
@@ -264,7 +255,7 @@ def run_forward_units(
             )
         width = choose_task_width(len(logits), layer.fan_in)
         left = activations[index]
-        groups = group_rows(network.backend, left, len(logits), layer.fan_in, (start, stop))
+        groups = group_rows(network.backend, left, len(logits), layer.fan_in, stop - start)
         inputs = left, groups, input_sums, draw_bits(dropout_key, index), positions
         outputs = (
             activations[index + 1],

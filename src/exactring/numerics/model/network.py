@@ -21,7 +21,6 @@ from exactring.kernels.signatures import (
     Integer,
     describe_tuple,
 )
-from exactring.kernels.sparse_gemm import STRIP_WIDTH
 from exactring.numerics.model import formats
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.level_tables import LevelTables, allocate_level_tables
@@ -30,8 +29,9 @@ _BLOCK_BYTES = 1 << 19  # a row block's inputs stay in L2 while the weights stre
 _MAX_BLOCK_ROWS = 256
 _BLOCK_ROW_MULTIPLE = 32
 _MIN_BLOCK_ROWS = 64  # smaller blocks wait for the weights; threads share a block's columns instead
-_MIN_TASK_STRIPS = 2
+_MIN_TASK_PANELS = 4
 _MIN_TASK_PRODUCTS = 1 << 23  # about 30 us
+_MIN_PRODUCTS_PER_WEIGHT = 32  # loading a weight from memory takes as long as these
 
 Layer: TypeAlias = Any  # a record of _LAYER_DTYPE
 _LAYER_FIELDS = (
@@ -133,6 +133,6 @@ def get_input_width(network: Network, layer_index: int) -> int:
 
 @inline_kernel
 def choose_task_width(row_count: int, depth: int) -> int:
-    """Return the columns per task, in whole strips, of a product that sums over depth."""
-    strip_count = divide_up(_MIN_TASK_PRODUCTS, row_count * depth * STRIP_WIDTH)
-    return max(strip_count, _MIN_TASK_STRIPS) * STRIP_WIDTH
+    """Return the columns per task, in whole panels, of a product that sums over depth."""
+    panel_products = max(row_count, _MIN_PRODUCTS_PER_WEIGHT) * depth * PANEL_WIDTH
+    return max(divide_up(_MIN_TASK_PRODUCTS, panel_products), _MIN_TASK_PANELS) * PANEL_WIDTH
