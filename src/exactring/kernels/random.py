@@ -1,5 +1,6 @@
 """Counter-based random bits: pure functions of their keys, with arithmetic modulo 2**64."""
 
+import functools
 from enum import IntEnum
 
 import numpy as np
@@ -39,7 +40,13 @@ def draw_bits(key: np.uint64, counter: int) -> np.uint64:
 
 
 def derive_key(*counters: int) -> np.uint64:
-    """Fold counters, such as (seed, stream, step, layer), into a key by draw_bits from key 0.
+    """Fold counters, such as (seed, stream, step, layer), into a key by draw_bits from key 0."""
+    return np.uint64(derive_signed_key(*counters) & MASK_64)
+
+
+@functools.lru_cache(16)  # a step's passes and its row check share their keys
+def derive_signed_key(*counters: int) -> int:
+    """Return derive_key(*counters) as a signed number, for a kernel's int64 argument.
 
     The draw_bits kernel would compile on its first call from Python, so this runs on integers.
     """
@@ -49,9 +56,4 @@ def derive_key(*counters: int) -> np.uint64:
         key = (key ^ (key >> 30)) * _FIRST_MULTIPLIER & MASK_64
         key = (key ^ (key >> 27)) * _SECOND_MULTIPLIER & MASK_64
         key ^= key >> 31
-    return np.uint64(key)
-
-
-def derive_signed_key(*counters: int) -> int:
-    """Return derive_key(*counters) as a signed number, for a kernel's int64 argument."""
-    return int(derive_key(*counters).view(np.int64))
+    return key - (key >> 63 << 64)

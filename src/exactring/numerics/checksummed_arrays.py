@@ -56,7 +56,11 @@ class ChecksummedArrays:
     def __init__(self, name: str, *arrays: NDArray[Any]) -> None:
         """Take the checksums of contiguous arrays. name describes them in an error."""
         self._name = name
-        self._views = [array.reshape(-1).view(np.uint8) for array in arrays if array.size]
+        self._views = [np.frombuffer(array, np.uint8) for array in arrays if array.size]
+        self.update_checksums()
+
+    def update_checksums(self) -> None:
+        """Accept the arrays' current contents, after an intended change."""
         self._checksums = list(map(sum_words, self._views))
 
     def verify_checksums(self) -> None:

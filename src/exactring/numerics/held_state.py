@@ -242,7 +242,7 @@ class HeldState:
         placements[pending, SPARE_OFFSET] = placements[pending, COMMITTED_OFFSET]
         placements[pending, COMMITTED_OFFSET] = self._newest_offsets[pending]
         self._committed_checksums[:] = self._newest_checksums
-        self._checksum_tables()
+        self._checksummed_tables.update_checksums()
         self._forget_pending()
 
     def rollback(self) -> None:

@@ -44,6 +44,7 @@ class RowChecker:
         )
         self._micro_batch = MicroBatch(job, layout, network, pool, takes_kept_rows=False)
         self._deltas = EmbeddingGradients(layout, pool, _GROUP_ROW_COUNT * bool(len(widths))).deltas
+        self._row_count = 0  # of the last group
 
     def find_mismatches(self, step: int, records: Bytes) -> list[int]:
         """Return the positions of the records whose digests differ from this worker's."""
@@ -53,13 +54,21 @@ class RowChecker:
         return positions
 
     def _check_group(self, step: int, records: Bytes) -> list[int]:
-        row_count = len(records)
-        digests, positions = self._digests[:row_count], self._positions[:row_count]
-        batch = Batch._make([array[:row_count] for array in self._batch])
+        row_count, batch = len(records), self._batch
         inputs = batch.levels, batch.labels, batch.weights
-        unpack_records(records, digests, positions, *inputs, *self._tables)
-        rows = ForwardRows(positions, batch)
-        self._micro_batch.start(step, rows, self._deltas, first_sample=0, is_layered=False)
-        is_different = self._micro_batch.get_traces()[:, TRACE_DIGEST] != digests
-        mismatches: list[int] = positions[is_different].tolist()
+        unpack_records(records, self._digests, self._positions, *inputs, *self._tables)
+        if row_count == self._row_count:  # in a small step, start takes as long as its kernel
+            self._micro_batch.repeat(step)
+        else:
+            self._row_count, batch = 0, Batch._make([array[:row_count] for array in batch])
+            rows = ForwardRows(self._positions[:row_count], batch)
+            self._micro_batch.start(step, rows, self._deltas, first_sample=0, is_layered=False)
+            self._row_count = row_count
+        actual, expected = (
+            self._micro_batch.get_traces()[:, TRACE_DIGEST],
+            self._digests[:row_count],
+        )
+        if actual.tolist() == expected.tolist():
+            return []
+        mismatches: list[int] = self._positions[:row_count][actual != expected].tolist()
         return mismatches

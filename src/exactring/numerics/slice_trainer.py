@@ -73,6 +73,7 @@ class SliceTrainer:
         self.keeps_factors = False
         network = describe_network(job, layout, weights, describe_dropout(job))
         self._level_tables = network.level_tables
+        self._checksummed_entries = ChecksummedArrays("level tables", self._level_tables.entries)
         first_sums = np.column_stack([network.layers[f"first_{n}_sum"] for n in ("column", "row")])
         self._weight_sums = (
             weights.chunk_sums,
@@ -130,9 +131,7 @@ class SliceTrainer:
         self._step = step
         if self._level_tables.width:  # also for an empty slice, since check_rows needs them
             build_entries(self._level_tables)
-            self._checksummed_entries = ChecksummedArrays(
-                "level tables", self._level_tables.entries
-            )
+            self._checksummed_entries.update_checksums()
         if self._sampler is not None and start < stop:
             self._start_sampled_slice(step, range(start, stop), read_batch, prepare_units)
             return
@@ -206,7 +205,8 @@ class SliceTrainer:
         Call it after run_layers(0), and before the embedding rows change.
         """
         self._check_layer_finished(0)
-        return np.concatenate([*self._checked_rows, self._select_micro_batch_rows()])
+        rows = self._select_micro_batch_rows()
+        return np.concatenate([*self._checked_rows, rows]) if self._checked_rows else rows
 
     def check_rows(self, records: Bytes) -> list[int]:
         """Recompute any worker's select_checked_rows; return the positions whose results differ.
@@ -232,7 +232,6 @@ class SliceTrainer:
         self._statistics = np.zeros(get_statistic_count(self._layout), np.int64)
         self._embedding_sums, self._embedding_total = NO_ROWS, 0
         self._checksummed_sums = ChecksummedArrays("embedding gradients")
-        self._checksummed_entries = ChecksummedArrays("level tables")
         self._unsummed_count = 0  # samples whose embedding deltas are not in _embedding_sums
 
     def _start_sampled_slice(

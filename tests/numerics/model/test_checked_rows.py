@@ -53,6 +53,19 @@ def test_correct_rows_pass_in_their_own_step_only(seed):
     pool.close()
 
 
+def test_one_checker_follows_changing_steps_and_row_counts():
+    job, layout, tensors, batch = draw_case(1, ROW_COUNT)
+    trainer = SliceTrainer(job, layout, load_weights(layout, tensors), ThreadPool(1))
+    record_bytes = count_record_bytes(layout, job.data.numeric_column_count)
+    for step, row_count in enumerate([8, 8, 3, 3, 8], 1):
+        trainer.start_slice(step, 0, ROW_COUNT, build_reader(batch))
+        trainer.run_layers(0)
+        records = trainer.select_checked_rows()[: row_count * record_bytes]
+        assert trainer.check_rows(records) == []
+        records[-record_bytes] ^= 1  # the last digest
+        assert trainer.check_rows(records) == list_positions(records, record_bytes)[-1:]
+
+
 def test_empty_slice_has_no_records():
     job, layout, tensors, _ = draw_case(0, 1)
     checker = start_checker(job, layout, tensors)

@@ -1,6 +1,6 @@
 """Forward, backward and dense gradients of as many samples as fit one set of buffers."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -24,6 +24,11 @@ from exactring.numerics.model.statistics import TRACE_COLUMN_COUNT, get_statisti
 from exactring.numerics.model.tile_operands import allocate_operands
 
 _NO_ACTIVATIONS = np.empty((0, 0, 0), np.uint8)
+_KEY_STREAMS = (  # by field of LayerRun
+    ("rounding_key", Stream.DELTA_ROUNDING),
+    ("dropout_key", Stream.DROPOUT),
+    ("sampling_key", Stream.BACKWARD_SAMPLING),
+)
 
 
 class ForwardRows(NamedTuple):
@@ -70,7 +75,7 @@ class MicroBatch:
         Otherwise each thread reuses one workspace, which stays in its cache.
         """
         assert isinstance(rows, KeptRows) == self._takes_kept_rows
-        positions, sampling_key = rows.positions, 0
+        positions = rows.positions
         if isinstance(rows, KeptRows):
             errors, traces, kept_activations = rows.errors, rows.traces, rows.activations
             self._batch = Batch(rows.levels, rows.categories, rows.labels, rows.sample_weights)
@@ -78,7 +83,6 @@ class MicroBatch:
             check_batch_shapes(self._network, rows.batch, len(rows.positions))
             errors, kept_activations = np.empty(len(positions), np.int32), _NO_ACTIVATIONS
             traces = np.empty((len(positions), TRACE_COLUMN_COUNT), np.int64)
-            sampling_key = derive_signed_key(self._seed, Stream.BACKWARD_SAMPLING, step)
             self._batch = rows.batch
         block_starts = find_block_starts(self._network, len(positions), self._pool.thread_count)
         self._reserve_buffers((block_starts[1:] - block_starts[:-1]).tolist(), is_layered)
@@ -89,9 +93,7 @@ class MicroBatch:
             traces=traces,
             kept_activations=kept_activations,
             first_sample=first_sample,
-            rounding_key=derive_signed_key(self._seed, Stream.DELTA_ROUNDING, step),
-            dropout_key=derive_signed_key(self._seed, Stream.DROPOUT, step),
-            sampling_key=sampling_key,
+            **self._derive_keys(step),
             threshold=self._threshold,
             top_layer=self.lowest_layer,
             bottom_layer=self.lowest_layer,
@@ -102,6 +104,12 @@ class MicroBatch:
             level_gradients=self._vector_sums[self._layer_sum_count :],
         )
         self.run_layers(self.lowest_layer - 1 if is_layered else 0)
+
+    def repeat(self, step: int) -> None:
+        """Run all layers for step, on the new contents of the ForwardRows of the last start."""
+        self._run = self._run._replace(**self._derive_keys(step))
+        self.lowest_layer = self._layout.layer_count
+        self.run_layers(0)
 
     def run_layers(self, layer_index: int) -> None:
         """Finish the layers from layer_index up."""
@@ -148,6 +156,9 @@ class MicroBatch:
     def get_statistics(self) -> Int64Array:
         totals: Int64Array = self._workspaces.statistics[: self._active_count].sum(axis=0)
         return totals
+
+    def _derive_keys(self, step: int) -> dict[str, Any]:
+        return {name: derive_signed_key(self._seed, stream, step) for name, stream in _KEY_STREAMS}
 
     def _reserve_buffers(self, block_sizes: list[int], is_layered: bool) -> None:
         padding_count = weight_gradients.EXPONENT_COUNT  # each exponent fills whole quads
