@@ -5,13 +5,22 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
+from llvmlite import ir
 from numba import carray, types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
 from exactring.job.arrays import Bytes, Int64Array
+from exactring.kernels.instruction_sets import has_features
 from exactring.kernels.jit import compile_kernel, helper_kernel
-from exactring.kernels.lanes import LANE_COUNT, Lanes, build_constant, load_vector, transpose_lanes
+from exactring.kernels.lanes import (
+    LANE_COUNT,
+    Lanes,
+    Operand,
+    build_constant,
+    load_vector,
+    transpose_lanes,
+)
 from exactring.kernels.memory import copy_bytes, define_stack_allocator, emit_prefetch, get_address
 
 DIGEST_BYTES = 32
@@ -20,6 +29,7 @@ SPARE_ADDRESS_COUNT = 2 * LANE_COUNT  # after the entries of an address table
 _BLOCK_BYTES = 64
 _MAX_TAIL_BYTES = 2 * _BLOCK_BYTES  # a partial block and the padding
 _WORD_MASK = 2**32 - 1
+_HAS_WIDE_REGISTERS = has_features("avx512f")  # one register holds all lanes
 
 
 def _compute_cube_root(value: int) -> int:
@@ -47,14 +57,25 @@ def _expand_block(block: Iterable[Lanes]) -> Iterator[Lanes]:
         yield words[-1]
 
 
+def _add_in_order(total: Lanes, *terms: Operand) -> Lanes:
+    """Pass the terms that are ready last at the end. LLVM would reorder plain additions."""
+    for term in terms:
+        total += term
+        if _HAS_WIDE_REGISTERS:  # the optimizer cannot look through an empty assembly statement
+            function_type = ir.FunctionType(total.value.type, [total.value.type])
+            value = total.builder.asm(function_type, "", "=v,0", [total.value], side_effect=False)
+            total = Lanes(total.builder, value)
+    return total
+
+
 def _compress_block(state: list[Lanes], block: Iterable[Lanes]) -> list[Lanes]:
     a, b, c, d, e, f, g, h = state
     for constant, word in zip(_ROUND_CONSTANTS, _expand_block(block), strict=False):
         sum_1 = e.rotate_right(6) ^ e.rotate_right(11) ^ e.rotate_right(25)
         sum_0 = a.rotate_right(2) ^ a.rotate_right(13) ^ a.rotate_right(22)
-        total = word + constant + h + (g ^ (e & (f ^ g))) + sum_1
-        majority = (a & b) | (c & (a | b))
-        a, b, c, d, e, f, g, h = total + (sum_0 + majority), a, b, c, d + total, e, f, g
+        total = _add_in_order(word, constant, h, g ^ (e & (f ^ g)), sum_1)
+        new_a = _add_in_order(sum_0, (a & b) | (c & (a | b)), total)
+        a, b, c, d, e, f, g, h = new_a, a, b, c, _add_in_order(d, total), e, f, g
     return [old + new for old, new in zip(state, (a, b, c, d, e, f, g, h), strict=True)]
 
 
