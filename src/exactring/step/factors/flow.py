@@ -1,6 +1,7 @@
 """The tasks that bring a group's factors to the workers that compute its tiles."""
 
 import functools
+import itertools
 from collections.abc import Hashable
 from typing import Any, NamedTuple
 
@@ -45,10 +46,14 @@ class FactorFlow:
         sources: list[int],
         tiles: dict[int, Int64Array],
         frames: list[FactorFrame],
+        packs_by_layer: bool = True,
     ) -> None:
-        """tiles has, by rank, the chunks to compute from the factors of the ranks in sources."""
+        """tiles has, by rank, the chunks to compute from the factors of the ranks in sources.
+
+        Unless packs_by_layer, one task packs all layers after the backward pass.
+        """
         self._context, self._coalescer = context, coalescer
-        self._sources, self._frames = sources, frames
+        self._sources, self._frames, self._packs_by_layer = sources, frames, packs_by_layer
         self._own_tiles = tiles.get(context.rank, np.empty(0, np.int64))
         self._needed_strips = list_needed_strips(context.layout, tiles)
         self._strips = sorted(set().union(*self._needed_strips.values()))
@@ -57,9 +62,10 @@ class FactorFlow:
 
     def add_tasks(self) -> None:
         rank, coalescer = self._context.rank, self._coalescer
-        if rank in self._sources:
-            for layer_index in sorted({strip.layer_index for strip in self._strips}):
-                self._add_packing_task(layer_index)
+        if rank in self._sources and self._strips:
+            layers = itertools.groupby(self._strips, lambda s: s.layer_index * self._packs_by_layer)
+            for _, strips in layers:
+                self._add_packing_task(list(strips))
         # At worst, one source has all samples, and each sample a quad of its own.
         quad_count = self._context.trainer.job.global_batch_size
         part_limit = compute_packed_limit(4 * quad_count * TILE_SIZE, 1)
@@ -77,16 +83,20 @@ class FactorFlow:
     def _get_checksum_key(self, source: int, strip: _Strip) -> int:
         return source * len(self._strips) + self._strip_indices[strip]
 
-    def _add_packing_task(self, layer_index: int) -> None:
-        context, event = self._context, ("factors packed", layer_index)
-        strips = [strip for strip in self._strips if strip.layer_index == layer_index]
+    def _add_packing_task(self, strips: list[_Strip]) -> None:
+        """strips are in ascending order, so the first has the layer that finishes last."""
+        context, layer_index = self._context, strips[0].layer_index
+        event = "factors packed", layer_index
         slots = self._coalescer.add_parts([(context.rank, strip) for strip in strips], event)
-        first_columns = 0, *find_first_columns(context.layout, layer_index)
+        first_columns = {
+            index: (0, *find_first_columns(context.layout, index))
+            for index in {strip.layer_index for strip in strips}
+        }
         rows = [
             (
-                layer_index,
+                strip.layer_index,
                 strip.side,
-                (first_columns[strip.side] + strip.start) // PANEL_WIDTH,
+                (first_columns[strip.layer_index][strip.side] + strip.start) // PANEL_WIDTH,
                 strip.width,
                 self._get_checksum_key(context.rank, strip),
                 sum(strip in needed for needed in self._needed_strips.values()),

@@ -25,4 +25,5 @@ def create_replica_flow(
         if rank != source
     }
     frames = [FactorFrame(source, rank, 0, [source], [rank]) for rank in tiles]
-    return FactorFlow(context, coalescer, [source], tiles, frames)
+    # Several packing tasks would occupy all task threads, and delay the row check.
+    return FactorFlow(context, coalescer, [source], tiles, frames, packs_by_layer=False)
