@@ -62,6 +62,41 @@ The dense workload stays at 49% non-zero activations at its default rate, and on
 of the time. Where nothing is skipped, a forward pass takes 1 to 3% longer than before, and 6 us more for a small block. Compiling the model's
 kernels takes 90 s instead of 73, which includes those of the overlapped forward pass.
 
+## Pairs of rows in the lanes
+
+This replaced the groups of six, which gain nothing at 50% zeros. The lanes are now rows, and not columns: `vpermb` picks each lane's own four
+weights from 64 consecutive ones of one column. So only the rows that share a lane must share their zeros.
+
+The wrong guess was that the shuffle is free. On Zen 5 it shares a port with `vpdpbusd`, so the two have three ports. Times are of a loop in C outside
+the product, relative to the dense tile; the shares are of the steps that remain, with sorted lanes.
+
+| Rows in a lane | Time of a step | Share in layers 1, 3, 5 of the dense model after 25 steps | In layers 1, 2, 3 of model D, below |
+|---|---|---|---|
+| 1 | 1.63 | 0.52, 0.50, 0.51 | 0.47, 0.40, 0.40 |
+| **2** | 1.19 | 0.73, 0.64, 0.61 | 0.62, 0.52, 0.48 |
+| 3 | 1.09 to 1.17 | 0.84, 0.72, 0.66 | 0.72, 0.59, 0.52 |
+| Groups of six, as before | 1.2 | 0.96, 0.82, 0.73 | 0.86, 0.69, 0.59 |
+
+The three products are within 10% of each other, and 32 rows divide the blocks. Further choices:
+
+| Question | Result |
+|---|---|
+| Windows that do not overlap | A step waits for the fullest of 16 lanes: 0.63 instead of 0.52 of the steps, with one row in a lane |
+| A strip with each weight once, and unaligned loads | Equal in the C loop. In a slice, the forward pass took 0.97 of the former time, against 0.89 with aligned copies. |
+| Tiles of 6 x 64, 12 x 32 or 8 x 48, or operands in L1, for the dense kernel | All within 5% of the 8 x 32 tile, which is within 4 to 12% of a loop without loads |
+
+Pairing and compressing take 6% of a dense 2,048 x 2,048 product of 256 rows, and the strip 5%. That is more than before, so the sparsest layers gain nothing.
+Processor time of one thread on a busy host, as the median ratio to the groups of six over 48 to 64 alternating slices, with equal statistics:
+
+| Model, slice | Non-zero inputs of layers 1, 2, 3 | Forward | Backward | Whole slice |
+|---|---|---|---|---|
+| D: weekly at rate 0.001, 600 steps of 16,384; 2,048 | 44, 38, 38% | 0.89 | 0.97 | 0.91 |
+| D; 128 | | 0.91 | 0.91 | 0.93 |
+| E: weekly at rate 0.003, 800 steps of 16,384; 2,048 | 33, 16, 19% | 0.95 | **1.13** | 0.97; 1.01 in the third of the slices with the fastest cores |
+| Dense, 25 steps of 8,192; 2,048 | 49, 50, 49% | 0.93 | 0.91 | 0.94 |
+
+Intel processors have two ports for these instructions. Their threshold is derived from that, and was not timed.
+
 ## Not built
 
 - Strassen's algorithm for the layers that stay dense. Activations and weights are small enough for one level, but its operands

@@ -64,7 +64,7 @@ def test_random_sparse_operands_of_odd_shapes(seed):
     row_count = generator.choice([64, 65, 127, 256])
     depth = [512, 513, 575, 1031, 2048, 4096, 4065][seed % 7]
     left = generator.integers(0, 256, (row_count, depth), np.uint8)
-    left[generator.random(left.shape) > generator.choice([0.001, 0.05, 0.25])] = 0
+    left[generator.random(left.shape) > generator.choice([0.001, 0.05, 0.18])] = 0
     if row_count == 256:
         left[generator.integers(row_count)] = 255 - seed % 2 * 127
     right = generator.integers(0, 256, (WIDTH, depth), np.uint8)
