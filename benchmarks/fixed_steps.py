@@ -3,7 +3,8 @@
 python -m benchmarks.fixed_steps dense:4096:150 weekly:65536:40 --checkout ../older
 
 A case is WORKLOAD:BATCH:STEPS. Goodput counts from the start of training to the last save. The
-mean and median step leave out the first third of the steps.
+mean and median step leave out the first third of the steps. A step overlaps the next one, so a
+case of fewer than 20 steps misleads.
 """
 
 import argparse
@@ -18,7 +19,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from benchmarks.observation import EXACTRING, create_credentials
-from benchmarks.workloads import add_job_options, get_job_settings, write_job_file
+from benchmarks.workloads import (
+    add_directory_option,
+    add_job_options,
+    get_job_settings,
+    write_job_file,
+)
 
 
 class RunTiming(NamedTuple):
@@ -36,12 +42,29 @@ class RunTiming(NamedTuple):
         )
 
 
-def build_environment(checkout: Path | None) -> dict[str, str]:
-    """Return an environment that runs the sources of checkout, with its own kernel cache."""
-    if checkout is None:
-        return dict(os.environ)
-    root = checkout.resolve()
-    return os.environ | {"PYTHONPATH": f"{root}/src", "EXACTRING_CACHE_DIR": f"{root}/.cache"}
+def summarize_run(run_directory: Path, sample_count: int, status_json: str | bytes) -> RunTiming:
+    """run_directory has the coordinator's events; status_json is its output with --json."""
+    events = list(map(json.loads, (run_directory / "events.jsonl").read_text().splitlines()))
+    start_s = next(event["time"] for event in events if event["event"] == "training_resumed")
+    saves = [event for event in events if event["event"] == "saved"]
+    durations_s = [duration_s for save in saves for duration_s in save["step_durations_s"]]
+    durations_s = durations_s[len(durations_s) // 3 :]
+    return RunTiming(
+        samples_per_second=sample_count / (saves[-1]["time"] - start_s),
+        mean_step_s=statistics.mean(durations_s),
+        median_step_s=statistics.median(durations_s),
+        event_counts=Counter(event["event"] for event in events),
+        chain_hash=json.loads(status_json)["chain_hash"],
+    )
+
+
+def run_command(arguments: list[object], environment: dict[str, str] | None = None) -> str:
+    """Run exactring with the additional variables of environment, and return its output."""
+    command, variables = [*EXACTRING, *map(str, arguments)], os.environ | (environment or {})
+    process = subprocess.run(command, env=variables, capture_output=True, text=True)
+    if process.returncode:
+        raise RuntimeError(f"{arguments[0]} exited with {process.returncode}: {process.stderr}")
+    return process.stdout
 
 
 def time_training(
@@ -49,30 +72,14 @@ def time_training(
     batch_size: int,
     step_count: int,
     train_options: list[str],
-    environment: dict[str, str],
+    environment: dict[str, str] | None = None,
 ) -> RunTiming:
     """Train step_count steps with TLS in a temporary run directory beside job_path."""
-    command = [*EXACTRING, "train", str(job_path), "--until-step", str(step_count), "--json"]
-    command += ["--credentials", str(create_credentials(job_path.parent)), *train_options]
+    arguments = ["train", job_path, "--until-step", step_count, "--json", *train_options]
+    arguments += ["--credentials", create_credentials(job_path.parent)]
     with tempfile.TemporaryDirectory(dir=job_path.parent) as name:
-        process = subprocess.run(
-            [*command, "--run-dir", f"{name}/run"], env=environment, capture_output=True, text=True
-        )
-        if process.returncode:
-            raise RuntimeError(f"train exited with {process.returncode}: {process.stderr}")
-        lines = Path(name, "run/coordinator/events.jsonl").read_text().splitlines()
-    events = list(map(json.loads, lines))
-    start_s = next(event["time"] for event in events if event["event"] == "training_resumed")
-    saves = [event for event in events if event["event"] == "saved"]
-    durations_s = [duration_s for save in saves for duration_s in save["step_durations_s"]]
-    durations_s = durations_s[len(durations_s) // 3 :]
-    return RunTiming(
-        samples_per_second=step_count * batch_size / (saves[-1]["time"] - start_s),
-        mean_step_s=statistics.mean(durations_s),
-        median_step_s=statistics.median(durations_s),
-        event_counts=Counter(event["event"] for event in events),
-        chain_hash=json.loads(process.stdout)["chain_hash"],
-    )
+        status_json = run_command([*arguments, "--run-dir", Path(name, "run")], environment)
+        return summarize_run(Path(name, "run/coordinator"), step_count * batch_size, status_json)
 
 
 def parse_case(case: str) -> tuple[str, int, int]:
@@ -85,16 +92,11 @@ def main() -> None:
     parser.add_argument("cases", nargs="+", type=parse_case)
     parser.add_argument("--checkout", type=Path, help="run its sources, not the installed package")
     parser.add_argument("--train-options", default="", help="passed to `exactring train`")
-    parser.add_argument(
-        "--directory",
-        type=Path,
-        default=Path(tempfile.gettempdir(), "exactring-benchmarks"),
-        help="on a real disk; keeps datasets between calls",
-    )
+    add_directory_option(parser)
     add_job_options(parser)
     options = parser.parse_args()
     train_options = shlex.split(options.train_options)
-    environment = build_environment(options.checkout)
+    environment = options.checkout and {"PYTHONPATH": str(options.checkout.resolve() / "src")}
     for workload, batch_size, step_count in options.cases:
         settings = get_job_settings(options)
         job_path = write_job_file(workload, options.directory, batch_size, **settings)

@@ -21,6 +21,7 @@ from benchmarks.model_health import measure_run_health
 from benchmarks.observation import Throughput, read_processor_time_s
 from benchmarks.workloads import (
     WORKLOADS,
+    add_directory_option,
     add_job_options,
     get_job_settings,
     get_workload,
@@ -169,12 +170,7 @@ def main() -> None:
     compare.add_argument("--peer-options", default="", help="passed to benchmarks.peer")
     add_job_options(compare)
     compare.add_argument("--repeats", type=int, default=3)
-    compare.add_argument(
-        "--directory",
-        type=Path,
-        default=Path(tempfile.gettempdir(), "exactring-benchmarks"),
-        help="on a real disk; keeps datasets between calls",
-    )
+    add_directory_option(compare)
     compare.set_defaults(run=compare_sides)
     observe = commands.add_parser("observe", help="measure a running cluster, and print JSON")
     observe.add_argument("url", help="comma-separated coordinator URLs")

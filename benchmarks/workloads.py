@@ -3,6 +3,7 @@
 import argparse
 import subprocess
 import sys
+import tempfile
 from dataclasses import dataclass, replace
 from decimal import Decimal
 from pathlib import Path
@@ -164,6 +165,15 @@ def build_job(workload: Workload, seed: int = 0, step_count: int = 40_000) -> Jo
         model=job_file.ModelSection(hidden_sizes=workload.hidden_sizes),
     )
     return job_file.resolve_job(sections, job_file.summarize_synthetic(spec), ())
+
+
+def add_directory_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--directory",
+        type=Path,
+        default=Path(tempfile.gettempdir(), "exactring-benchmarks"),
+        help="on a real disk; keeps datasets between calls",
+    )
 
 
 def add_job_options(parser: argparse.ArgumentParser) -> None:
