@@ -32,6 +32,7 @@ from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import S3Path, join_path, parse_path
 from exactring.transport.endpoint import Endpoint
 from tests.support.commands import (
+    list_events,
     run_command,
     run_json_command,
     start_coordinator,
@@ -331,7 +332,11 @@ def test_an_outage_pauses_the_job_blames_nobody_and_allows_a_stop(server, direct
         server.is_down = True
         status = wait_for_status(url, lambda status: status.state == "paused")
         assert "dataset pages" in status.reason and status.samples_per_second == 0
+        change_count = len(list_events(tmp_path / "coordinator", "state_changed"))
+        run_command("export", url, "--output", tmp_path / "bundle")  # serving it is no progress
         time.sleep((STALL_LIMIT + 1) * DEFAULT_FAILURE_TIMEOUT_S)
+        changes = list_events(tmp_path / "coordinator", "state_changed")[change_count:]
+        assert {event["state"] for event in changes} <= {"paused"}
         run_command("stop", url)
         assert b'"quarantined"' not in read_event_log(tmp_path / "coordinator")
         check_ledger(url, directory, tmp_path)

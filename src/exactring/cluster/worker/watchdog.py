@@ -67,7 +67,10 @@ class Watchdog:
         self._progress_times_s[key] = time.monotonic()
 
     def watch_items(self, items: Iterable[Item]) -> Iterator[Item]:
-        """Watch the production of each item, but not what the consumer does with it."""
+        """Watch the production of each item, but not what the consumer does with it.
+
+        No item counts as progress: chunks are also served while the training thread waits.
+        """
         iterator = iter(items)
         while True:
             try:
@@ -75,7 +78,6 @@ class Watchdog:
                     item = next(iterator)
             except StopIteration:
                 return
-            self.count_progress()
             yield item
 
     def restart_timers(self) -> None:
