@@ -57,7 +57,7 @@ def list_step_failpoints(shape):
     ("action", "failpoint_slice"),
     [
         pytest.param("kill", slice(None), id="kill"),
-        # The quarantine of a machine that keeps timing out doubles: 400 s after its seventh pause.
+        # A machine that keeps timing out is quarantined for minutes, so each slice has few pauses.
         *(pytest.param("pause", slice(start, None, 3), id=f"pause-{start}") for start in range(3)),
         pytest.param("pause", slice(None), id="pause", marks=pytest.mark.scale),
     ],

@@ -106,6 +106,13 @@ def test_machine_that_fails_after_each_return_costs_under_a_tenth(seed):
         assert lost_s <= 3 + (driver.context.now_s - 50) / 10
 
 
+def test_backoff_of_a_flapping_machine_ends_at_three_times_its_decay_time():
+    driver, durations_s = PolicyDriver(), [0]
+    for _ in range(5):
+        durations_s.append(driver.report("flapping", weight=2, after_s=durations_s[-1]))
+    assert durations_s[1:] == [24, 48, 72, 72, 72]
+
+
 @pytest.mark.parametrize("elapsed_s", [-1e6, 0, 100])
 def test_next_leader_continues_quarantines_and_blame(elapsed_s):
     first, second = PolicyDriver(1e7), PolicyDriver(1e7 + elapsed_s)
@@ -146,6 +153,37 @@ def test_machine_that_freezes_after_each_admission_stays_out_under_the_next_lead
     status = get_status(world)
     assert (status.machine_count, status.quarantined_machines) == (4, (sick,))
     assert list_quarantined(world) == {sick}
+
+
+def measure_detection_s(world, names):
+    """Freeze the machines, and return after how long they are dropped, once all train again."""
+    frozen_at_s, workers = world.clock.now_s, [world.workers[name][0] for name in names]
+    for worker in workers:
+        worker.is_paused = True
+    run_until_event(world, "generation_ended")
+    detection_s = world.clock.now_s - frozen_at_s
+    run_until_event(world, "training_resumed")
+    for worker in workers:
+        worker.resume()
+    run_for(world, world.timeout_s)
+    return detection_s
+
+
+@pytest.mark.parametrize(
+    ("timeout_s", "frozen_count", "delay_s", "expected_s"),
+    [(5, 1, 0, 2.6), (10, 1, 0, 5), (2, 1, 0, 2), (5, 2, 0, 5), (5, 1, 60, 5)],
+)
+def test_only_a_machine_that_has_just_timed_out_alone_has_a_shorter_timeout(
+    timeout_s, frozen_count, delay_s, expected_s
+):
+    world = create_large_world(6, timeout_s=timeout_s, step_count=1200)
+    run_until_event(world, "training_resumed")
+    names = sorted(world.workers)[:frozen_count]
+    assert measure_detection_s(world, names) > 0.75 * timeout_s
+    run_for(world, delay_s)
+    assert get_status(world).machine_count == 6
+    assert expected_s - 0.25 * timeout_s < measure_detection_s(world, names) < expected_s + 0.2
+    assert list_quarantined(world) == (set(names) if (frozen_count, delay_s) == (1, 0) else set())
 
 
 def test_machines_that_are_lost_together_are_not_blamed():

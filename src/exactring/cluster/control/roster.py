@@ -298,10 +298,14 @@ class Roster:
         for worker in self.workers.values() if unobserved_s else ():
             worker.heard_at_s = min(worker.heard_at_s + unobserved_s, context.now_s)
         heard_at_s = [worker.heard_at_s for worker in self.workers.values()]
-        oldest_s = context.now_s - self.heartbeats.choose_timeout_s(heard_at_s, len(self.machines))
+        timeout_s = self.heartbeats.choose_timeout_s(heard_at_s, len(self.machines))
+        oldest_s = context.now_s - timeout_s
+        suspect_oldest_s = context.now_s - self.heartbeats.choose_suspect_timeout_s(timeout_s)
         stall_limit_s, silent_workers = STALL_LIMIT * context.timeout_s, []
         for worker in self.workers.values():
-            if worker.heard_at_s < oldest_s:
+            if worker.heard_at_s < suspect_oldest_s and (
+                worker.heard_at_s < oldest_s or self.heartbeats.is_suspect(worker.hello.machine)
+            ):
                 silent_workers.append(worker)
             elif worker.heartbeat.disk_stall_s > stall_limit_s:
                 reason = "a disk operation makes no progress"

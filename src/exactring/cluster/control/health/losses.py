@@ -56,7 +56,11 @@ class LossDetector:
         change_count = 2  # the loss and the return
         change_weight = change_count * self._roster.policy.change_duration_s / timeout_s
         for machine_id, loss in losses.items():
-            weight = min(loss.silence_s / timeout_s, MAX_SILENCE_IN_TIMEOUTS) + change_weight
+            weight = change_weight
+            if loss.silence_s:  # a suspect's shorter timeout is charged as a whole one
+                weight += min(max(1.0, loss.silence_s / timeout_s), MAX_SILENCE_IN_TIMEOUTS)
+                if len(losses) == 1:
+                    self._roster.heartbeats.add_suspect(machine_id)
             reason = "it was lost repeatedly, and cost the job more time than it contributed"
             if loss.is_early:
                 weight = max(weight, EARLY_LOSS_WEIGHT)

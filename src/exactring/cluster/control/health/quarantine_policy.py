@@ -2,7 +2,7 @@
 
 Each finding adds to the machine's blame of that kind, and blame decays linearly. Above the kind's
 tolerance, the machine is quarantined until its blame has decayed, and after a repetition for
-at least twice as long as last time.
+twice as long as last time, within the rule's limits.
 """
 
 import math
@@ -27,6 +27,8 @@ class Rule(NamedTuple):
     decay_in_timeouts: float = 0.0  # the time in which a blame of 1 decays
     min_quarantine_in_timeouts: float = 2
     max_quarantine_in_timeouts: float = 64
+    # Repetitions lengthen a quarantine to at most this multiple of the blame's decay time.
+    max_backoff_factor: float | None = None
     # For a machine without which the job would pause. No machine can join a local cluster.
     if_needed: Literal["quarantine", "keep", "keep_if_local"] = "quarantine"
     # Set if blame is lost time: the further tolerance, in durations of a generation change.
@@ -48,11 +50,13 @@ RULES: dict[FindingKind, Rule] = {
         if_needed="keep",
         blame_event="stalled",
     ),
-    # One timeout and two crashes are free; a loss and its return are two changes.
+    # One timeout and two crashes are free; a loss and its return are two changes. With the whole
+    # backoff it costs 1/37 of the time, which is less than its absence does once it has recovered.
     "flapping": Rule(
         tolerance=1.5,
         decay_in_timeouts=12,
         max_quarantine_in_timeouts=2880,
+        max_backoff_factor=3,
         if_needed="keep",
         tolerated_change_count=4,
         is_stored=True,
@@ -181,6 +185,8 @@ class QuarantinePolicy:
     def _start_quarantine(self, finding: Finding, duration_s: float, is_optional: bool) -> None:
         context, rule = self._context, RULES[finding.kind]
         max_duration_s = rule.max_quarantine_in_timeouts * context.timeout_s
+        if rule.max_backoff_factor:
+            max_duration_s = min(max_duration_s, rule.max_backoff_factor * duration_s)
         last = self._quarantines.get(finding.machine)
         if last and last.kind == finding.kind:
             window_s = max(REPEAT_WINDOW_IN_TIMEOUTS * context.timeout_s, last.duration_s)
