@@ -58,6 +58,20 @@ def test_all_holders_of_a_chunk_are_destroyed(start_cluster):
     assert list_sources(cluster)[-1] == "disk"
 
 
+def test_export_waits_until_a_stopped_job_has_recomputed_a_lost_chunk(start_cluster):
+    cluster = start_cluster(machine_count=5, options=("--replicas", 2))
+    cluster.run_product("stop", cluster.urls)
+    saved_step = cluster.wait_for_status(state="stopped")["saved_step"]
+    holders = faults.find_holders(cluster, saved_step)[0]
+    destroy_machines(cluster, holders)
+    cluster.start_hosts(*holders)
+    bundle = cluster.directory / "bundle"
+    cluster.run_product("export", cluster.urls, "--output", bundle)
+    assert (bundle / f"checkpoints/step-{saved_step:09d}").exists()
+    cluster.stop()
+    cluster.check_promises()
+
+
 def test_every_machine_is_replaced_half_at_a_time_after_sigterm(start_cluster):
     cluster = start_cluster(
         machine_count=6, options=("--archive-interval", 50, "--spare-copies", 0)

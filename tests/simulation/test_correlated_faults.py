@@ -64,20 +64,67 @@ def test_loss_of_one_of_three_zones_recomputes_no_saved_step(machine_count, is_l
     assert world.published.record.step > get_start_step(world) >= saved_step
 
 
-def test_zone_that_was_slow_and_has_reconnected_votes_before_another_zone_is_lost():
-    world = create_world(12, zones="abc")
+def stall_disks(world, names, duration_s):
+    world.stalls |= dict.fromkeys(names, (world.clock.now_s, world.clock.now_s + duration_s))
+
+
+def list_zone_machines(world, zone):
+    return [name for name in world.workers if world.zones[name] == zone]
+
+
+@pytest.mark.parametrize("is_reconnected", [False, True])
+@pytest.mark.parametrize("machine_count", [3, 7, 12, 40])
+def test_zone_that_was_slow_votes_when_another_zone_is_lost(machine_count, is_reconnected):
+    world = create_world(machine_count, zones="abc")
     run_until_step(world, 20)
-    slow_names = [name for name in world.workers if world.zones[name] == "a"]
-    world.stalls |= dict.fromkeys(slow_names, (world.clock.now_s, world.clock.now_s + 1.5))
-    run_for(world, 2)
-    assert not set(slow_names) & set(list_voters(world))
-    kill_machines(world, slow_names)
-    for name in slow_names:
-        world.start_workers(name)
+    slow_names = list_zone_machines(world, "a")
+    stall_disks(world, slow_names, 2.5)
+    run_for(world, 3)
+    assert set(slow_names) & set(list_voters(world))
+    if is_reconnected:
+        kill_machines(world, slow_names)
+        for name in slow_names:
+            world.start_workers(name)
+        run_for(world, 3)
+    saved_step = world.published.record.step
+    destroy_machines(world, list_zone_machines(world, "b"))
+    restart_coordinator(world)
+    run_until_step(world, saved_step + 20)
+
+
+def test_slow_voter_is_replaced_within_its_zone_and_returns_if_the_others_are_lost():
+    world = create_world(7, zones="abc")
+    run_until_step(world, 20)
+    (slow_name,) = set(list_zone_machines(world, "a")) & set(list_voters(world))
+    stall_disks(world, [slow_name], 2.5)
+    run_for(world, 3)
+    assert slow_name not in list_voters(world)
+    assert {world.zones[name] for name in list_voters(world)} == set("abc")
+    destroy_machines(world, set(list_zone_machines(world, "a")) - {slow_name})
+    run_for(world, 3)
+    assert slow_name in list_voters(world)
+
+
+def test_slow_voter_is_a_candidate_again_after_it_has_reconnected():
+    world = create_world(7)
+    run_until_step(world, 20)
+    slow_name = min(list_voters(world))
+    stall_disks(world, [slow_name], 2.5)
+    run_for(world, 3)
+    assert slow_name not in list_voters(world)
+    kill_machines(world, [slow_name])
+    world.start_workers(slow_name)
+    run_for(world, 3)
+    assert slow_name in list_voters(world)
+
+
+def test_leader_goes_on_after_one_of_two_zones_was_slow_and_the_other_is_lost():
+    world = create_world(12, zones="ab")
+    run_until_step(world, 20)
+    stall_disks(world, list_zone_machines(world, "a")[1:], 2.5)
     run_for(world, 3)
     saved_step = world.published.record.step
-    destroy_machines(world, [name for name in world.workers if world.zones[name] == "b"])
-    restart_coordinator(world)
+    destroy_machines(world, list_zone_machines(world, "b"))
     run_until_step(world, saved_step + 20)
 
 
@@ -132,6 +179,24 @@ def test_loss_of_all_holders_recomputes_one_interval_and_keeps_archives(machine_
         assert count_fewest_copies(world, step) >= (6 if machine_count == 30 else 3)
 
 
+@pytest.mark.parametrize(("worker_count", "expected_intervals"), [(1, 4), (4, 1)])
+def test_spare_saves_of_a_large_state_are_rarer_only_with_few_threads(
+    monkeypatch, worker_count, expected_intervals
+):
+    world = create_world(6, 1200, worker_count=worker_count, spare_copies=1, archive_interval=1200)
+    interval_s = spare_saves.MAX_INTERVAL_IN_TIMEOUTS * world.timeout_s
+    byte_count = STATE_BYTES_PER_VALUE * Layout(world.run.job).parameter_count
+    rate = byte_count / 6 / (4 * interval_s)
+    monkeypatch.setattr(spare_saves, "MAX_RECEIVED_BYTES_PER_THREAD_S", rate)
+    chosen_at_s = {}
+    while len(chosen_at_s) < 2:
+        run_until_event(world, "saved")
+        for item in world.published.record.spare_saves:
+            chosen_at_s.setdefault(item, world.clock.now_s)
+    first_s, second_s = chosen_at_s.values()
+    assert second_s - first_s == pytest.approx(expected_intervals * interval_s, abs=1.5)
+
+
 def test_status_shows_the_progress_of_a_recomputation():
     world = create_world(7, spare_copies=0)
     run_until_step(world, 60)
@@ -178,9 +243,20 @@ def test_job_that_has_ended_recomputes_its_lost_checkpoint(until_step):
     run_until_step(world, last_step)
     run_for(world, 2)
     delete_chunk(world)
+    assert get_leader(world).list_checkpoint_holders().is_recomputable
     run_for(world, 25)
     assert count_fewest_copies(world, last_step) == 3
     assert get_leader(world).get_status(True).state == ("stopped" if until_step else "finished")
+
+
+def test_readers_are_not_told_to_wait_for_a_job_that_trains_or_lacks_workers():
+    world = create_world(4, 60, min_workers=4)
+    run_until_step(world, 20)
+    assert not get_leader(world).list_checkpoint_holders().is_recomputable
+    run_until_step(world, 60)
+    destroy_machines(world, [min(world.workers)])
+    run_for(world, 2)
+    assert not get_leader(world).list_checkpoint_holders().is_recomputable
 
 
 @pytest.mark.parametrize(

@@ -46,3 +46,4 @@ class CheckpointHolders(Struct, frozen=True):
     manifest_hash: str
     chunk_count: int
     machines: list[ChunkHolder]
+    is_recomputable: bool = False  # the job does not train, and will recompute chunks that it lacks

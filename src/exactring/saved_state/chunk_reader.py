@@ -4,7 +4,6 @@ import logging
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.store import CheckpointStore
@@ -14,7 +13,7 @@ from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.network.chunk_transfer import fetch_disk_chunks
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.run_reader import BackupReader, DirectoryReader, RunReader, find_client
-from exactring.cluster.status import ChunkHolder
+from exactring.cluster.status import CheckpointHolders
 from exactring.errors import ExactringError, InputError
 from exactring.saved_state.best_checkpoint import BEST_DIRECTORY
 
@@ -47,14 +46,17 @@ class ChunkReader:
             paths = *(s.checkpoints.directory for s in stores), reader.directory / BEST_DIRECTORY
             self._stores = [CheckpointStore(path, is_read_only=True) for path in paths]
         self._remote: _RemoteHolders | None = None
+        self._has_waited = False
 
     def read_states(self) -> Iterator[bytes]:
         """Yield every chunk's verified state in chunk order."""
         for start in range(0, len(self._keys), WINDOW_CHUNK_COUNT):
             window = self._keys[start : start + WINDOW_CHUNK_COUNT]
-            states = self._read_window(window)
-            if len(states) < len(window) and self._wait_for_recovery():
-                states = self._read_window(window)
+            states, deadline_s = self._read_window(window), time.monotonic() + RECOVERY_TIMEOUT_S
+            while missing := [key for key in window if key not in states]:
+                if not self._wait_for_recovery(missing, deadline_s):
+                    break
+                states |= self._read_window(missing)
             for key in window:
                 if key not in states:
                     raise ChunkUnavailableError(
@@ -68,20 +70,29 @@ class ChunkReader:
         missing = [key for key in keys if key not in states]
         return states | self._fetch_remote(missing) if missing else states
 
-    def _wait_for_recovery(self) -> bool:
-        """Wait while the run recovers, since it recomputes lost chunks; return whether it did."""
-        client, deadline_s = find_client(self._reader), time.monotonic() + RECOVERY_TIMEOUT_S
-        has_waited = False
-        while client and (status := client.read_status()).state == "recovering":
-            if time.monotonic() > deadline_s:
-                raise UnavailableError(
-                    f"step {self._step} cannot be read while the run recovers: {status.reason}"
-                )
-            if not has_waited:
-                _logger.warning(f"waiting for the run to recover: {status.reason}")
-            has_waited, self._remote = True, None
-            time.sleep(RECOVERY_POLL_INTERVAL_S)
-        return has_waited
+    def _wait_for_recovery(self, missing: list[ChunkKey], deadline_s: float) -> bool:
+        """Wait if the run recomputes missing, or is about to; return whether to read them again."""
+        if (client := find_client(self._reader)) is None:
+            return False
+        # Asked before the status, so that a recomputation which starts in between is seen.
+        should_retry = self._remote is not None and self._remote.expects_recomputation(missing)
+        if should_retry:
+            self._sleep_for_recovery(f"chunk {missing[0][0]} is lost", deadline_s)
+        while (status := client.read_status()).state == "recovering":
+            should_retry = True
+            self._sleep_for_recovery(str(status.reason), deadline_s)
+        self._remote = None
+        return should_retry
+
+    def _sleep_for_recovery(self, reason: str, deadline_s: float) -> None:
+        if time.monotonic() > deadline_s:
+            raise UnavailableError(
+                f"step {self._step} cannot be read while the run recovers: {reason}"
+            )
+        if not self._has_waited:
+            _logger.warning(f"waiting for the run to recover: {reason}")
+        self._has_waited = True
+        time.sleep(RECOVERY_POLL_INTERVAL_S)
 
     def _read_local(self, keys: list[ChunkKey]) -> dict[ChunkKey, bytes]:
         states: dict[ChunkKey, bytes] = {}
@@ -99,17 +110,27 @@ class ChunkReader:
 
 class _RemoteHolders:
     def __init__(self, client: CoordinatorClient, step: int) -> None:
-        self._step = step
+        self._client, self._step = client, step
         self._tls = load_tls_contexts(client.credentials)
-        try:
-            self._holders: list[ChunkHolder] = client.read_checkpoint_holders(step).machines
-        except InputError as error:  # the checkpoint is no longer retained
-            raise ChunkUnavailableError(str(error)) from error
+        self._holders = self._read_listing().machines
         self._holders_by_chunk: dict[int, list[int]] = {}
         for holder_index, holder in enumerate(self._holders):
             for chunk_index in holder.chunk_indices:
                 self._holders_by_chunk.setdefault(chunk_index, []).append(holder_index)
         self._failed_holders: set[int] = set()
+        self._unreachable_machines: set[str] = set()
+
+    def expects_recomputation(self, keys: list[ChunkKey]) -> bool:
+        """Return whether keys are lost for the run too, and it has the workers to recompute them.
+
+        It does not recompute a chunk whose holder only this process cannot reach.
+        """
+        listing, indices = self._read_listing(), {index for index, _ in keys}
+        return listing.is_recomputable and all(
+            indices.isdisjoint(holder.chunk_indices)
+            for holder in listing.machines
+            if holder.machine in self._unreachable_machines
+        )
 
     def fetch_states(self, keys: list[ChunkKey]) -> dict[ChunkKey, bytes]:
         states: dict[ChunkKey, bytes] = {}
@@ -118,6 +139,12 @@ class _RemoteHolders:
                 for fetched in executor.map(self._fetch_from, requests, requests.values()):
                     states |= fetched
         return states
+
+    def _read_listing(self) -> CheckpointHolders:
+        try:
+            return self._client.read_checkpoint_holders(self._step)
+        except InputError as error:  # the checkpoint is no longer retained
+            raise ChunkUnavailableError(str(error)) from error
 
     def _assign_holders(self, keys: list[ChunkKey]) -> dict[int, list[ChunkKey]]:
         """Give each chunk to its least loaded untried holder, preferring those with no failure."""
@@ -133,12 +160,14 @@ class _RemoteHolders:
 
     def _fetch_from(self, holder_index: int, keys: list[ChunkKey]) -> dict[ChunkKey, bytes]:
         holder, states = self._holders[holder_index], {}
-        with suppress(OSError):
+        try:
             address = holder.host, holder.port
             copies = fetch_disk_chunks(address, self._tls, self._step, keys, FETCH_TIMEOUT_S)
             for key, state in zip(keys, copies, strict=True):
                 if state is not None:
                     states[key] = state
+        except OSError:
+            self._unreachable_machines.add(holder.machine)
         if len(states) < len(keys):
             self._failed_holders.add(holder_index)
         return states

@@ -88,7 +88,16 @@ def list_checkpoint_holders(term: TermState, step: int | None) -> CheckpointHold
         for name, machine in sorted(term.roster.machines.items())
         if (chunks := machine.listing.list_chunks(checkpoint, manifest))
     ]
-    return CheckpointHolders(step, manifest_hash, term.context.layout.chunk_count, holders)
+    is_recomputable = step == record.step and _can_recompute_head(term)
+    chunk_count = term.context.layout.chunk_count
+    return CheckpointHolders(step, manifest_hash, chunk_count, holders, is_recomputable)
+
+
+def _can_recompute_head(term: TermState) -> bool:
+    if term.publisher is None or term.recovery is None or term.publisher.missing_machines:
+        return False
+    is_idle = describe_state(term)[0] in ("starting", "stopped", "finished")
+    return is_idle and term.recovery.can_recompute(term.roster.list_usable())
 
 
 def describe_state(term: TermState) -> tuple[State, str | None]:

@@ -28,8 +28,7 @@ class SlowVoters:
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        # A reconnection creates a new Machine and so ends its exclusion. Otherwise a zone that is
-        # back from a partition would have no voter, and no read quorum would outlive another zone.
+        # A reconnection creates a new Machine and so ends its exclusion.
         self._excluded_until_s: dict[Machine, float] = {}
         self._proposed_at_s = context.now_s
         self._majority_time_s: float | None = None  # how long a majority took to store the record
@@ -38,8 +37,13 @@ class SlowVoters:
         """Call it when a record is proposed."""
         self._proposed_at_s, self._majority_time_s = self._context.now_s, None
 
-    def exclude_overdue(self, voters: Sequence[Machine], fast: Sequence[Machine]) -> bool:
-        """Exclude the voters outside fast, which have stored the record, if they are overdue."""
+    def exclude_overdue(
+        self, voters: Sequence[Machine], fast: Sequence[Machine], usable: list[Machine]
+    ) -> bool:
+        """Exclude the voters outside fast, which have stored the record, if they are overdue.
+
+        They stay if a quorum that outlives the loss of a zone cannot be found in usable otherwise.
+        """
         context = self._context
         if not max(1, len(voters) // 2) < len(fast) < len(voters):
             return False
@@ -53,6 +57,10 @@ class SlowVoters:
         if not _spans_two_domains(fast, voters):
             return False
         slow = [machine for machine in voters if machine not in fast]
+        candidates = self.list_candidates(usable)
+        remaining = [machine for machine in candidates if machine not in slow]
+        if _is_whole_zone_slow(fast, voters) or _lowers_zone_tolerance(remaining, candidates):
+            return False
         until_s = context.now_s + SLOW_VOTER_EXCLUSION * context.timeout_s
         self._excluded_until_s |= dict.fromkeys(slow, until_s)
         context.log("slow_voters_replaced", machines=[machine.id.name for machine in slow])
@@ -63,8 +71,10 @@ class SlowVoters:
         now_s = self._context.now_s
         excluded = {key: s for key, s in self._excluded_until_s.items() if s > now_s}
         self._excluded_until_s = excluded
-        context = self._context
-        fast = [m for m in usable if not (m in excluded or is_copying_ledger(context, m))]
+        ready = [machine for machine in usable if not is_copying_ledger(self._context, machine)]
+        fast = [machine for machine in ready if machine not in excluded] if excluded else ready
+        if len(fast) < len(ready) and _lowers_zone_tolerance(fast, ready):
+            self._excluded_until_s, fast = {}, ready  # the other machines of a zone were lost
         return fast if 0 < len(fast) < len(usable) and _spans_two_domains(fast, usable) else usable
 
 
@@ -118,6 +128,26 @@ def _map_domains(machines: Sequence[Machine]) -> dict[str, Domain]:
 def _spans_two_domains(subset: Sequence[Machine], machines: Sequence[Machine]) -> bool:
     domains = _map_domains(machines)
     return len({domains[machine.id.name] for machine in subset}) >= 2
+
+
+def _is_whole_zone_slow(fast: Sequence[Machine], voters: Sequence[Machine]) -> bool:
+    """Return whether fast has none of a zone's several voters, as in a short partition."""
+    domains = _map_domains(voters)
+    fast_domains = {domains[machine.id.name] for machine in fast}
+    return has_shared_domain(domain for domain in domains.values() if domain not in fast_domains)
+
+
+def _lowers_zone_tolerance(subset: Sequence[Machine], machines: Sequence[Machine]) -> bool:
+    """Return whether voters from subset survive the loss of a zone worse than any of machines."""
+    domains = _map_domains(machines)
+
+    def count_surviving_quorums(candidates: Sequence[Machine]) -> int:
+        """Three zones keep a read and a write quorum; two with two machines each, the latter."""
+        sizes = Counter(domains[machine.id.name] for machine in candidates).values()
+        return 2 if len(sizes) >= 3 else int(len(sizes) == 2 and min(sizes) >= 2)
+
+    has_zones = any(kind == "zone" for kind, _ in domains.values())
+    return has_zones and count_surviving_quorums(subset) < count_surviving_quorums(machines)
 
 
 def _spread_voters(

@@ -20,7 +20,9 @@ MAX_RECEIVED_BYTES = 48_000_000
 # With the time to publish a save and to copy it, at most a minute is recomputed.
 MAX_INTERVAL_S = 45.0
 MAX_INTERVAL_IN_TIMEOUTS = 9
-MAX_RECEIVED_BYTES_PER_S = 2_000_000  # lengthens the interval of a small cluster with a large state
+# Receiving and serving this much takes 1.7% of a core. It lengthens the interval of a cluster with
+# a large state and few cores.
+MAX_RECEIVED_BYTES_PER_THREAD_S = 2_000_000
 # Spare copies leave room for this many saves: two more rolling ones and an archive.
 RESERVED_SAVE_COUNT = 3
 
@@ -87,7 +89,7 @@ class SpareSaves:
             self._save_interval_s = now_s - self._newest_at_s
             self._newest, self._newest_at_s = newest, now_s
         next_save_at_s = max(now_s, self._newest_at_s + self._save_interval_s)
-        if next_save_at_s < self._chosen_at_s + self._get_interval_s(len(machines)) and not is_last:
+        if next_save_at_s < self._chosen_at_s + self._compute_interval_s(machines) and not is_last:
             return False
         if step == 0:  # it is an archive, or needs no disk
             self._chosen_at_s = self._newest_at_s
@@ -100,7 +102,10 @@ class SpareSaves:
             publisher.amend(spare_saves=())
         return False
 
-    def _get_interval_s(self, machine_count: int) -> float:
-        byte_count = self.count_copies(machine_count) * self._state_byte_count / machine_count
+    def _compute_interval_s(self, machines: list[Machine]) -> float:
+        byte_count = self.count_copies(len(machines)) * self._state_byte_count
         interval_s = min(MAX_INTERVAL_S, MAX_INTERVAL_IN_TIMEOUTS * self._context.timeout_s)
-        return max(interval_s, byte_count / MAX_RECEIVED_BYTES_PER_S)
+        if byte_count <= interval_s * MAX_RECEIVED_BYTES_PER_THREAD_S * len(machines):
+            return interval_s
+        thread_count = sum(w.hello.thread_count for m in machines for w in m.workers.values())
+        return max(interval_s, byte_count / thread_count / MAX_RECEIVED_BYTES_PER_THREAD_S)

@@ -71,6 +71,9 @@ class Recovery:
         step = max(generation.plan.step, generation.saves.published_step)
         return step if step < generation.recomputed_head_step else None
 
+    def can_recompute(self, usable: list[Machine]) -> bool:
+        return not (self.is_stop_urgent or find_shortage(self._context, usable))
+
     def cancel_preparation(self) -> None:
         self._admission.cancel_preparation()
 
@@ -183,8 +186,8 @@ class Recovery:
         if not (self._publisher.is_caught_up and all(machine.is_current for machine in usable)):
             return False
         self._head_checked_at_s = context.now_s
-        may_train = not (self.is_stop_urgent or find_shortage(context, usable))
-        return may_train and self._choose_point(usable, []).step < latest.record.step
+        can_recompute = self.can_recompute(usable)
+        return can_recompute and self._choose_point(usable, []).step < latest.record.step
 
     def _get_stop_step(self) -> int:
         """Return the first step at which a requested stop may end the training."""
