@@ -94,11 +94,27 @@ def test_an_incomplete_backup_gives_way_to_the_previous_one(backup, pattern, is_
         BackupStore(backup).read_history()
 
 
-def test_an_altered_shard_is_not_trained_on(backup, tmp_path):
-    path = next(backup.glob("checkpoints/*30/*.shard"))
+def alter_shard(backup, step):
+    path = next(backup.glob(f"checkpoints/*{step}/*.shard"))
     path.write_bytes(bytes([path.read_bytes()[0] ^ 1]) + path.read_bytes()[1:])
-    result = run_command("train", backup, "--run-dir", tmp_path / "run", exit_code=2)
-    assert "has no intact chunk" in result.stderr
+
+
+def test_an_altered_shard_gives_way_to_the_previous_backup(directory, backup, tmp_path):
+    alter_shard(backup, 30)
+    train(backup, tmp_path / "run", "--until-step", 25, "--backup", backup)
+    assert list_events(tmp_path / "run/coordinator", "saved")[0]["step"] == 20
+    status = train(backup, tmp_path / "run", "--backup", backup)
+    assert status["chain_hash"] == open_run(directory / "run").read_status().chain_hash
+    assert api.export(backup, tmp_path / "bundle").chain_hash == status["chain_hash"]
+
+
+def test_altered_shards_are_not_trained_on(backup, tmp_path):
+    for step in (20, 30):
+        alter_shard(backup, step)
+    options = "--run-dir", tmp_path / "run"
+    result = run_command("train", backup, *options, exit_code=MismatchError.exit_code)
+    assert "step 20 has a damaged shard" in result.stderr and "is damaged" in result.stderr
+    assert BackupStore(backup).read_history(max_unverified_step=30).record.step == 30
 
 
 def test_a_late_writer_does_not_replace_a_newer_backup(backup, tmp_path):

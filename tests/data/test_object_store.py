@@ -1,5 +1,6 @@
 """Datasets, bundles and outputs in a real S3 server, and the shard caches of the machines."""
 
+import dataclasses
 import json
 import random
 import subprocess
@@ -14,13 +15,14 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring import api
-from exactring.audit.run_settings import load_job_or_bundle
+from exactring.audit.run_settings import load_job_or_bundle, load_run_settings
 from exactring.cli.run_options import parse_size
 from exactring.cluster.control.roster import STALL_LIMIT
+from exactring.cluster.disk.resolved_job import store_job_inputs
 from exactring.cluster.disk.run_directory import read_event_log
 from exactring.cluster.network.chunk_transfer import receive_request
 from exactring.cluster.protocol import Member
-from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S
+from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, RunOptions
 from exactring.cluster.worker.cancellation import Cancellation
 from exactring.cluster.worker.pages.page_exchange import Peers, assign_shards
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
@@ -29,12 +31,19 @@ from exactring.datasets.source import open_source
 from exactring.errors import InputError
 from exactring.job.spec import SyntheticSpec
 from exactring.numerics.sampling.schedule import Schedule
-from exactring.object_store import S3Path, join_path, parse_path
+from exactring.object_store import (
+    RequestRefusedError,
+    S3Path,
+    StoreUnavailableError,
+    join_path,
+    parse_path,
+)
 from exactring.transport.endpoint import Endpoint
 from tests.support.commands import (
     list_events,
     run_command,
     run_json_command,
+    start_command,
     start_coordinator,
     start_machine,
     wait_for_progress,
@@ -80,6 +89,15 @@ def server(running_server, monkeypatch):
 
 def list_shards(data_directory):
     return sorted((data_directory / "shards").glob("*.shard"))
+
+
+def count_cached_bytes(directories):
+    """Return None unless each of directories has a shard."""
+    paths = [list_shards(data_directory) for data_directory in directories]
+    with suppress(FileNotFoundError):
+        if all(paths):
+            return sum(path.stat().st_size for group in paths for path in group)
+    return None
 
 
 def start_cluster(stack, tmp_path, *worker_options, min_workers=MACHINE_COUNT):
@@ -242,10 +260,7 @@ def test_machines_restart_and_join_during_an_outage(server, directory, tmp_path)
         wait_for_status(url, lambda status: status.worker_count == MACHINE_COUNT)
 
         def has_each_shard_once():
-            paths = [list_shards(data_directory) for data_directory in directories]
-            with suppress(FileNotFoundError):
-                sizes = (path.stat().st_size for group in paths for path in group)
-                return all(paths) and sum(sizes) == record_bytes
+            return count_cached_bytes(directories) == record_bytes
 
         wait_until(has_each_shard_once)
         server.is_down = True
@@ -261,6 +276,54 @@ def test_machines_restart_and_join_during_an_outage(server, directory, tmp_path)
         run_command("stop", url)
         assert not list_quarantined(tmp_path)
         check_ledger(url, directory, tmp_path)
+
+
+@requires_s3
+@pytest.mark.slow
+def test_a_coordinator_restarts_during_an_outage(server, directory, tmp_path):
+    job = write_job(tmp_path / "job.toml", DATASET_URL, 1_000_000)
+    run_directory, options = tmp_path / "coordinator", ("--min-workers", 2, "--save-interval", 0.2)
+    record_bytes = (directory / "dataset" / "records.bin").stat().st_size
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, job, run_directory, *options)
+        directories = [tmp_path / f"machine-{index}" for index in range(2)]
+        for data_directory in directories:
+            start_machine(stack, url, data_directory)
+        wait_for_progress(url)
+        wait_until(lambda: count_cached_bytes(directories) == record_bytes)
+        server.is_down = True
+        coordinator.kill()
+        coordinator.wait()
+        arguments = job, "--run-dir", run_directory, "--listen", url.partition("://")[2]
+        stack.enter_context(start_command("coordinator", *arguments, *options))
+        wait_for_progress(url)
+        run_command("stop", url)
+        run_command("export", url, "--output", tmp_path / "bundle")
+        check_ledger(url, directory, tmp_path)
+
+
+@requires_s3
+def test_only_an_unchanged_job_file_is_restored_and_only_during_an_outage(
+    server, tmp_path, monkeypatch
+):
+    job = write_job(tmp_path / "job.toml", DATASET_URL, 100)
+    with job.open("a") as file:
+        file.write("data.exclusions = [{start = 5, stop = 9}]\n")
+
+    def load_settings():
+        return load_run_settings(job, RunOptions(), tmp_path / "run")
+
+    store_job_inputs(expected := load_settings(), tmp_path / "run")
+    assert not load_settings().is_restored
+    server.inject_fault = lambda request: (403, "AccessDenied")
+    with pytest.raises(RequestRefusedError):
+        load_settings()
+    server.inject_fault = lambda request: (503, "SlowDown")
+    monkeypatch.setattr("exactring.object_store.operations._FIRST_BACKOFF_S", 0)
+    assert load_settings() == dataclasses.replace(expected, job_file_hash=None, is_restored=True)
+    job.write_text(job.read_text().replace("stop = 9", "stop = 10"))
+    with pytest.raises(StoreUnavailableError):
+        load_settings()
 
 
 @requires_s3

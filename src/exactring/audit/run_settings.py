@@ -10,16 +10,23 @@ from exactring.audit.lineage import collect_lineage
 from exactring.audit.verify import verify_bundle
 from exactring.audit.warm_start import read_warm_start, resolve_warm_start
 from exactring.cluster.backup.shards import is_backup
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.resolved_job import restore_run_settings
+from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY
 from exactring.cluster.run_reader import BackupReader
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
 from exactring.datasets.manifest import Manifest, hash_manifest, read_manifest
+from exactring.datasets.remote_dataset import read_records_version
 from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions
 from exactring.errors import InputError, MismatchError
 from exactring.files import create_directory, write_durably
 from exactring.ingest.job_loading import collect_value_exclusions, load_job
-from exactring.job.spec import Job, JobPaths, hash_job, hash_job_settings
-from exactring.object_store import parse_path
+from exactring.job.job_file import parse_job_file
+from exactring.job.spec import Job, JobPaths, hash_job, hash_job_settings, hash_json
+from exactring.object_store import RequestRefusedError, S3Path, StoreUnavailableError, parse_path
+from exactring.object_store.client import PROBE_LIMITS
 from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
+from exactring.saved_state.checksums import hash_file
 
 REPLAY_MARKER_NAME = "replay.json"
 _logger = logging.getLogger(__name__)
@@ -61,11 +68,9 @@ def load_run_settings(
     if replay_from_step is None and (run_directory / REPLAY_MARKER_NAME).exists():
         raise InputError(f"{run_directory} holds a replay; train in another --run-dir")
     if replay_from_step is None and is_backup(path):
-        return _load_backup_settings(path.resolve(), options, dataset)
+        return _load_backup_settings(path.resolve(), options, run_directory, dataset)
     if replay_from_step is None and not is_bundle(path):
-        job, paths, exclusions = _load_job_file(path, dataset)
-        lineage = collect_lineage(job, paths, exclusions)
-        return RunSettings(job=job, paths=paths, options=options, lineage=lineage)
+        return _load_job_file_settings(path, options, run_directory, dataset)
 
     verify_bundle(path)
     bundle = Bundle(path.resolve())
@@ -93,9 +98,48 @@ def load_run_settings(
     return settings
 
 
-def _load_backup_settings(path: Path, options: RunOptions, dataset: Path | None) -> RunSettings:
+def _list_coordinator_directories(run_directory: Path) -> list[Path]:
+    """Return that of `coordinator`, and that of `train`."""
+    return [run_directory, run_directory / COORDINATOR_DIRECTORY]
+
+
+def _load_job_file_settings(
+    path: Path, options: RunOptions, run_directory: Path, dataset: Path | None
+) -> RunSettings:
+    """While the dataset's object store is down, an unchanged job file resolves as it did before."""
+    declared, job_file_hash = parse_job_file(path)[1], None
+    location = dataset.resolve() if dataset else declared.dataset
+    if isinstance(location, S3Path):
+        locations = map(str, (location, declared.dataset, declared.warm_start))
+        job_file_hash = hash_json([hash_file(path), *locations])
+        for directory in _list_coordinator_directories(run_directory):
+            restored = restore_run_settings(directory, job_file_hash, options)
+            if restored and _is_store_down(location):
+                _logger.warning("%s does not answer; the job is that of the last start", location)
+                return restored
+    job, paths, exclusions = _load_job_file(path, dataset)
+    lineage = collect_lineage(job, paths, exclusions)
+    return RunSettings(
+        job=job, paths=paths, options=options, lineage=lineage, job_file_hash=job_file_hash
+    )
+
+
+def _is_store_down(dataset: S3Path) -> bool:
+    try:
+        read_records_version(dataset, PROBE_LIMITS)
+    except (StoreUnavailableError, InputError) as error:
+        return not isinstance(error, RequestRefusedError | InputError)
+    return False
+
+
+def _load_backup_settings(
+    path: Path, options: RunOptions, run_directory: Path, dataset: Path | None
+) -> RunSettings:
     reader = BackupReader(path)
-    history = reader.read_history()
+    stores = map(HistoryStore, _list_coordinator_directories(run_directory))
+    records = filter(None, (store.read_published_record() for store in stores))
+    # A restarted run needs no chunk of a step that it has published itself.
+    history = reader.store.read_history(max((record.step for record in records), default=-1))
     job, head = history.job, history.record.checkpoints[-1]
     dataset = dataset and dataset.resolve()
     bitmaps = {item: reader.read_preprocessing_file(item) for item in job.list_bitmap_hashes()}

@@ -69,6 +69,11 @@ class ShardStore:
             return None
         return None if find_missing_shards(index.shards, files) else index.manifest
 
+    def has_intact_chunks(self, checkpoint: CheckpointId) -> bool:
+        manifest = self.read_manifest(checkpoint)
+        keys = enumerate(split_hashes(manifest or b""))
+        return manifest is not None and None not in self.read_chunks(checkpoint.step, keys)
+
     def read_chunks(
         self, step: int, expected: Iterable[tuple[int, bytes]]
     ) -> Iterator[bytes | None]:

@@ -80,8 +80,11 @@ class BackupStore:
             raise InputError(f"--backup {self.directory} cannot take this job: {problem}")
         return newest
 
-    def read_history(self) -> History:
-        """Return the newest intact backup, with those of its archives that are complete."""
+    def read_history(self, max_unverified_step: int | None = None) -> History:
+        """Return the newest intact backup, with those of its archives that are complete.
+
+        The chunks of a step above max_unverified_step are read and hashed, if that is given.
+        """
         self._read_marker()
         for manifest in self._read_manifests():
             record = manifest.record
@@ -91,13 +94,17 @@ class BackupStore:
                 entries = []
             head = [(entry.step, entry.chain_hash) for entry in entries[-1:]]
             is_linked = find_broken_link(None, entries) is None
-            if is_linked and head == [(record.step, record.chain_hash)]:
+            needs_hashing = max_unverified_step is not None and record.step > max_unverified_step
+            if not (is_linked and head == [(record.step, record.chain_hash)]):
+                _logger.warning("the backup of step %d has a damaged ledger", record.step)
+            elif needs_hashing and not self.checkpoints.has_intact_chunks(record.checkpoints[-1]):
+                _logger.warning("the backup of step %d has a damaged shard", record.step)
+            else:
                 found = {item: self.checkpoints.read_manifest(item) for item in record.checkpoints}
                 manifests = {item.manifest_hash: value for item, value in found.items() if value}
                 archives = tuple(item for item in record.archives if found[item])
                 record = msgspec.structs.replace(record, archives=archives)
                 return History(record, manifest.job, entries, manifests)
-            _logger.warning("the backup of step %d has a damaged ledger", record.step)
         if list_files(self.directory / _MANIFESTS_NAME):
             raise MismatchError(f"every backup in {self.directory} is damaged")
         raise InputError(f"{self.directory} has no complete backup yet")

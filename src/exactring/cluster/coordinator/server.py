@@ -16,7 +16,7 @@ from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.http_api import HttpApi
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
-from exactring.cluster.disk.preprocessing_files import copy_preprocessing_files
+from exactring.cluster.disk.resolved_job import store_job_inputs
 from exactring.cluster.disk.run_directory import (
     COORDINATOR_DIRECTORY,
     STORE_FILE,
@@ -75,7 +75,7 @@ def open_coordinator(
     with ExitStack() as stack:
         listener = stack.enter_context(listener or open_listener(settings.host, settings.port))
         lock = stack.enter_context(closing(DirectoryLock(directory)))
-        copy_preprocessing_files(settings.run, directory)
+        store_job_inputs(settings.run, directory)
         check_backup_path(settings.run)
         host = advertised_host or choose_advertised_host(settings.host)
         url = format_url(host, listener.getsockname()[1], credentials is not None)

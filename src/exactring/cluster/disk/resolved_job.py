@@ -1,0 +1,66 @@
+"""What a job file resolved to at a coordinator's last start, for a restart in a store outage."""
+
+from pathlib import Path
+
+import msgspec
+
+from exactring.cluster.disk.preprocessing_files import (
+    PREPROCESSING_DIRECTORY,
+    copy_preprocessing_files,
+    find_lineage,
+    find_preprocessing_file,
+)
+from exactring.cluster.settings import RunOptions, RunSettings
+from exactring.decoding import DECODE_ERRORS
+from exactring.files import write_durably
+from exactring.job.spec import Job, JobPaths, RowMap, hash_job
+from exactring.object_store import parse_path
+
+
+class _ResolvedJob(msgspec.Struct, frozen=True):
+    job: Job
+    job_hash: str
+    dataset: str
+    warm_start: str | None
+    row_maps: tuple[RowMap, ...]
+
+
+def store_job_inputs(run: RunSettings, run_directory: Path) -> None:
+    """Copy the dataset's small files, and then store the job that refers to them."""
+    if run.is_restored:
+        return
+    copy_preprocessing_files(run, run_directory)
+    if run.job_file_hash is not None:
+        paths = run.paths
+        warm_start = str(paths.warm_start) if paths.warm_start else None
+        job = _ResolvedJob(
+            run.job, hash_job(run.job), str(paths.dataset), warm_start, paths.row_maps
+        )
+        write_durably(_get_path(run_directory, run.job_file_hash), msgspec.json.encode(job))
+
+
+def restore_run_settings(
+    run_directory: Path, job_file_hash: str, options: RunOptions
+) -> RunSettings | None:
+    """Return the settings that store_job_inputs stored; None if any part is absent or damaged."""
+    try:
+        content = _get_path(run_directory, job_file_hash).read_bytes()
+        stored = msgspec.json.decode(content, type=_ResolvedJob)
+    except (OSError, *DECODE_ERRORS):
+        return None
+    hashes = stored.job.list_bitmap_hashes()
+    bitmaps = {h: bitmap for h in hashes if (bitmap := find_preprocessing_file(run_directory, h))}
+    if hash_job(stored.job) != stored.job_hash or bitmaps.keys() != set(hashes):
+        return None
+    warm_start = parse_path(stored.warm_start) if stored.warm_start else None
+    return RunSettings(
+        job=stored.job,
+        paths=JobPaths(parse_path(stored.dataset), warm_start, stored.row_maps, bitmaps),
+        options=options,
+        lineage=find_lineage(run_directory, stored.job_hash),
+        is_restored=True,
+    )
+
+
+def _get_path(run_directory: Path, job_file_hash: str) -> Path:
+    return run_directory / PREPROCESSING_DIRECTORY / f"{job_file_hash}.job"
