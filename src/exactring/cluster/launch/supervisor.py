@@ -27,6 +27,7 @@ from exactring.cluster.settings import WorkerSettings
 from exactring.errors import ExactringError, InputError
 from exactring.files import TEMPORARY_SUFFIX
 from exactring.locks import LOCK_TIMEOUT_S, DirectoryLock
+from exactring.object_store import RequestRefusedError, StoreUnavailableError
 
 STOP_TIMEOUT_S = 120.0
 SNAPSHOT_DIRECTORY = "intervals"
@@ -151,11 +152,20 @@ def _check_settings(settings: WorkerSettings) -> None:
     for url in settings.coordinator_urls:
         if settings.credentials is None and not is_loopback(split_url(url).hostname or ""):
             raise InputError(f"coordinator {url} is not on loopback, so it needs --credentials")
-    if settings.dataset is not None and not settings.dataset.is_dir():
+    if settings.dataset is not None and _is_dataset_missing(settings.dataset):
         raise InputError(f"dataset {settings.dataset} is not a directory")
     last_port = settings.port + settings.machine_worker_count - 1
     if last_port > MAX_PORT:
         raise InputError(f"the workers need ports {settings.port} to {last_port}, past {MAX_PORT}")
+
+
+def _is_dataset_missing(dataset: Path) -> bool:
+    try:
+        return not dataset.is_dir()
+    except RequestRefusedError:
+        raise
+    except StoreUnavailableError:
+        return False  # the machine trains from its cache and its peers until the store is back
 
 
 def _print_error(error: ExactringError) -> None:
