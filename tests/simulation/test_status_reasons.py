@@ -33,6 +33,22 @@ def test_workers_that_train_without_a_quorum_of_voters_are_mentioned():
     assert status.reason.startswith("the workers train, but nothing can be published: too few")
 
 
+def test_wait_for_pages_is_named_although_threads_are_sampled_between_two_polls():
+    world, name = create_training_world(4)
+    activities = dict.fromkeys(world.workers, "working")
+    world.create_heartbeat = lambda machine: Heartbeat(
+        0.0, activity=activities[machine], no_progress_s=2 * world.timeout_s
+    )
+    for activity in ("pages", "working"):
+        activities[name] = activity
+        run_for(world, world.timeout_s)
+        status = get_status(world)
+        assert (status.state, status.reason) == ("paused", f"waiting for dataset pages on {name}")
+    world.create_heartbeat = None
+    run_for(world, world.timeout_s)
+    assert get_status(world).state == "running"
+
+
 def test_taken_machine_name_is_reported_while_its_second_user_runs():
     world, name = create_training_world(3)
     original_disk, world.disks[name] = world.disks[name], Disk("second-disk")

@@ -7,21 +7,18 @@ from exactring.cluster.control.context import Context
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.membership.generation import Generation, compute_link_timeout_s
 from exactring.cluster.control.roster import STALL_LIMIT, Roster, Worker
-from exactring.cluster.protocol import Heartbeat
+from exactring.cluster.protocol import Activity, Heartbeat
 
 # Durations, as multiples of the failure timeout.
 MIN_BUSY_LIMIT = 6  # for a thread that uses the processor and finishes nothing
 BUSY_STEP_COUNT = 10  # or this many steps, if that is longer
 _MAX_NAMED_MACHINES = 3
-_WAIT_REASONS = {
-    "pages": "waiting for dataset pages on {}",
-    "working": "the training thread is blocked on {}",
-}
 
 
 class StallDetector:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
+        self._page_wait_reason: str | None = None
 
     def find_hung_machines(self) -> list[Finding]:
         """Return a finding for each machine that cannot work. If most hang, none is to blame."""
@@ -44,13 +41,17 @@ class StallDetector:
 
     def describe_wait(self, workers: list[Worker]) -> str | None:
         """Return what workers have waited for during a whole failure timeout, if they have."""
-        if self.measure_idle_s(workers) <= self._context.timeout_s:
+        timeout_s = self._context.timeout_s
+        if any(worker.heartbeat.no_progress_s <= timeout_s for worker in workers):
+            self._page_wait_reason = None
             return None
-        for activity, reason in _WAIT_REASONS.items():
-            names = {w.hello.machine.name for w in workers if w.heartbeat.activity == activity}
-            if names:
-                return reason.format(format_names(names))
-        return None
+        # It holds until the next progress: a heartbeat may sample a thread between two polls.
+        if names := _format_machines(workers, "pages"):
+            self._page_wait_reason = f"waiting for dataset pages on {names}"
+        if self._page_wait_reason or self.measure_idle_s(workers) <= timeout_s:
+            return self._page_wait_reason
+        names = _format_machines(workers, "working")
+        return f"the training thread is blocked on {names}" if names else None
 
     def is_deadlocked(self, generation: Generation) -> bool:
         """Return whether all workers of generation wait for each other."""
@@ -79,6 +80,10 @@ class StallDetector:
 def format_names(names: Collection[str]) -> str:
     listed, rest_count = sorted(names)[:_MAX_NAMED_MACHINES], len(names) - _MAX_NAMED_MACHINES
     return ", ".join(listed) + f" and {rest_count} more" * (rest_count > 0)
+
+
+def _format_machines(workers: list[Worker], activity: Activity) -> str:
+    return format_names({w.hello.machine.name for w in workers if w.heartbeat.activity == activity})
 
 
 def find_late_senders(workers: list[Worker]) -> list[Finding]:
