@@ -93,6 +93,7 @@ def measure_flapping(arguments: argparse.Namespace, directory: Path) -> dict[str
         start_unix_s = time.time()
         while time.time() < start_unix_s + arguments.seconds:
             time.sleep(POLL_INTERVAL_S)
+            baseline.read_status()  # so that both coordinators serve the same readers
             if is_training(client, machine_count):
                 time.sleep(FREEZE_DELAY_S)
                 frozen_at_unix_s.append(time.time())

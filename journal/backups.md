@@ -32,5 +32,7 @@ The weekly model did not fit the shared host, and the cost in goodput was below 
 
 **Found on the way:** a run that resumed a bundle dropped the bundle's archives. With a warm start, its own bundle could not be replayed from step 0. Repair now copies them.
 
-**Left:** a running job does not restore lost chunks from its backup. Shards are verified when workers load them, not before, since reading 2.4 GB would delay every
-start of a coordinator; so an altered shard fails the job instead of selecting the previous step.
+**An altered shard** first failed the job, because shards were verified only when workers loaded them. Falling back after that failure needs a marker, or the next start picks the same step.
+The coordinator now hashes the step before it starts, with 8 threads. That reads 2.4 GB once for the weekly job: 44 s if its link carries only 55 MB/s (computed). A restart skips it once the run has published that step.
+
+**Left:** a running job does not restore lost chunks from its backup. A coordinator with `--resume` cannot restart while the backup's store is down.

@@ -17,7 +17,7 @@ The first three were rejected by reasoning, without a measurement.
 | Option | Verdict |
 |---|---|
 | Count losses, and quarantine at the third | A freeze costs 5 s and a crash in a small cluster 0.1 s. One count is too late for the first or too early for the second. |
-| A shorter heartbeat timeout for a machine with a history | It saves at most 1.7 s of each freeze, since a timeout needs 3.3 heartbeats, and makes false alarms likelier on a busy host. |
+| A shorter heartbeat timeout for a machine with a history | Alone it bounds nothing, and it makes false alarms likelier on a busy host. It was [added later](#the-second-timeout). |
 | Compare the rate before and after an eviction, and undo a useless one | Rates on virtual machines drift by more than the gain. |
 | **Charge each machine the time that it has cost, and let that decay** | Chosen. |
 
@@ -36,6 +36,32 @@ heartbeats, and stays out while they show it suspended. A machine with a slow li
 Five machines on one busy host, T = 5 s; one freezes 0.3 s after each admission, for 120 s. It froze twice and was then out for 118 s. The others spent 90.7% of the time
 in completed steps, against 99.9% before and after. The step rates were 74% of that with the machine killed, and 67% in another run. They compare different minutes of a host whose load varied
 between 20 and 100: the median step went from 20 to 10 ms while the membership stayed the same. Two failure timeouts are nearly all of the lost time, so the margin to 90% is thin in so short a window.
+
+## The second timeout
+
+The rates of 63 to 74% above compared different minutes of a busy host. `benchmarks/flapping.py` runs the baseline, the same job without the sick machine, at the same time,
+and also reports the share of the time outside stalls, which no step time enters. Once the machine is quarantined, nothing is lost: over five windows of 15 s, the median step was
+0.90 to 1.16 times the baseline's, the bytes of a step were within 2%, and the quarantined worker used about 1% of a member's processor time. So all of the loss is two timeouts and three changes.
+
+| Option | Verdict |
+|---|---|
+| Quarantine after the first timeout too | It returns after a minute, so 120 s still have two freezes, and every single hiccup costs a machine for a minute. |
+| Faster heartbeats for a machine that has timed out | The straggler windows and the worker's own timeout count heartbeats. |
+| **The same heartbeats, but only 0.3T of lateness, and at least 1.6 s** | Chosen. 1.6 s is the lateness that all fault tests allow with T = 2 s, on hosts with a load above 100. |
+
+The short timeout is charged as a whole one. Otherwise the blame would stay within the tolerance, and a third freeze would use up the gain.
+
+Four healthy machines, T = 5 s, 120 s, alternating runs on a host with a load of 80 to 130:
+
+| | Second stall | Time outside stalls | Steps, relative to the baseline |
+|---|---|---|---|
+| Before | 5.5, 6.1, 5.3 s | 91.0, 89.7, 90.2% | 81, 83, 80% |
+| After | 3.4, 3.3, 3.6 s | 91.6, 91.7, 92.3% | 93, 91, 84% |
+
+The last column is still noisy: the two clusters' median steps differed by up to 18%. In those runs the benchmark also polled only the flapping cluster's coordinator; it now polls both.
+
+**The backoff is bounded.** Doubling up to 2,880T kept a machine out for 200T after seven pauses, and timed a fault test out. Past three times the decay time, a machine that
+still flaps costs 1/37 of the time, while one that has recovered costs its whole share of the work for as long as it is out.
 
 ## Wrong guesses
 

@@ -32,6 +32,9 @@ defeats it in 0.15% of the cases. The copies go in one burst instead of being pa
 disturb every step of the period, whereas a burst on all machines at once costs at most its own duration: 0.7 s at 55 MB/s, 1.5%.
 That is an argument, not a measurement.
 
+The interval first grew so that a machine received at most 2 MB/s, which broke the minute below 27 machines. The cost is processor time: 0.32 s for 38 MB. Every 45 s on six machines, that is 7.5% of one
+core (computed), so on one-core machines the minute and the 3% exclude each other. The limit is now 2 MB/s for each compute thread, and six machines of five threads keep the minute.
+
 ## Mechanism
 
 The repair already copied chunks between disks, so spare copies are a higher copy count for some checkpoints. The record pins the spare save,

@@ -55,3 +55,11 @@ For two zones the same search uses the write quorum, and finds equal halves.
 
 Safety does not depend on the choice: the model check already lets a leader pick any members. What it gained is the invariant that without
 any one zone a new leader finds the head, also in the middle of a change of voters.
+
+## A zone of slow voters
+
+In a partition shorter than T, a zone's voters stay connected and store nothing. They were left out as slow for 12T, and the loss of another zone in that minute paused publication.
+
+- **Ending the exclusion when the voter answers** was rejected on paper. A disk that is always slow would be proposed and dropped in every record, so the publisher would never be idle.
+- **Keeping the last candidate of each zone** was tried alone. With 40 simulated machines, the zone's voters and their successors were dropped in three batches, which left three voters for 12T.
+- Chosen: that rule, and a zone whose several voters are all slow keeps them. Publication then waits for at most the partition, during which no step runs anyway. The price is that a zone with only slow disks slows the saves.
