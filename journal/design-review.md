@@ -51,3 +51,28 @@ Every other report of vulture was a callback, a serialized field, or a method th
 - **Regrouping `data/`.** Raw input and fitting already have packages, and each loose module has one job.
 - **Sharing option lists between commands.** Typer reads options from a signature. Their types and help texts
   are shared already, and a decorator that rewrites signatures would hide what a command takes.
+
+## Second review, after commit 8639098
+
+A search for repeated runs of six lines listed 64 pairs. All 42 that it did not mark as boilerplate were read.
+
+| Finding | Change |
+|---|---|
+| Training and the replay of an interval each built the first and the later ledger entries. | `step/ledger_entries.py`. |
+| `cluster/disk/history.py` also had the checksummed, append-only files. | `blobs.py`. |
+| Constants such as `REPLY_TIMEOUT = 12` were multiples of a timeout, not durations. | They end in `_TIMEOUT_FACTOR`. |
+| Each release's tests repeated the same four checks. | `test_every_release.py`, with the archive as a parameter. |
+| Two next-job tests, and two pairs of integrity tests, repeated their steps. | Shared functions, with the same options, order and assertions. |
+
+The other pairs are imports, Typer's option lists, kernel signatures, keyword arguments, the deliberate copy in `scripts/check_model.py`, and
+fault scenarios that begin alike but test other faults. Vulture found no dead code: its reports are callbacks, and tuple fields that are read by position.
+
+**Compatibility.** The tests had archives of both releases, each with a run of 17 machines. They had no stored example of a constraint, a column selection,
+an input rate, a packed or bitmap exclusion, a warm start with new keys, spare saves, a backup or a parallel replay; `release-3.tar.xz` has them all. The
+commands and the float examples of 2dec89c had not been run either. The first version of that archive had 996 ranges where 1,001 are needed for packing, so
+a test now asserts that the keys are there.
+
+**The manual.** The examples of the README and the user pages ran from a fresh installation, in a private network namespace: a TLS cluster, three etcd members and
+the replacement of one, SeaweedFS, a resumed backup, a parallel replay, `systemd-analyze verify`, and Slurm with four node daemons, of which one was set to `DOWN`
+during training. Two failed. One job excluded by a column that the page's `prepare` had not made a key, and one `grep` assumed the first vocabulary. The
+benchmark commands and those for real machines were not run again.
