@@ -1,15 +1,17 @@
-"""Compare the unedited job of `exactring init` with tuned LightGBM, on the same split.
+"""Compare the unedited job of `exactring init` with tuned LightGBM, on the same splits.
 
-Rows whose index modulo 5 is 4 are test rows. Neither side sees them before it is finished.
+A fifth of the rows are a split's test rows. Both sides are tuned again on the other rows of each.
 """
 
 import argparse
 import json
+import statistics
 import subprocess
 import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pandas as pd
@@ -23,6 +25,7 @@ from exactring.job.spec import SyntheticSpec
 SHARED_DATA = Path(__file__).parents[2] / "shared/data"
 SYNTHETIC_CARDINALITIES = (50, 1000, 100_000)
 LABEL = "label"
+FOLD_COUNT = 5
 
 
 def read_table(name: str, directory: Path) -> pd.DataFrame:
@@ -39,6 +42,15 @@ def read_table(name: str, directory: Path) -> pd.DataFrame:
     spec = SyntheticSpec(record_count=int(name), categorical_cardinalities=SYNTHETIC_CARDINALITIES)
     write_synthetic_loans(directory / "all.parquet", spec, numerics_version=2)
     return pd.read_parquet(directory / "all.parquet").rename(columns={LABEL_NAME: LABEL})
+
+
+def choose_test_rows(row_count: int, split: int) -> np.ndarray:
+    """Return a mask. Every FOLD_COUNT splits test each row once; split 0 tests every fifth row."""
+    repetition, fold = divmod(split, FOLD_COUNT)
+    indices = np.arange(row_count)
+    if repetition:
+        indices = np.random.default_rng(repetition).permutation(row_count)
+    return indices % FOLD_COUNT == FOLD_COUNT - 1 - fold
 
 
 def score_probabilities(labels: pd.Series, probabilities: np.ndarray) -> dict[str, float]:
@@ -82,6 +94,27 @@ def measure_peer(
     return scores | {"tuning_s": tuning_s, "fit_s": fit.duration_s}
 
 
+def measure_split(name: str, split: int, options: argparse.Namespace) -> dict[str, Any]:
+    with tempfile.TemporaryDirectory() as directory:
+        table = read_table(name, Path(directory))
+        is_test = choose_test_rows(len(table), split)
+        result: dict[str, Any] = {"table": name, "row_count": len(table), "split": split}
+        if options.only != "lightgbm":
+            result["exactring"] = measure_product(table, is_test, Path(directory), options)
+        if options.only != "exactring":
+            result["lightgbm"] = measure_peer(table, is_test, options)
+    return result
+
+
+def summarize_splits(results: list[dict[str, Any]]) -> dict[str, float]:
+    """Return the mean paired AUC difference. Splits share rows, so its error is optimistic."""
+    differences = [item["exactring"]["auc"] - item["lightgbm"]["auc"] for item in results]
+    return {
+        "mean_difference": statistics.mean(differences),
+        "standard_error": statistics.stdev(differences) / len(differences) ** 0.5,
+    }
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
@@ -90,21 +123,21 @@ def main() -> None:
         help=f"hmeq, cards, {', '.join(weak_columns.SHAPES)}, a count of synthetic rows, "
         f"or a Parquet file with a column {LABEL}",
     )
+    parser.add_argument("--splits", type=int, default=1)
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--trials", type=int, default=30)
     parser.add_argument("--peer-tuning", help="as an earlier run printed it; skips the trials")
     parser.add_argument("--only", choices=("exactring", "lightgbm"))
     options = parser.parse_args()
+    if options.peer_tuning and options.splits > 1:
+        parser.error("--peer-tuning needs --splits 1: it was tuned on other splits' test rows")
     for name in options.tables:
-        with tempfile.TemporaryDirectory() as directory:
-            table = read_table(name, Path(directory))
-            is_test = np.arange(len(table)) % 5 == 4
-            result: dict[str, object] = {"table": name, "row_count": len(table)}
-            if options.only != "lightgbm":
-                result["exactring"] = measure_product(table, is_test, Path(directory), options)
-            if options.only != "exactring":
-                result["lightgbm"] = measure_peer(table, is_test, options)
-        print(json.dumps(result), flush=True)
+        results = []
+        for split in range(options.splits):
+            results.append(measure_split(name, split, options))
+            print(json.dumps(results[-1]), flush=True)
+        if len(results) > 1 and not options.only:
+            print(json.dumps({"table": name, **summarize_splits(results)}), flush=True)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ from decimal import Decimal
 from fractions import Fraction
 
 from exactring.job.spec import DataSummary
-from exactring.tuning.settings import Settings
+from exactring.tuning.settings import Settings, choose_selection_settings
 from exactring.tuning.trials import CrossValidation, Score
 
 Move = Callable[[Settings], Settings]
@@ -14,15 +14,14 @@ ReportTrial = Callable[[Settings, Score], None]
 
 MAX_UNSELECTED_COLUMN_COUNT = 32  # a dataset with at most this many keeps all its columns
 
-_FIRST_COLUMN_COUNT = 12
 _MIN_COLUMN_COUNT = 4
 _COST_PER_TRIAL = 200 * 10**9  # the mean that trials may cost; about 3 s of one core
 _MAX_WEIGHT_DECAY = Decimal(16)
 _MAX_LEARNING_RATE = Decimal("0.04")
 _MIN_STEPS = 60
 _MIN_GAIN = 0.002  # of the error; smaller gains are mostly noise, and often cost steps
-# The same for dropping columns, which changes a model more, times the root of the minority count.
-_MIN_SELECTION_GAIN = 0.5
+# The same for a wide dataset, whose scores are noisier, times the root of the minority count.
+_WIDE_MIN_GAIN = 0.3
 
 
 def _scale_weight_decay(factor: str) -> Move:
@@ -72,17 +71,21 @@ def _damp_rare_inputs(s: Settings) -> Settings:
     return s._replace(
         hidden_sizes=(64,),
         input_epsilon=Decimal("0.25"),
+        input_rate_factor=Decimal(1),
         learning_rate=_MAX_LEARNING_RATE,
         weight_decay=s.weight_decay / 4,
         dropout=Decimal(0),
     )
 
 
+_WEIGHT_DECAY_AXIS = [_scale_weight_decay("0.4"), _scale_weight_decay("2.5")]
+
+
 def _list_axes(data: DataSummary) -> list[list[Move]]:
     """Return the moves by their usual gain. Those of one axis undo each other."""
     embedding_axis = [_scale_embedding_rate("0.25"), _scale_embedding_rate("4")]
     return [
-        [_scale_weight_decay("0.4"), _scale_weight_decay("2.5")],
+        _WEIGHT_DECAY_AXIS,
         [_scale_column_count(Fraction(n, 5 - n), data.column_count) for n in (3, 2)],
         [_damp_rare_inputs],
         [_add_layer],
@@ -103,39 +106,41 @@ class LocalSearch:
 
     def find_settings(self, start: Settings, data: DataSummary) -> Settings:
         """Follow each move as long as it pays, until no move does or the trials are used up."""
-        best, previous = start, None
+        best, previous, min_gain = start, None, _MIN_GAIN
         self._run_trial(start)
         axes = _list_axes(data)
-        if self.scores and data.column_count > MAX_UNSELECTED_COLUMN_COUNT:
-            # With too little weight decay, any selection beats all columns, even if all are useful.
-            best = self._scan_column_counts(self._follow_axis(axes[0], best), data.column_count)
+        if data.column_count > MAX_UNSELECTED_COLUMN_COUNT:
+            min_gain = max(min_gain, _WIDE_MIN_GAIN / math.sqrt(self._validation.minority_count))
+            best = self._choose_selection(start, data, min_gain)
         while self.scores and best != previous:
             previous = best
             for axis in axes:
-                best = self._follow_axis(axis, best)
+                best = self._follow_axis(axis, best, min_gain)
         return best
 
-    def _follow_axis(self, axis: list[Move], start: Settings) -> Settings:
+    def _choose_selection(self, start: Settings, data: DataSummary, min_gain: float) -> Settings:
+        """Return a selection unless all columns gain min_gain. Each gets its own weight decay."""
+        selection = choose_selection_settings(start, data)
+        if not self._run_trial(selection):
+            return start
+        selection = self._follow_axis(_WEIGHT_DECAY_AXIS, selection, min_gain)
+        doubling = _scale_column_count(Fraction(2), data.column_count)
+        selection = self._follow_axis([doubling], selection, min_gain)
+        if start in self.scores:
+            # Many columns usually need more weight decay, so that direction comes first.
+            start = self._follow_axis(_WEIGHT_DECAY_AXIS[::-1], start, min_gain)
+        return start if self._is_better(start, selection, min_gain) else selection
+
+    def _follow_axis(self, axis: list[Move], start: Settings, min_gain: float) -> Settings:
         best = start
         for move in axis:
-            while self._is_better(move(best), best):
+            while self._is_better(move(best), best, min_gain):
                 best = move(best)
             if best != start:
                 break
         return best
 
-    def _scan_column_counts(self, start: Settings, total_count: int) -> Settings:
-        """Double a small selection as long as that pays. Return it if it beats all columns."""
-        best = start._replace(column_count=_FIRST_COLUMN_COUNT)
-        if not self._run_trial(best):
-            return start
-        best = self._follow_axis([_scale_column_count(Fraction(2), total_count)], best)
-        return best if self._is_better(best, start) else start
-
-    def _is_better(self, candidate: Settings, best: Settings) -> bool:
-        min_gain = _MIN_GAIN
-        if (candidate.column_count or math.inf) < (best.column_count or math.inf):
-            min_gain = _MIN_SELECTION_GAIN / math.sqrt(self._validation.minority_count)
+    def _is_better(self, candidate: Settings, best: Settings, min_gain: float) -> bool:
         limit = self.scores[best].error * (1 - min_gain)
         return self._run_trial(candidate) and self.scores[candidate].error < limit
 

@@ -20,6 +20,7 @@ from exactring.job.spec import Constraint, DataSummary, Job
 
 LARGE_RECORD_COUNT = 500_000
 
+_FIRST_COLUMN_COUNT = 16
 _MAX_BATCH_SIZE = 65_536
 _LARGE_BLOCK_SIZE = 16  # a single record costs the hash of its whole page, more than its training
 _MAX_WIDE_TABLE_COLUMN_COUNT = 64  # more numeric columns get two inputs each instead of four
@@ -36,6 +37,7 @@ class Settings(NamedTuple):
     dropout: Decimal
     column_dropout: Decimal
     embedding_rate_factor: Decimal = Decimal(1)  # times the default rate
+    input_rate_factor: Decimal = Decimal(1)  # times learning_rate
     input_epsilon: Decimal = Decimal(0)
     backward_sampling: bool = False
     block_size: int = 1
@@ -81,6 +83,26 @@ def choose_settings(data: DataSummary) -> Settings:
     )
 
 
+def choose_selection_settings(settings: Settings, data: DataSummary) -> Settings:
+    """Return the first trial that selects columns. settings is the result of choose_settings.
+
+    The selected columns fit their records' noise too, so a small dataset gets more dropout and a
+    lower input rate. journal/column-selection.md has the experiments.
+    """
+    settings = settings._replace(column_count=_FIRST_COLUMN_COUNT, level_table_width=4)
+    if data.included_count >= LARGE_RECORD_COUNT:
+        return settings
+    return settings._replace(
+        steps=settings.steps * 3 // 2,
+        batch_size=settings.batch_size // 2,
+        hidden_sizes=(128,),
+        learning_rate=Decimal("0.012"),
+        input_rate_factor=Decimal("0.25"),
+        dropout=Decimal("0.4"),
+        column_dropout=Decimal("0.03"),
+    )
+
+
 def build_job(
     settings: Settings, data: DataSummary, columns: Mapping[str, int] | None = None
 ) -> Job:
@@ -103,6 +125,7 @@ def build_job(
         ),
         optimizer=OptimizerSection(
             learning_rate=settings.learning_rate,
+            input_learning_rate=settings.learning_rate * settings.input_rate_factor,
             weight_decay=settings.weight_decay,
             backward_sampling=settings.backward_sampling,
             embedding_learning_rate=min(
