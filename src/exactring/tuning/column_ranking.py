@@ -5,6 +5,8 @@ that matters only with another. All sums are integers; floats appear only in sin
 operations. journal/column-selection.md has the experiments.
 """
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -19,7 +21,8 @@ _MAX_VALUE_COUNT = 1 << 26  # records times columns; a larger table is sampled
 _LEVELS_PER_BIN = 8
 _BIN_COUNT = 256 // _LEVELS_PER_BIN + 1  # bin 0 is the missing level
 _TREE_COUNT, _TREE_DEPTH = 60, 3
-_LEARNING_RATE = 0.1
+_MAX_LEARNING_RATE = 0.1
+_FULL_RATE_MINORITY_COUNT = 1600  # with fewer, the last trees would fit noise at the full rate
 _COLUMN_STRIDE = 3  # each depth of a tree sees a third of the columns
 _L2_PENALTY = 5  # added to each node's hessian, in records of the mean weight
 _KEY_FOLD_COUNT, _KEY_PRIOR_COUNT = 5, 20
@@ -35,6 +38,8 @@ def rank_columns(records: Batch) -> Int64Array:
     weight_sum = max(1, int(weights.sum()))
     base_rate = int(labels @ weights) * _ONE // weight_sum
     penalty = _L2_PENALTY * _ONE * weight_sum / len(labels)
+    minority_count = int(np.bincount(labels, minlength=2).min())
+    rate = _MAX_LEARNING_RATE * math.sqrt(min(minority_count / _FULL_RATE_MINORITY_COUNT, 1))
     bins = _assign_bins(records, weights * (labels * _ONE - base_rate))
     logit_indices = np.full(len(labels), np.searchsorted(SIGMOID_TABLE, base_rate))
     keys = draw_sort_keys(_TREE_COUNT * _TREE_DEPTH * column_count)
@@ -57,7 +62,7 @@ def rank_columns(records: Batch) -> Int64Array:
             np.add.at(total_gains, columns[positions], gains[splits].clip(0))
             nodes = 2 * nodes + (bins[columns[positions][nodes], rows] > cuts[nodes])
         leaves = sides[splits].reshape(-1, 2)
-        changes = leaves[:, 0] / (leaves[:, 1] + penalty) * (_LEARNING_RATE * 2**LOGIT_FRACTION)
+        changes = leaves[:, 0] / (leaves[:, 1] + penalty) * (rate * 2**LOGIT_FRACTION)
         logit_indices = (logit_indices + changes.round().astype(np.int64)[nodes]).clip(
             0, 2 * LOGIT_LIMIT
         )

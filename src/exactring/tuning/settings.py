@@ -97,6 +97,7 @@ def choose_selection_settings(settings: Settings, data: DataSummary) -> Settings
         batch_size=settings.batch_size // 2,
         hidden_sizes=(128,),
         learning_rate=Decimal("0.012"),
+        embedding_rate_factor=Decimal(2),
         input_rate_factor=Decimal("0.25"),
         dropout=Decimal("0.4"),
         column_dropout=Decimal("0.03"),
