@@ -111,7 +111,7 @@ def _confirm_settings(
         source, bitmaps = open_source(job, dataset), open_bitmaps(job, JobPaths(dataset))
         if validation.reaches_score(job, source, bitmaps, scores[settings]):
             return settings, job
-    return build_candidate(next(iter(scores)))  # the settings by size
+    return build_candidate(next(iter(scores)))  # the first trial
 
 
 def read_constraints(

@@ -6,7 +6,7 @@ from decimal import Decimal
 from fractions import Fraction
 
 from exactring.job.spec import DataSummary
-from exactring.tuning.settings import Settings, choose_selection_settings
+from exactring.tuning.settings import LARGE_RECORD_COUNT, Settings, choose_selection_settings
 from exactring.tuning.trials import CrossValidation, Score
 
 Move = Callable[[Settings], Settings]
@@ -109,7 +109,9 @@ class LocalSearch:
         best, previous, min_gain = start, None, _MIN_GAIN
         self._run_trial(start)
         axes = _list_axes(data)
-        if data.column_count > MAX_UNSELECTED_COLUMN_COUNT:
+        # A large dataset often does best with all columns, so a selection must beat their trial.
+        can_select = start in self.scores or data.included_count < LARGE_RECORD_COUNT
+        if can_select and data.column_count > MAX_UNSELECTED_COLUMN_COUNT:
             min_gain = max(min_gain, _WIDE_MIN_GAIN / math.sqrt(self._validation.minority_count))
             best = self._choose_selection(start, data, min_gain)
         while self.scores and best != previous:
