@@ -1,8 +1,12 @@
 import hashlib
+import os
+import subprocess
+import sys
 
 import numpy as np
 import pytest
 
+from exactring.kernels.instruction_sets import has_features
 from exactring.kernels.sha256 import hash_messages
 
 
@@ -16,6 +20,21 @@ def test_digests_equal_hashlib_for_every_padding_case(message_count):
         messages = (data[index * size : (index + 1) * size] for index in range(message_count))
         expected = b"".join(hashlib.sha256(message).digest() for message in messages)
         assert digests.tobytes() == expected + bytes(32)
+
+
+@pytest.mark.parametrize(("features", "message_count"), [(["avx2"], 16), (["avx2", "sha"], 2)])
+def test_processors_without_avx512_have_the_same_digests(features, message_count):
+    if not has_features(*features):
+        pytest.skip(f"needs {features}")
+    script = (
+        "from exactring.kernels.sha256_blocks import COMPRESSION\n"
+        f"from {__name__} import test_digests_equal_hashlib_for_every_padding_case as check\n"
+        f"assert COMPRESSION.message_count == {message_count}\n"
+        "check(1), check(2), check(35)"
+    )
+    target = {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+" + ",+".join(features)}
+    environment = os.environ | target | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    subprocess.run([sys.executable, "-c", script], env=environment, check=True)
 
 
 def test_data_shorter_than_the_messages_is_refused():
