@@ -44,6 +44,18 @@ Without AVX-512 there is no vector rotate and there are too few registers, and t
 SHA-NI. A second kernel on SHA-NI and a third on the ARM SHA-2 instructions were not built: on AVX2 the
 difference is 1.3 ns a value, about 2 ms of a 16-core step of the dense model.
 
+Both verdicts were later reversed, because hashing is a fifth to a third of the dense step at batch 100. Times are those of one chunk's tree, alternating
+between two processes on a busy Zen 5 host:
+
+| Change | Target of the compiler | Ratio of the times | Kept |
+|---|---|---|---|
+| Empty assembly statements pin the order of the additions | AVX-512 | 0.91 on the fastest cores, 0.97 on the slowest | Yes |
+| SHA-NI, with two messages interleaved | AVX2 | **0.39** | Yes, without AVX-512 |
+| 32 messages in two sets of registers; leaves only | AVX-512 | 1.28 | No |
+| A precomputed schedule for the padding block; leaves only | AVX-512 | 0.99 | No |
+
+A chunk that has just been written with streaming stores takes only 3 to 6% longer than one in the cache, so hashing a cached copy was not built.
+
 ## Whole operations
 
 `python -m benchmarks.optimizer`, one core, median of 15, shared host:
