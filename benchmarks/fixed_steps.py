@@ -2,9 +2,9 @@
 
 python -m benchmarks.fixed_steps dense:4096:150 weekly:65536:40 --checkout ../older
 
-A case is WORKLOAD:BATCH:STEPS. Goodput counts from the start of training to the last save. The
-mean and median step leave out the first third of the steps. A step overlaps the next one, so a
-case of fewer than 20 steps misleads.
+A case is WORKLOAD:BATCH:STEPS. Goodput counts from the end of the first step to the last save. The
+mean and median step leave out the first third of the steps. A step overlaps the next one, so the
+goodput and the mean of a case with fewer than 20 steps are too favorable.
 """
 
 import argparse
@@ -42,7 +42,7 @@ class RunTiming(NamedTuple):
         )
 
 
-def summarize_run(run_directory: Path, sample_count: int, status_json: str | bytes) -> RunTiming:
+def summarize_run(run_directory: Path, batch_size: int, status_json: str | bytes) -> RunTiming:
     """run_directory has the coordinator's events; status_json is its output with --json."""
     events = list(map(json.loads, (run_directory / "events.jsonl").read_text().splitlines()))
     start_s = next(event["time"] for event in events if event["event"] == "training_resumed")
@@ -50,7 +50,7 @@ def summarize_run(run_directory: Path, sample_count: int, status_json: str | byt
     durations_s = [duration_s for save in saves for duration_s in save["step_durations_s"]]
     durations_s = durations_s[len(durations_s) // 3 :]
     return RunTiming(
-        samples_per_second=sample_count / (saves[-1]["time"] - start_s),
+        samples_per_second=(saves[-1]["step"] - 1) * batch_size / (saves[-1]["time"] - start_s),
         mean_step_s=statistics.mean(durations_s),
         median_step_s=statistics.median(durations_s),
         event_counts=Counter(event["event"] for event in events),
@@ -79,7 +79,7 @@ def time_training(
     arguments += ["--credentials", create_credentials(job_path.parent)]
     with tempfile.TemporaryDirectory(dir=job_path.parent) as name:
         status_json = run_command([*arguments, "--run-dir", Path(name, "run")], environment)
-        return summarize_run(Path(name, "run/coordinator"), step_count * batch_size, status_json)
+        return summarize_run(Path(name, "run/coordinator"), batch_size, status_json)
 
 
 def parse_case(case: str) -> tuple[str, int, int]:

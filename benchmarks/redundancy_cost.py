@@ -38,7 +38,7 @@ def time_cluster(job_path: Path, is_redundant: bool, options: argparse.Namespace
             arguments += ["--backup-interval", options.backup_interval]
         else:
             arguments += ["--spare-copies", 0]
-        return summarize_run(Path(name, "run"), step_count * batch_size, run_command(arguments))
+        return summarize_run(Path(name, "run"), batch_size, run_command(arguments))
 
 
 def main() -> None:
