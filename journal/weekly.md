@@ -41,6 +41,8 @@ when an export began to pad. But `007` and `7` are documented as two keys, and s
 | Decide that once, when the value is given, and store the distinct keys (chosen) | A new key that is a variant by chance is excluded until it is lifted. That costs one borrower's rows, and is printed. |
 
 A job is refused instead, because the same job file must not give other weights. The folded form is upper case, so that usual identifiers need no second hash.
+For 3 million padded keys and 50,000 excluded ones, in three alternating runs on a busy host, `prepare` takes 7.1 to 7.9 s of user time instead of 6.0 to 7.4,
+and with `--preprocessing` 8.9 to 9.6 s instead of 6.7 to 7.3.
 
 **Erased keys are deleted and new ones appended, and step 0 maps the rows.**
 

@@ -15,6 +15,8 @@ _ZERO, _NINE, _LOWER_A, _LOWER_Z, _POINT, _COMMA = b"09az.,"
 _SPACE, _HYPHEN, _UNDERSCORE, _APOSTROPHE, _QUOTE, _EQUALS = b" -_'\"="
 _CASE_OFFSET = ord("a") - ord("A")
 _MIN_SEGMENTED_BYTES = 11  # as 123-45-6789 has; a short 1-23 is another key than 12-3
+_FLAG_WORDS = pa.array(["FALSE", "NO", "N", "TRUE", "YES", "Y"], pa.large_string())
+_FLAG_DIGITS = pa.array(list("000111"), pa.large_string())
 
 
 @inline_kernel
@@ -61,6 +63,7 @@ def _fold_texts(
 def fold_keys(keys: pa.Array) -> pa.Array:
     """Return keys without case, padding zeros, separators and a spreadsheet's text guard.
 
+    A flag like true or N becomes 1 or 0.
     keys is of type large_string, without nulls. Only the empty key folds to the empty text.
     """
     offsets, content = get_text_buffers(keys)
@@ -70,4 +73,8 @@ def fold_keys(keys: pa.Array) -> pa.Array:
     folded = np.empty(offsets[-1] - offsets[0], np.uint8)
     _fold_texts(offsets, content, new_offsets, folded)
     buffers = [None, pa.py_buffer(new_offsets), pa.py_buffer(folded)]
-    return pa.Array.from_buffers(pa.large_string(), len(keys), buffers)
+    texts = pa.Array.from_buffers(pa.large_string(), len(keys), buffers)
+    positions = pc.index_in(texts, _FLAG_WORDS)
+    if positions.null_count == len(keys):
+        return texts
+    return pc.coalesce(_FLAG_DIGITS.take(positions), texts)

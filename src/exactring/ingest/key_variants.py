@@ -72,7 +72,6 @@ class VariantMatcher:
     """Says which rows of the column name have a variant of an excluded key. Thread-safe.
 
     keys are those of this command's options, and carried has the exclusions of --preprocessing.
-    It must not receive the rows that have an excluded key itself.
     """
 
     STATE_FIELDS = "_is_group_matched", "_examples", "distinct_keys"
@@ -80,21 +79,26 @@ class VariantMatcher:
 
     def __init__(self, name: str, keys: pa.Array, carried: Iterable[StoredExclusion]) -> None:
         self.name, self._index = name, FoldedIndex(keys)
-        self._stored = {item.kind: StoredMatcher(item) for item in carried if item.column == name}
+        digests = {item.kind: item.digests for item in carried if item.column == name}
+        self._has_folded_digests = "folded" in digests
+        self._carried = _build_matcher(name, digests.get("text", b"") + digests.get("folded", b""))
+        self._distinct = _build_matcher(name, digests.get("distinct", b""))
         self._is_group_matched = np.zeros(self._index.group_count, np.bool_)
         self._examples: list[str] = []
         self.distinct_keys: set[str] = set()  # that were found beside one of keys
         self._search_result: pa.Array | None = None
         self._lock = threading.Lock()
 
-    def match_rows(self, column: Column) -> Mask:
+    def match_rows(self, column: Column, is_included: Mask) -> Mask:
+        """is_included must be false for the rows that have an excluded key itself."""
         texts, codes = encode_texts(column)
         keys = texts.fill_null("")
         folded = fold_keys(keys)
         groups = self._index.find_groups(folded)
         is_carried = self._match_carried(keys, folded)
-        rows = np.flatnonzero(is_carried | (groups >= 0))
-        rows = rows[~self._match_stored("distinct", keys.take(rows))]
+        is_candidate: Mask = (is_carried | (groups >= 0))[codes] & is_included
+        rows = np.unique(codes[is_candidate])  # of keys
+        rows = rows[~self._match_digests(self._distinct, keys.take(rows))]
         if len(new_rows := rows[~is_carried[rows]]) > 0:
             is_distinct = pc.is_in(keys.take(new_rows), self._search_distinct_keys(column))
             distinct_rows = new_rows[convert_to_mask(is_distinct)]
@@ -104,7 +108,8 @@ class VariantMatcher:
         with self._lock:
             examples = {*self._examples, *keys.take(rows).to_pylist()}
             self._examples = heapq.nsmallest(_MAX_LISTED_COUNT + 1, examples)
-        return np.isin(codes, rows)
+        is_candidate[is_candidate] = np.isin(codes[is_candidate], rows)
+        return is_candidate
 
     def match_found_keys(self, keys: pa.Array) -> Mask:
         """Return which of the constructor's keys had a variant that was excluded."""
@@ -122,16 +127,16 @@ class VariantMatcher:
         return messages
 
     def _match_carried(self, keys: pa.Array, folded: pa.Array) -> Mask:
-        is_match = self._match_stored("folded", folded)
-        if "text" in self._stored:
-            rows = np.flatnonzero(convert_to_mask(pc.not_equal(keys, folded)))
-            is_match[rows] |= self._match_stored("text", folded.take(rows))
+        if self._has_folded_digests:
+            return self._match_digests(self._carried, folded)
+        is_match = convert_to_mask(pc.not_equal(keys, folded)).copy()  # the others matched as text
+        is_match[is_match] = self._match_digests(self._carried, folded.filter(is_match))
         return is_match
 
-    def _match_stored(self, kind: str, keys: pa.Array) -> Mask:
-        if kind not in self._stored or len(keys) == 0:
+    def _match_digests(self, matcher: StoredMatcher | None, keys: pa.Array) -> Mask:
+        if matcher is None or len(keys) == 0:
             return np.zeros(len(keys), np.bool_)
-        return self._stored[kind].match_hashes(hash_column_keys(self.name, keys))
+        return matcher.match_hashes(hash_column_keys(self.name, keys))
 
     def _search_distinct_keys(self, column: Column) -> pa.Array:
         """Read the column of the whole input, at the first variant and only once."""
@@ -148,12 +153,17 @@ class VariantMatcher:
             return self._search_result
 
 
+def _build_matcher(name: str, digests: bytes) -> StoredMatcher | None:
+    item = StoredExclusion(column=name, kind="text", digests=digests)
+    return StoredMatcher(item) if digests else None
+
+
 def describe_keys(column_name: str, variants: Sequence[str] | set[str]) -> str:
     listed = ", ".join(map(repr, heapq.nsmallest(_MAX_LISTED_COUNT, variants)))
     listed += ", ..." * (len(variants) > _MAX_LISTED_COUNT)
     return (
-        f"column {column_name!r} has keys that differ from an excluded one only in case, leading "
-        f"zeros or separators: {listed}"
+        f"column {column_name!r} has keys that differ from an excluded one only in their "
+        f"spelling: {listed}"
     )
 
 

@@ -1,5 +1,6 @@
 """The rows of a chunk that `prepare` does not exclude."""
 
+import functools
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -154,14 +155,14 @@ class RowSelector:
         if self._original is not None:
             return ~self._original.excluded_records.build_mask(start, stop)
         is_included = ~convert_ranges_to_mask(self._excluded_ranges, start, stop)
+        get_column = functools.cache(lambda name: chunk.get_column(name, self._rules))
         for name, matcher in self._matchers:
-            is_variant_matcher = isinstance(matcher, VariantMatcher)
-            if is_variant_matcher and chunk.notation.reader_version < 3:
+            if isinstance(matcher, VariantMatcher):
+                if chunk.notation.reader_version > 2:
+                    is_included &= ~matcher.match_rows(get_column(name), is_included)
                 continue
-            rows = np.flatnonzero(
-                is_included | (not (matcher.interprets_cells or is_variant_matcher))
-            )
-            is_match = matcher.match_rows(chunk.get_column(name, self._rules).take_rows(rows))
+            rows = np.flatnonzero(is_included | (not matcher.interprets_cells))
+            is_match = matcher.match_rows(get_column(name).take_rows(rows))
             is_included[rows[is_match]] = False
         return is_included
 

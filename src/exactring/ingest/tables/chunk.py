@@ -47,6 +47,8 @@ class Column:
     notation: Notation = field(default_factory=Notation)
     describe_row: Callable[[int], str] = "value {}".format
     stacked_names: Sequence[str] = ()  # if cells holds several columns end to end
+    # The result of encode_texts, once it was called
+    encodings: list[Any] = field(default_factory=list, init=False, repr=False, compare=False)
 
     def take_rows(self, rows: Int64Array) -> "Column":
         """Return the column of the given increasing row numbers."""

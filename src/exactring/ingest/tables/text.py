@@ -113,6 +113,13 @@ def trim_cells(column: Column) -> pa.Array:
 
 def encode_texts(column: Column) -> tuple[pa.Array, Int32Array]:
     """Return (texts, codes), where row i has texts[codes[i]]: canonical, or null if missing."""
+    if not column.encodings:
+        column.encodings.append(_encode_cells(column))
+    texts, codes = column.encodings[0]
+    return texts, codes
+
+
+def _encode_cells(column: Column) -> tuple[pa.Array, Int32Array]:
     try:
         encoded = pc.dictionary_encode(column.cells, null_encoding="encode")
         texts = _convert_to_texts(encoded.dictionary, column.rules)
