@@ -128,6 +128,41 @@ def test_fill_value_instead_of_missing_values_is_refused(preparer, name, fill_va
     assert len(preparer.encode_inputs(filled, allow_unknown=[name]).labels) == 5000
 
 
+@pytest.mark.parametrize(("name", "code"), [("score", 9999), ("score", 0), ("utilization", -999)])
+def test_new_sentinel_in_a_few_rows_is_refused(trained, name, code):
+    with pytest.raises(
+        InputError, match=f"^column '{name}': 20 of 1000 values are {code}, outside"
+    ):
+        trained.encode_inputs(change_column(name, lambda row, value: value if row % 50 else code))
+
+
+@pytest.mark.parametrize(
+    ("fill_day", "missing_share", "message"),
+    [
+        (900, 0.9, "one date"),
+        (200, 0.9, "about one time"),
+        (200, 0.2, "about one time"),
+        (900, 0.2, None),
+    ],
+)
+def test_filled_dates_are_noticed(preparer, fill_day, missing_share, message):
+    def draw_table(seed, fill_value):
+        generator = np.random.default_rng(seed)
+        days = np.where(
+            generator.random(4000) < missing_share, fill_value, generator.integers(1, 700, 4000)
+        )
+        dates = [day and date(2020, 1, 1) + timedelta(int(day)) for day in days]
+        return pa.table({"last_late": dates, "default": [0, 1] * 2000})
+
+    preparer.prepare_inputs(draw_table(0, None))
+    if message is None:  # a later vintage could have these dates too
+        preparer.encode_inputs(draw_table(1, fill_day))
+        assert "0 of 4000 values are missing" in preparer.warnings[0]
+    else:
+        with pytest.raises(InputError, match=f"values are {message}.* instead of filling them"):
+            preparer.encode_inputs(draw_table(1, fill_day))
+
+
 def test_segment_with_a_frequent_value_and_no_missing_one_is_not_taken_for_a_fill(preparer):
     generator = np.random.default_rng(0)
     years, tiers = generator.integers(0, 12, 4000), generator.integers(0, 10, 4000)

@@ -14,26 +14,16 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from exactring.datasets.manifest import (
-    OTHER_CATEGORY,
-    RESERVED_CATEGORY_COUNT,
-    CategoricalColumn,
-    Manifest,
-    NumericColumn,
-)
+from exactring.datasets.manifest import OTHER_CATEGORY, RESERVED_CATEGORY_COUNT
 from exactring.errors import InputError
-from exactring.ingest.calendar_ranges import are_period_keys, find_year_length
+from exactring.ingest.calendar_ranges import are_period_keys
 from exactring.ingest.features import Features, Float32Array
-from exactring.ingest.histograms import (
-    MISSING_BIN,
-    RARE_KEY_BIN,
-    ColumnHistograms,
-    allocate_histograms,
-    find_spike,
-)
+from exactring.ingest.fitting.sentinels import find_outside_code
+from exactring.ingest.histograms import MISSING_BIN, RARE_KEY_BIN, allocate_histograms, find_spike
 from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.request import build_missing_column_error
 from exactring.ingest.tables.sources import Warn
+from exactring.ingest.training_profile import MAX_CHECKED_SHARE, OCTAVE, TrainingProfile
 from exactring.job.arrays import MISSING_LEVEL, Batch, Int32Array, Int64Array
 from exactring.kernels.jit import compile_kernel
 
@@ -42,16 +32,13 @@ Float64Array = NDArray[np.float64]
 MIN_REFUSED_COUNT = 10  # a few rows, such as one application, may all have a new key
 LARGE_PSI = 0.25  # the customary limit
 _SMALL_PSI = 0.1  # the customary limit of an unchanged population
-_MAX_CHECKED_SHARE = 0.9  # above it, most values were missing or unknown in training too
+_MIN_MATERIAL_SHARE = 0.05
 _MIN_DIVERGENCE = math.log(1000)  # by Chernoff's bound, chance then explains under 1 in 1,000
-_FAR_SPAN_COUNT = 2  # lengths of the range of training, beyond which a value is far from it
-_LATER_YEAR_COUNT = 25
+
 _MIN_UNIT_OCTAVES = 3  # a factor of 8: a month for a year has 12
 _MIN_ESTIMATED_UNIT_OCTAVES = 5  # without histograms, the magnitude of training is approximate
 _MAX_INSPECTED_KEY_COUNT = 64
-_OCTAVE = 1 << 23  # the bits of a positive float32 are a piecewise linear logarithm
 _MAGNITUDE_SHIFT = 15  # keeps the sum of 2**47 magnitudes in an int64
-_FLOAT32_MAX = float(np.finfo(np.float32).max)
 # The rows of the statistics of numeric columns
 _OUTSIDE, _FAR, _BELOW_MAXIMUM, _NONZERO, _MAGNITUDE_SUM = range(5)
 
@@ -89,43 +76,6 @@ class _FillValue(NamedTuple):
     excess_count: float  # over the count that training predicts
     state: str  # completes "values are"
     bin_index: int | None = None  # in the histogram, if training knows the value
-
-
-class TrainingProfile:
-    """What training expects of each column, numeric ones first.
-
-    histograms is None for a dataset that does not record them. Its missing shares are then unknown.
-    """
-
-    def __init__(self, manifest: Manifest, histograms: ColumnHistograms | None) -> None:
-        preprocessing = self.preprocessing = manifest.preprocessing
-        numeric = preprocessing.numeric_columns
-        self.names, self.histograms = preprocessing.list_feature_names(), histograms
-        self.can_refuse = manifest.format_version > 1  # format 1 stores no ranges or shares
-        self.is_calendar = [find_year_length(column) is not None for column in numeric]
-        self.limits = np.array(list(map(_compute_limits, numeric)), np.float32).reshape(-1, 4)
-        columns: tuple[NumericColumn | CategoricalColumn, ...] = (
-            *numeric,
-            *preprocessing.categorical_columns,
-        )
-        self.unknown_shares = np.array([column.unknown_share or 0.0 for column in columns])
-        self.missing_shares = np.full(len(columns), _MAX_CHECKED_SHARE)
-        self.sample_count = max(1, manifest.included_count)
-        if histograms is not None:
-            counts = histograms.counts
-            self.sample_count = int(counts.sum(axis=1).max(initial=1))
-            self.missing_shares = counts[:, MISSING_BIN] / self.sample_count
-            # With reused vocabularies, the manifest has the shares of an earlier dataset.
-            key_counts, shares = counts[len(numeric) :], self.unknown_shares[len(numeric) :]
-            present_counts = np.maximum(1, self.sample_count - key_counts[:, MISSING_BIN])
-            np.maximum(shares, key_counts[:, OTHER_CATEGORY] / present_counts, out=shares)
-        moments = [
-            (math.nan, math.nan)
-            if self.is_calendar[index]
-            else _estimate_magnitude(column, histograms.counts[index] if histograms else None)
-            for index, column in enumerate(numeric)
-        ]
-        self.magnitudes, self.magnitude_deviations = np.reshape(moments, (-1, 2)).T
 
 
 class DriftCheck:
@@ -166,7 +116,8 @@ class DriftCheck:
         self._statistics = np.zeros((_MAGNITUDE_SUM + 1, numeric_count), np.int64)
         self._first_values = np.full(numeric_count, np.nan, np.float32)
         self._is_varied = np.zeros(numeric_count, np.bool_)
-        # Row 0 has each column's negated minimum and row 1 its maximum, if outside the known range.
+        # Row 0 has each column's negated minimum and row 1 its maximum, if outside the known range
+        # or of a sparse time.
         self._extremes = np.full((2, numeric_count), -np.inf, np.float32)
         self._extreme_counts = np.zeros((2, numeric_count), np.int64)
         self._has_only_new_periods = np.ones(len(preprocessing.categorical_columns), np.bool_)
@@ -186,8 +137,7 @@ class DriftCheck:
             keys = features.keys.take(np.unique(codes)[:_MAX_INSPECTED_KEY_COUNT])
             if not are_period_keys(keys.to_pylist()):
                 self._has_only_new_periods[column] = False
-        has_missing = self._profile.missing_shares[: self._numeric_count] > 0
-        for column in np.flatnonzero(has_missing & (statistics[_OUTSIDE] > 0)):
+        for column in np.flatnonzero(self._profile.is_sparse_time | (statistics[_OUTSIDE] > 0)):
             self._count_extremes(column, values[column])
         with self._lock:
             self._histograms.counts += histograms.counts
@@ -204,9 +154,11 @@ class DriftCheck:
         for column, finding in (
             *self._compare_missing_shares(),
             *self._find_fill_values(),
+            *self._find_new_sentinels(),
             *self._compare_unknown_shares(),
             *self._compare_magnitudes(),
             *self._compare_histograms(),
+            *self._find_complete_times(),
         ):
             if column not in findings or finding.is_refused > findings[column].is_refused:
                 findings[column] = finding
@@ -225,8 +177,10 @@ class DriftCheck:
 
     def _count_extremes(self, column: np.intp, values: Float32Array) -> None:
         _, low, high, _ = self._profile.limits[column]
+        if self._profile.is_sparse_time[column]:  # its range includes the future
+            low, high = np.inf, -np.inf
         for side, (signed_values, limit) in enumerate(((-values, -low), (values, high))):
-            if (extreme := np.fmax.reduce(signed_values)) > limit:
+            if (extreme := np.fmax.reduce(signed_values, initial=-np.inf)) > limit:
                 index, count = (side, column), np.count_nonzero(signed_values == extreme)
                 with self._lock:
                     if extreme > self._extremes[index]:
@@ -257,8 +211,20 @@ class DriftCheck:
                     if fill.bin_index is None or is_same_population():
                         yield column, _Finding(text, is_refused=True)
 
+    def _find_new_sentinels(self) -> Iterator[tuple[int, _Finding]]:
+        """Find a repeated code like 9999 that training did not have, whatever its share."""
+        for side, column in np.argwhere(self._extreme_counts >= MIN_REFUSED_COUNT).tolist():
+            value = self._extremes[side, column] * (1 if side else -1) + 0
+            _, low, high, _ = self._profile.limits[column].tolist()
+            is_time = self._profile.is_calendar[column]
+            if not is_time and (code := find_outside_code(value, low, high)):
+                count = int(self._extreme_counts[side, column])
+                state = f"{code}, outside the range of training"
+                text = _describe_count(count, self._row_count, state)
+                yield column, _Finding(f"{text}; leave a missing value empty", is_refused=True)
+
     def _find_unknown_value(self, column: int) -> _FillValue:
-        """Return the unknown keys, or the most extreme number outside the range of training."""
+        """Return the unknown keys, or the more frequent of the column's two extremes."""
         if column >= self._numeric_count:
             count = int(self._histograms.counts[column, OTHER_CATEGORY])
             expected_count = self._profile.unknown_shares[column] * self._row_count
@@ -267,8 +233,14 @@ class DriftCheck:
         count = int(self._extreme_counts[side, column])
         value = self._extremes[side, column] * (1 if side else -1) + 0
         is_date = self._profile.preprocessing.numeric_columns[column].kind == "date"
-        state = f"{'one date' if is_date else f'{value:g}'}, outside the range of training"
-        return _FillValue(count, count, state)
+        state = "one date" if is_date else f"{value:g}"
+        _, low, high, _ = self._profile.limits[column]
+        if not low <= value <= high:
+            return _FillValue(count, count, f"{state}, outside the range of training")
+        # A snapshot of one day has no other values.
+        rest_count = self._row_count - count - self._histograms.counts[column, MISSING_BIN]
+        has_rest = 2 * rest_count >= (1 - self._profile.missing_shares[column]) * self._row_count
+        return _FillValue(count, count * has_rest, state)
 
     def _find_known_value(self, column: int) -> _FillValue | None:
         """Return the level or frequent key that has become far more common, if there is one."""
@@ -279,7 +251,10 @@ class DriftCheck:
         else:
             bins = np.array(profile.preprocessing.numeric_columns[column].levels) - MISSING_LEVEL
         spike = find_spike(profile.histograms.counts[column], counts, bins)
-        if spike is None or column not in self._list_compared_columns():
+        if spike is None or column >= self._compared_count:
+            return None
+        is_calendar = column < self._numeric_count and profile.is_calendar[column]
+        if is_calendar and spike.bin_index in bins[[0, -1]]:  # another vintage
             return None
         excess_count, state = spike.excess_count, "one key"
         if column < self._numeric_count:
@@ -287,7 +262,7 @@ class DriftCheck:
             # The first and last level also have the values outside the range.
             excess_count -= self._statistics[_OUTSIDE, column] * (rank in (0, len(bins) - 1))
             starts = profile.limits[column, 1], *profile.preprocessing.numeric_columns[column].edges
-            state = f"{starts[rank]:g} or slightly more"
+            state = "about one time" if is_calendar else f"{starts[rank]:g} or slightly more"
         return _FillValue(int(counts[spike.bin_index]), excess_count, state, spike.bin_index)
 
     def _is_same_population(self, spikes: dict[int, _FillValue | None]) -> bool:
@@ -321,6 +296,18 @@ class DriftCheck:
         # on that exceeds the limit with a probability below exp(-_MIN_DIVERGENCE).
         chi_squared = bin_count + 2 * (math.sqrt(bin_count * _MIN_DIVERGENCE) + _MIN_DIVERGENCE)
         return psi * (psi > limit + chi_squared * sum(1 / max(1, total) for total in totals))
+
+    def _find_complete_times(self) -> Iterator[tuple[int, _Finding]]:
+        """Calendar time has no stability index, which would show that missing values are gone."""
+        profile, total = self._profile, self._row_count
+        for column in np.flatnonzero(profile.is_calendar).tolist() if profile.histograms else ():
+            count, share = (
+                self._histograms.counts[column, MISSING_BIN],
+                profile.missing_shares[column],
+            )
+            if 4 * count < share * total >= 2 * MIN_REFUSED_COUNT and share > _MIN_MATERIAL_SHARE:
+                text = _describe_count(int(count), total, "missing")
+                yield column, _Finding(f"{text}; training expects {share:.1%}")
 
     def _compare_missing_shares(self) -> Iterator[tuple[int, _Finding]]:
         profile, counts, total = self._profile, self._histograms.counts, self._row_count
@@ -370,7 +357,7 @@ class DriftCheck:
         """Compare count of total values with the share that training expects."""
         text = _describe_count(count, total, state)
         text += f"; training expects {share:.1%}" if self._profile.can_refuse else ""
-        if exceeds_refusal_limit(count, total, share) and share <= _MAX_CHECKED_SHARE:
+        if exceeds_refusal_limit(count, total, share) and share <= MAX_CHECKED_SHARE:
             return _Finding(text, is_refused=True)
         highest_share = share + 4 * math.sqrt(share * (1 - share) / self._profile.sample_count)
         is_material = count / total > max(highest_share, min(1.5 * share, (1 + share) / 2) + 0.01)
@@ -384,7 +371,7 @@ class DriftCheck:
     def _compare_magnitudes(self) -> Iterator[tuple[int, _Finding]]:
         """Compare the geometric means of the values other than 0, which a unit multiplies."""
         profile, counts = self._profile, np.maximum(1, self._statistics[_NONZERO])
-        octaves = self._statistics[_MAGNITUDE_SUM] / counts / (_OCTAVE >> _MAGNITUDE_SHIFT)
+        octaves = self._statistics[_MAGNITUDE_SUM] / counts / (OCTAVE >> _MAGNITUDE_SHIFT)
         octaves -= profile.magnitudes
         limits = 4 * profile.magnitude_deviations / np.sqrt(counts)
         limits += _MIN_UNIT_OCTAVES if profile.histograms else _MIN_ESTIMATED_UNIT_OCTAVES
@@ -426,34 +413,3 @@ def _compute_divergence(actual_share: float, expected_share: float) -> float:
         return math.inf
     pairs = (actual_share, expected_share), (1 - actual_share, 1 - expected_share)
     return sum(actual * math.log(actual / expected) for actual, expected in pairs if actual)
-
-
-def _compute_limits(column: NumericColumn) -> list[float]:
-    """Return the far and the known range. Calendar time gets margins, mostly for the future."""
-    if not column.value_range:
-        return [-_FLOAT32_MAX, -_FLOAT32_MAX, _FLOAT32_MAX, _FLOAT32_MAX]
-    low, high = column.value_range
-    span = high - low
-    if year_length := find_year_length(column):
-        low, high = low - max(span, year_length), high + max(span, _LATER_YEAR_COUNT * year_length)
-    limits = low - _FAR_SPAN_COUNT * span, low, high, high + _FAR_SPAN_COUNT * span
-    return [min(max(limit, -_FLOAT32_MAX), _FLOAT32_MAX) for limit in limits]
-
-
-def _estimate_magnitude(column: NumericColumn, counts: Int64Array | None) -> tuple[float, float]:
-    """Return mean and deviation, in octaves, of the values other than 0; NaN if there is none.
-
-    Each level stands for its lowest value. The first one, unless it starts at 0, stands for its
-    highest. Without counts, by bin, the levels are taken as equally frequent.
-    """
-    if not column.edges:
-        return math.nan, math.nan
-    lowest = column.value_range[0] if column.value_range else 0
-    values = np.abs(np.array([lowest and column.edges[0], *column.edges], np.float32))
-    bins = np.array(column.levels) - MISSING_LEVEL
-    weights = (values > 0) * (1 if counts is None else counts[bins])
-    if not weights.any():
-        return math.nan, math.nan
-    octaves = values.view(np.int32) / _OCTAVE
-    mean = float(np.average(octaves, weights=weights))
-    return mean, math.sqrt(np.average((octaves - mean) ** 2, weights=weights))

@@ -27,7 +27,7 @@ from exactring.datasets.manifest import (
 )
 from exactring.datasets.stored_notation import StoredNotation, copy_date_rules, read_notation
 from exactring.errors import InputError
-from exactring.ingest.drift import DriftCheck, TrainingProfile
+from exactring.ingest.drift import DriftCheck
 from exactring.ingest.features import FeatureParser, Features
 from exactring.ingest.fitting.quantiles import LevelTables
 from exactring.ingest.fitting.vocabulary import Vocabularies
@@ -45,6 +45,7 @@ from exactring.ingest.tables.sources import Inputs, Warn, list_sources
 from exactring.ingest.tables.targets import parse_labels, parse_weights
 from exactring.ingest.tables.text import DEFAULT_MISSING_VALUES, build_text_array, parse_texts
 from exactring.ingest.time_window import TimeWindow
+from exactring.ingest.training_profile import TrainingProfile
 from exactring.job.arrays import Batch
 
 _logger = logging.getLogger(__name__)

@@ -27,7 +27,6 @@ from exactring.datasets.stored_notation import copy_date_rules, read_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.carried_exclusions import carry_exclusions
-from exactring.ingest.drift import TrainingProfile
 from exactring.ingest.encoding import get_feature_kinds
 from exactring.ingest.fitting.fit import FittedColumns
 from exactring.ingest.fitting.key_counts import KeyCounter
@@ -43,6 +42,7 @@ from exactring.ingest.options import (
     normalize_name,
 )
 from exactring.ingest.tables.text import get_text_rules
+from exactring.ingest.training_profile import TrainingProfile
 
 _BUNDLE_SUBDIRECTORY = "preprocessing"
 _BUNDLE_SUMMARY_NAME = "bundle.json"

@@ -59,6 +59,16 @@ def find_sentinels(values: Float32Array, counts: Int64Array, kind: NumericKind) 
     return [found for end in ends if (found := find_codes(*end))]
 
 
+def find_outside_code(value: np.float32, low: float, high: float) -> str | None:
+    """Return the text of value if it is a code that lies apart from the range low to high."""
+    text, gap = _format_value(value), max(low - float(value), float(value) - high)
+    if value in (0, -1):  # a count may well begin at 0 in new rows
+        return text if gap >= max(_MIN_GAP_STEP_COUNT, (high - low) / 4) else None
+    is_apart = gap > (high - low) / 10 or value < 0 <= low
+    is_code = _is_code(text) and not _SMALL_CODE.fullmatch(text)
+    return text if is_code and is_apart and (value < 0) == (value < low) else None
+
+
 def _find_date_code(values: Float32Array, counts: Int64Array) -> Sentinels | None:
     """An open end like 9999-12-31 is in the right order as it is, so it is not refused."""
     days = np.array(_SENTINEL_DATES, "datetime64[D]").astype(np.float64)
