@@ -16,7 +16,7 @@ from exactring.ingest.checkpoints import Checkpoints
 from exactring.ingest.options import ColumnFilter, PrepareOptions
 from exactring.ingest.prepare import prepare_dataset
 from exactring.locks import DirectoryLock
-from exactring.object_store import parse_path
+from exactring.object_store import StoreUnavailableError, parse_path
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.tables import build_loan_columns, format_csv
 
@@ -125,6 +125,26 @@ def test_command_resumes_between_object_stores(tmp_path, inputs, monkeypatch, is
         actual = prepare_dataset(source, output, options)
     assert (actual.resumed_at is None) == is_replaced
     assert actual.manifest == prepare_dataset(local, tmp_path / "expected", options).manifest
+    assert not list(tmp_path.glob("*.partial"))
+
+
+@requires_s3
+def test_command_resumes_after_a_failed_upload(tmp_path, inputs, monkeypatch):
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    (tmp_path / "s3").mkdir()
+    output, options = parse_path(f"s3://{BUCKET}/dataset"), PrepareOptions(**OPTIONS)
+    prepare_dataset(inputs, tmp_path / "expected", options)
+    with S3Server(tmp_path / "s3") as server:
+        server.configure_clients(monkeypatch)
+        server.inject_fault = lambda request: (
+            (400, "ExpiredToken") if request.key.endswith("records.bin") else None
+        )
+        with pytest.raises(StoreUnavailableError, match="ExpiredToken"):
+            prepare_dataset(inputs, output, options)
+        server.reset_faults()
+        resumed_at = prepare_dataset(inputs, output, options).resumed_at
+        assert resumed_at == f"row {ROW_COUNT} of the last pass"
+        assert read_files(output) == read_files(tmp_path / "expected")
     assert not list(tmp_path.glob("*.partial"))
 
 

@@ -14,9 +14,10 @@ from exactring.errors import InputError
 from exactring.files import create_directory, sync_directory
 from exactring.ingest.checkpoints import CHECKPOINT_NAME
 from exactring.locks import DirectoryLock
-from exactring.object_store import S3Path
+from exactring.object_store import S3Path, StoreUnavailableError
 
 STAGED_DATASET_NAME = "dataset"
+_IO_ERRORS = OSError, StoreUnavailableError
 _DATASET_FILE_NAME = re.compile(
     r"(records|index)\.bin|(vocabulary|keys)-\d+\.txt|(notation|lineage|distributions)\.json"
     r"|exclusions\.json|excluded-[0-9a-f]{64}\.bin"
@@ -71,7 +72,7 @@ def _lock_staging(target: Path) -> Iterator[Path]:
         try:
             yield root
         except BaseException as error:
-            is_io_error = isinstance(error, OSError) or isinstance(error.__cause__, OSError)
+            is_io_error = isinstance(error, _IO_ERRORS) or isinstance(error.__cause__, _IO_ERRORS)
             is_resumable = is_io_error or not isinstance(error, Exception)
             if not (is_resumable and (root / CHECKPOINT_NAME).exists()):
                 shutil.rmtree(root, ignore_errors=True)
