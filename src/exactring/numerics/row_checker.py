@@ -42,7 +42,9 @@ class RowChecker:
             table_offsets=self._tables[1],
             table_row_starts=_GROUP_ROW_COUNT * np.arange(len(widths) + 1),
         )
-        self._micro_batch = MicroBatch(job, layout, network, pool, takes_kept_rows=False)
+        self._micro_batch = MicroBatch(
+            job, layout, network, pool, takes_kept_rows=False, sums_gradients=False
+        )
         self._deltas = EmbeddingGradients(layout, pool, _GROUP_ROW_COUNT * bool(len(widths))).deltas
         self._row_count = 0  # of the last group
 

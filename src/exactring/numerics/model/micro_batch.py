@@ -1,5 +1,7 @@
 """Forward, backward and dense gradients of as many samples as fit one set of buffers."""
 
+import functools
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -36,13 +38,33 @@ class ForwardRows(NamedTuple):
     batch: Batch
 
 
+@functools.cache
+def _find_compiled_kernel() -> Callable[..., bool]:
+    """Return run_blocks without the check of its argument types, which inspects 80 fields.
+
+    It is only for arrays that run_blocks itself has accepted before.
+    """
+    dispatcher: Any = run_blocks
+    kernel: Callable[..., bool] = dispatcher.get_overload(dispatcher.signatures[0])
+    return kernel
+
+
 class MicroBatch:
     """Threads take blocks of rows. Blocks are independent, so no layer needs a barrier."""
 
     def __init__(
-        self, job: Job, layout: Layout, network: Network, pool: ThreadPool, takes_kept_rows: bool
+        self,
+        job: Job,
+        layout: Layout,
+        network: Network,
+        pool: ThreadPool,
+        takes_kept_rows: bool,
+        sums_gradients: bool = True,
     ) -> None:
-        """start takes KeptRows if takes_kept_rows, and otherwise ForwardRows."""
+        """start takes KeptRows if takes_kept_rows, and otherwise ForwardRows.
+
+        Unless sums_gradients, only the traces are valid afterwards.
+        """
         self._seed, self._layout, self._pool = job.seed, layout, pool
         self._network = network
         top = self._network.layers[-1]
@@ -57,7 +79,9 @@ class MicroBatch:
         # The sums of the biases and the output layer, and then those of the level tables.
         self._layer_sum_count = self._unit_count + len(network.output_weights) + 1
         level_value_count = sum(t.row_count * t.column_count for t in layout.level_tensors)
-        self._vector_sums = np.zeros(self._layer_sum_count + level_value_count, np.int64)
+        self._vector_sums = np.zeros(
+            (self._layer_sum_count + level_value_count) * sums_gradients, np.int64
+        )
         self._allocate_operands(0)
         self._allocate_workspaces(0, 0)
 
@@ -107,22 +131,16 @@ class MicroBatch:
 
     def repeat(self, step: int) -> None:
         """Run all layers for step, on the new contents of the ForwardRows of the last start."""
-        self._run = self._run._replace(**self._derive_keys(step))
-        self.lowest_layer = self._layout.layer_count
-        self.run_layers(0)
+        top_layer, keys = self._layout.layer_count - 1, self._derive_keys(step)
+        run = self._run._replace(top_layer=top_layer, bottom_layer=0, **keys)
+        self._run_blocks(_find_compiled_kernel(), run)
 
     def run_layers(self, layer_index: int) -> None:
         """Finish the layers from layer_index up."""
         if layer_index >= self.lowest_layer:
             return
         run = self._run._replace(top_layer=self.lowest_layer - 1, bottom_layer=layer_index)
-        inputs = self._network, self._workspaces, self.operands, self._embeddings, run
-        levels, categories, labels, weights = self._batch
-        if not run_blocks(
-            self._pool.get_thread_state_address(), *inputs, levels, categories, labels, weights
-        ):
-            raise build_category_error(self._network)
-        self.lowest_layer = layer_index
+        self._run_blocks(run_blocks, run)
 
     def get_traces(self) -> Int64Array:
         """Return the trace of each row, once layer 0 has finished."""
@@ -156,6 +174,12 @@ class MicroBatch:
     def get_statistics(self) -> Int64Array:
         totals: Int64Array = self._workspaces.statistics[: self._active_count].sum(axis=0)
         return totals
+
+    def _run_blocks(self, kernel: Callable[..., bool], run: LayerRun) -> None:
+        inputs = self._network, self._workspaces, self.operands, self._embeddings, run
+        if not kernel(self._pool.get_thread_state_address(), *inputs, *self._batch):
+            raise build_category_error(self._network)
+        self.lowest_layer = run.bottom_layer
 
     def _derive_keys(self, step: int) -> dict[str, Any]:
         return {name: derive_signed_key(self._seed, stream, step) for name, stream in _KEY_STREAMS}

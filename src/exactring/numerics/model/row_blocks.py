@@ -51,7 +51,7 @@ class Workspaces(NamedTuple):
     statistics: Int64s2D
     vector_sums: Int64s2D
     totals: Int32s3D  # these two are by thread
-    level_sums: Int64s3D  # zero between calls
+    level_sums: Int64s3D  # zero between calls that sum gradients
 
 
 class LayerRun(NamedTuple):
@@ -74,7 +74,7 @@ class LayerRun(NamedTuple):
     thread_count: Integer
     block_starts: Int64s1D  # and the last stop
     vector_sums: Int64s1D  # receives the sum over the workspaces, for the finished layers
-    level_gradients: Int64s1D  # written with layer 0
+    level_gradients: Int64s1D  # written with layer 0; both are empty to discard the gradients
 
 
 @parallel_kernel
@@ -181,6 +181,8 @@ def run_blocks(
     arguments = network, workspaces, operands, embeddings, run, batch, counters
     thread_count = min(run.thread_count, run.workspace_count)
     _run_thread(thread_state_address, thread_count, arguments)
+    if len(sums) == 0:
+        return not counters[_FAILURE_COUNT]
     width = network.level_tables.width
     if run.bottom_layer == 0 and width:
         thread_sums = workspaces.level_sums[:thread_count]
