@@ -44,7 +44,8 @@ serial numbers. With the stricter rule, none of 34,615 public columns changed it
 ended in advice to pass `--categorical`.
 
 **Parquet is searched for totals only behind an unusual last row.** Running sums over every file would cost the reading thread time for what only a converted spreadsheet has.
-In the 2,293 tables it found one row, a true mean.
+In the 2,293 tables it found one row, a true mean. A file of 400 random columns was refused, though: a 1.992 in a row with a null was taken for the running sum 1,992.
+So the last row must itself be a summary, and in any file a single sum without a known caption needs most of the summed columns to match, unless it is among the last rows.
 
 **Date formats left the hash.** They say how a file is spelled, as the decimal mark does, and the same table as Parquet had another hash. The price is a new hash
 for an old command with `--date-format`.

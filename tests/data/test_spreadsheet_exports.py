@@ -115,3 +115,17 @@ def test_last_parquet_record_with_a_caption_or_nulls_is_a_record(preparer):
         columns["rate"][-1], columns["grade"][-1] = 1.5, "A"
         result = preparer.prepare_inputs(write_parquet(preparer, columns))
         assert result.manifest.record_count == row_count
+
+
+@pytest.mark.parametrize("is_parquet", [False, True])
+def test_record_that_resembles_one_running_sum_is_a_record(preparer, is_parquet):
+    """1.992 could be the 1,992 that the rows above it add up to."""
+    generator = random.Random(0)
+    columns = {name: [generator.randrange(11, 50, 2) / 10 for _ in range(900)] for name in "abcd"}
+    columns["a"][:801] = [*[2.49] * 800, 1.992]
+    columns["b"][800] = columns["b"][-1] = None
+    columns["default"] = [0, 1] * 450
+    inputs = (
+        write_parquet(preparer, columns) if is_parquet else preparer.write_file(format_csv(columns))
+    )
+    assert preparer.prepare_inputs(inputs).manifest.record_count == 900

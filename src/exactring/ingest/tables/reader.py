@@ -75,6 +75,8 @@ class TableReader:
             for _, block_count, chunk in items:
                 rows = chunk.csv_rows
                 summaries = {} if rows is None else finder.find_summaries(chunk.table, rows)
+                if chunk.separator is None and chunk.row_count - 1 not in summaries:
+                    summaries = {}  # a Parquet file was searched only because of its last row
                 notation = notation or self._build_notation(source_index, chunk)
                 source_row_count += chunk.row_count
                 counts = block_count, source_row_count, first_index + chunk.row_count

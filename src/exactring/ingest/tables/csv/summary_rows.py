@@ -249,7 +249,7 @@ class SummaryFinder:
             is_at_end = (is_last or row == 0) and count <= 1
             is_summary = self._check_caption(text, values, matches, is_at_end)
         else:
-            is_summary = self._check_values(text, matches, is_last)
+            is_summary = self._check_values(text, values, matches, is_last)
         if not is_summary:
             return None
         self._captions.update(filter(None, [text.word]))
@@ -280,7 +280,9 @@ class SummaryFinder:
         min_gap_count = 1 if _BARE_TOTAL.fullmatch(text.word) else max(2, text.filled_count - 1)
         return text.gap_count >= min_gap_count or self._has_huge_value(values)
 
-    def _check_values(self, text: _RowText, matches: Int64Array, is_last: bool) -> bool:
+    def _check_values(
+        self, text: _RowText, values: Float64Array, matches: Int64Array, is_last: bool
+    ) -> bool:
         """Return whether a row without a known caption has aggregates that cannot be chance."""
         sums = self._states[matches == _IS_SUM, 0 if self._states[:, 0].any() else 1]
         strong_count = len(sums) + int((matches == _IS_PRECISE_MEAN).sum())
@@ -292,7 +294,9 @@ class SummaryFinder:
         if strong_count > 1:
             return bool(is_long or (text.word and text.gap_count > 0))
         is_far_above = (abs(sums[:, _SUM]) > 3 * sums[:, _MAXIMUM]).any()
-        return bool(strong_count == 1 and is_long and (is_last or is_far_above))
+        # Among thousands of rows, one value matches by chance, such as 1.992 read as 1,992.
+        is_majority = 2 * np.count_nonzero(matches) > np.isfinite(values).sum()
+        return bool(strong_count == 1 and is_long and (is_last or (is_far_above and is_majority)))
 
     def _has_many_summands(self, matches: Int64Array) -> bool:
         return bool(self._states[matches.argmax(), 1, _COUNT] >= _MIN_SUMMED_COUNT)
