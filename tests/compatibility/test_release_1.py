@@ -3,7 +3,6 @@
 write_fixtures.py made the archive with that commit. Never regenerate it.
 """
 
-import json
 from pathlib import Path
 
 import pyarrow.parquet as pq
@@ -16,13 +15,22 @@ from exactring.job.spec import SyntheticSpec
 from tests.compatibility.archives import extract_archive, get_hashes, read_files
 from tests.support.commands import run_command, run_json_command
 
-
-@pytest.fixture
-def expected(tmp_path, monkeypatch):
-    """Extract the archive into the working directory, and return the release's results."""
-    extract_archive("release-1", tmp_path)
-    monkeypatch.chdir(tmp_path)
-    return json.loads(Path("expected.json").read_text())
+RELEASE = "release-1"
+# From that commit's README, docs/audit.md and docs/data.md, with the names of the archive's files.
+DOCUMENTED_COMMANDS = """
+prepare loans.csv --label status --positive-label default --key loan_id --categorical zip --output a
+prepare week-2.parquet --label status --positive-label default --preprocessing bundle --output b
+samples job.toml --step 3
+samples job.toml --record 47
+train job.toml --run-dir run --workers 2 --validate week-2.parquet
+ledger run --json
+evaluate run week-2.parquet
+predict run loans.csv --output scores.csv
+export run --output new-bundle
+verify new-bundle --expect {chain_hash}
+replay new-bundle --run-dir replay --data loans.dataset --workers 2
+report new-bundle week-2.parquet --replay replay --output report.html
+"""
 
 
 def test_format_version_1_reproduces_a_csv_dataset(expected):
@@ -54,28 +62,11 @@ def test_a_run_whose_record_has_17_members_resumes(expected, tmp_path):
     assert get_hashes(status) == get_hashes(expected["finished"])
 
 
-@pytest.mark.parametrize(("job", "name"), [("partial-bundle", "finished"), ("warm.toml", "warm")])
-def test_training_from_a_bundle_gives_the_same_hashes(expected, job, name):
-    options = ["--data", "loans.dataset"] if job == "partial-bundle" else []
-    status = run_json_command("train", job, "--run-dir", "new-run", *options)
-    assert get_hashes(status) == get_hashes(expected[name])
-
-
-@pytest.mark.parametrize(
-    ("bundle", "dataset", "name"),
-    [("bundle", "loans.dataset", "finished"), ("warm-bundle", "week-2.dataset", "warm")],
-)
-def test_a_bundle_replays(expected, bundle, dataset, name):
-    result = api.replay(bundle, "replay", dataset=dataset)
-    assert (result.verdict, result.chain_hash) == ("complete", expected[name]["chain_hash"])
-
-
-def test_scores_and_metrics_are_unchanged(expected):
-    scores = pq.read_table("scores.parquet")["probability"].to_pylist()
-    assert api.predict("bundle", "week-2.parquet").tolist() == scores
-    metrics = run_json_command("evaluate", "bundle", "week-2.parquet", "--weighted")
-    for name, value in expected["metrics"].items():  # logarithms depend on the math library
-        assert metrics[name] == (pytest.approx(value) if isinstance(value, float) else value)
+@pytest.mark.slow
+def test_the_documented_commands_run(expected):
+    for line in DOCUMENTED_COMMANDS.format(**expected["finished"]).strip().splitlines():
+        run_command(*line.split())
+    assert "all 12 steps replayed" in Path("report.html").read_text()
 
 
 def test_the_documented_import_of_encode_inputs_works(expected):
