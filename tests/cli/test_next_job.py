@@ -1,6 +1,7 @@
 """Running workers take up the next job, and keep every run that was not exported."""
 
 import contextlib
+import functools
 import itertools
 
 import pytest
@@ -23,6 +24,33 @@ from tests.support.commands import (
 )
 from tests.support.ports import find_free_ports
 from tests.support.waiting import wait_until
+
+
+class Coordinators:
+    """Starts the coordinators of successive jobs at one URL."""
+
+    def __init__(self, directory):
+        self._directory, [self._port] = directory, find_free_ports(1)
+        self.url = f"http://127.0.0.1:{self._port}"
+
+    def start_job(self, seed, steps, min_workers):
+        """With fewer than all workers, a short job may finish before the last machine joins."""
+        job = write_job_file(self._directory / f"job-{seed}.toml", steps=steps, seed=seed)
+        arguments = ["--run-dir", job.with_suffix(""), "--listen", f"127.0.0.1:{self._port}"]
+        return start_command("coordinator", job, *arguments, "--min-workers", min_workers)
+
+    def stop_first_job(self, lost_machine, min_workers):
+        """Return the last status of a job on three machines, of which one misses its end."""
+        with self.start_job(1, ENDLESS_STEP_COUNT, min_workers):
+            wait_for_status(self.url, lambda status: status.machine_count == 3)
+            wait_for_progress(self.url)
+            lost_machine.kill()
+            return open_run(self.url).stop_job(600)
+
+
+@pytest.fixture
+def coordinators(tmp_path):
+    return Coordinators(tmp_path)
 
 
 def create_run(directory, settings_hash):
@@ -66,17 +94,11 @@ def test_end_mark_lapses_when_a_later_leader_resumes_the_run(tmp_path):
 
 
 @pytest.mark.slow
-def test_workers_serve_four_weekly_jobs_and_return_to_one_that_was_not_exported(tmp_path):
-    [port] = find_free_ports(1)
-    url, machine_directory = f"http://127.0.0.1:{port}", tmp_path / "a"
-
-    @contextlib.contextmanager
-    def serve_week(week, steps=12, min_workers=6):
-        """With fewer than all workers, a short job may finish before the last machine joins."""
-        job = write_job_file(tmp_path / f"week-{week}.toml", steps=steps, seed=week)
-        arguments = ["--run-dir", tmp_path / f"week-{week}", "--listen", f"127.0.0.1:{port}"]
-        with start_command("coordinator", job, *arguments, "--min-workers", min_workers):
-            yield
+def test_workers_serve_four_weekly_jobs_and_return_to_one_that_was_not_exported(
+    tmp_path, coordinators
+):
+    url, machine_directory = coordinators.url, tmp_path / "a"
+    serve_week = functools.partial(coordinators.start_job, steps=12, min_workers=6)
 
     def wait_for_end():
         return wait_for_status(url, lambda s: s.state == "finished" and s.saved_step is not None)
@@ -86,11 +108,7 @@ def test_workers_serve_four_weekly_jobs_and_return_to_one_that_was_not_exported(
 
     with contextlib.ExitStack() as stack:
         machines = [start_machine(stack, url, tmp_path / name, "--workers", 2) for name in "abc"]
-        with serve_week(1, ENDLESS_STEP_COUNT, min_workers=4):
-            wait_for_status(url, lambda status: status.machine_count == 3)
-            wait_for_progress(url)
-            machines[2].kill()  # it never learns that the job has ended
-            first = open_run(url).stop_job(600)
+        first = coordinators.stop_first_job(machines[2], min_workers=4)
         with serve_week(2):
             machines[2] = start_machine(stack, url, tmp_path / "c", "--workers", 2)
             second = wait_for_end()
@@ -109,7 +127,7 @@ def test_workers_serve_four_weekly_jobs_and_return_to_one_that_was_not_exported(
             assert wait_for_end().run_id == third.run_id
             run_command("export", url, "--output", tmp_path / "bundle-3")
         assert run_json_command("status", tmp_path / "bundle-3")["chain_hash"] == third.chain_hash
-        with serve_week(1, ENDLESS_STEP_COUNT):
+        with serve_week(1, steps=ENDLESS_STEP_COUNT):
             resumed = wait_for_progress(url)
         assert resumed.run_id == first.run_id and resumed.saved_step > first.saved_step
         assert list_inactive_run_ids() == {third.run_id, fourth.run_id}
@@ -117,25 +135,17 @@ def test_workers_serve_four_weekly_jobs_and_return_to_one_that_was_not_exported(
 
 
 @pytest.mark.slow
-def test_machine_that_returns_after_the_next_job_has_finished_switches_and_trains_again(tmp_path):
-    [port] = find_free_ports(1)
-    url = f"http://127.0.0.1:{port}"
-
-    def start_coordinator(seed, steps, min_workers):
-        job = write_job_file(tmp_path / f"job-{seed}.toml", steps=steps, seed=seed)
-        arguments = ["--run-dir", tmp_path / f"job-{seed}", "--listen", f"127.0.0.1:{port}"]
-        return start_command("coordinator", job, *arguments, "--min-workers", min_workers)
+def test_machine_that_returns_after_the_next_job_has_finished_switches_and_trains_again(
+    tmp_path, coordinators
+):
+    url, start_coordinator = coordinators.url, coordinators.start_job
 
     def wait_for_end():
         return wait_for_status(url, lambda s: s.state == "finished" and s.saved_step == 12)
 
     with contextlib.ExitStack() as stack:
         machines = [start_machine(stack, url, tmp_path / name, "--workers", 1) for name in "abc"]
-        with start_coordinator(1, ENDLESS_STEP_COUNT, min_workers=2):
-            wait_for_status(url, lambda status: status.machine_count == 3)
-            wait_for_progress(url)
-            machines[2].kill()  # it never learns that the job has ended
-            first = open_run(url).stop_job(600)
+        first = coordinators.stop_first_job(machines[2], min_workers=2)
         with start_coordinator(2, 12, min_workers=2):
             second = wait_for_end()
             machines[2] = start_machine(stack, url, tmp_path / "c", "--workers", 1)

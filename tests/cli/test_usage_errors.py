@@ -21,6 +21,9 @@ WORKER = "worker --data-dir out --coordinator http://127.0.0.1:{port}"
         ("train job.toml --run-dir out --failure-timeout nan", "failure_timeout = nan"),
         ("train job.toml --run-dir out --credentials absent", "absent"),
         ("train job.toml --run-dir job.toml", "cannot use job.toml"),
+        ("train job.toml --run-dir out/\udce9", "not valid UTF-8"),
+        ("coordinator job.toml --run-dir out --listen 127.0.0.1:0 --backup \udce9", "UTF-8"),
+        ("train null_path.toml --run-dir out", "model.warm_start: embedded null"),
         ("coordinator job.toml --run-dir out --listen 0.0.0.0:0", "--credentials"),
         ("coordinator job.toml --run-dir out --listen 127.0.0.1:{port}", "cannot listen"),
         ("coordinator job.toml --run-dir out --listen 127.0.0.1:0 --store redis://a", "sqlite://"),
@@ -36,6 +39,7 @@ def test_bad_usage_names_the_cause_and_writes_nothing(tmp_path, monkeypatch, com
     write_job_file(tmp_path / "job.toml")
     write_job_file(tmp_path / "unknown_key.toml", extra="hiden = 1")
     write_job_file(tmp_path / "wrong_type.toml", steps='"many"')
+    write_job_file(tmp_path / "null_path.toml", extra='warm_start = "\\u0000"')
     with socket.create_server(("127.0.0.1", 0)) as listener:
         arguments = command.format(port=listener.getsockname()[1]).split()
         assert cause in run_command(*arguments, exit_code=2).stderr

@@ -101,6 +101,15 @@ def corrupt_files(cluster, host, pattern, stride_bytes):
         flip_bits(path, stride_bytes)
 
 
+def force_recomputation(cluster, product_command):
+    """Restart every host with product_command, after damaging every copy of every checkpoint."""
+    cluster.kill_hosts(*cluster.hosts)
+    for machine in cluster.machines:
+        corrupt_files(cluster, machine, "checkpoints/*/*.chunks", stride_bytes=100_000)
+    cluster.product_command = product_command
+    cluster.start_hosts(*cluster.hosts)
+
+
 def flip_bits(path, stride_bytes):
     """Flip one bit in every stride_bytes of the file, and at least one."""
     content = bytearray(path.read_bytes())

@@ -28,27 +28,26 @@ def test_flipped_bits_are_harmless_or_repaired(tmp_path):
     assert [result for result in results if result[1] not in ("harmless", "repaired")] == []
 
 
-def test_faulty_core_is_blamed_by_a_third_machine_and_excluded(start_cluster):
-    cluster = start_cluster(SAMPLED, machine_count=3, options=RECOMPUTE_ALL)
-    cluster.product_command = build_command("faulty-core")
+def finish_after_faulty_machine(cluster, bug):
+    """Add a machine with the planted bug, which must be blamed twice and then excluded."""
+    cluster.product_command = build_command(bug)
     cluster.start_hosts("machine-3")
     wait_until(lambda: list_event_machines(cluster, "machine_excluded"), 60)
     cluster.wait_for_sustained_progress(worker_count=3)
     cluster.kill_hosts("machine-3")
     cluster.finish()
     assert list_event_machines(cluster, "machine_blamed") == ["machine-3"] * 2
+
+
+def test_faulty_core_is_blamed_by_a_third_machine_and_excluded(start_cluster):
+    cluster = start_cluster(SAMPLED, machine_count=3, options=RECOMPUTE_ALL)
+    finish_after_faulty_machine(cluster, "faulty-core")
     assert list_event_machines(cluster, "machine_excluded") == ["machine-3"]
 
 
 def test_core_that_breaks_publishes_nothing_with_default_options(start_cluster):
     cluster = start_cluster(SAMPLED, machine_count=3, options=("--save-interval", 0.01))
-    cluster.product_command = build_command("broken-core")
-    cluster.start_hosts("machine-3")
-    wait_until(lambda: list_event_machines(cluster, "machine_excluded"), 60)
-    cluster.wait_for_sustained_progress(worker_count=3)
-    cluster.kill_hosts("machine-3")
-    cluster.finish()
-    assert list_event_machines(cluster, "machine_blamed") == ["machine-3"] * 2
+    finish_after_faulty_machine(cluster, "broken-core")
 
 
 def test_recomputation_raises_no_false_alarm_through_kills(start_cluster):
@@ -66,11 +65,7 @@ def test_recomputation_raises_no_false_alarm_through_kills(start_cluster):
 def test_step_that_differs_from_the_ledger_once_is_recomputed(start_cluster):
     cluster = start_cluster(machine_count=2)
     cluster.wait_for_step(FAULTY_STEP)
-    cluster.kill_hosts(*cluster.hosts)
-    for machine in cluster.machines:
-        faults.corrupt_files(cluster, machine, "checkpoints/*/*.chunks", stride_bytes=100_000)
-    cluster.product_command = build_command("wrong-loss-once")
-    cluster.start_hosts(*cluster.hosts)
+    faults.force_recomputation(cluster, build_command("wrong-loss-once"))
     cluster.wait_for_progress()
     cluster.finish()
     assert len(list_event_machines(cluster, "check_failed")) == 1

@@ -56,11 +56,7 @@ def test_bit_flip_in_one_holder_is_never_published(start_cluster, fault):
 def test_recomputed_step_that_differs_fails_the_job_and_overwrites_nothing(start_cluster):
     cluster = start_cluster(machine_count=2)
     cluster.wait_for_step(FAULTY_STEP)
-    cluster.kill_hosts(*cluster.hosts)
-    for machine in cluster.machines:
-        faults.corrupt_files(cluster, machine, "checkpoints/*/*.chunks", stride_bytes=100_000)
-    cluster.product_command = build_command("step-applied-twice")
-    cluster.start_hosts(*cluster.hosts)
+    faults.force_recomputation(cluster, build_command("step-applied-twice"))
     status = cluster.wait_for_status(state="failed")
     assert status["exit_code"] == 4
     assert f"step {FAULTY_STEP}" in status["reason"]
