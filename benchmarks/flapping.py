@@ -88,7 +88,7 @@ def measure_flapping(arguments: argparse.Namespace, directory: Path) -> dict[str
     machine_count, frozen_at_unix_s = arguments.machines + 1, []
     with ExitStack() as stack:
         baseline, _ = start_cluster(stack, job, directory / "baseline", arguments.machines)
-        client, sick = start_cluster(stack, job, directory / "flapping", machine_count)
+        client, faulty = start_cluster(stack, job, directory / "flapping", machine_count)
         time.sleep(WARM_UP_S)
         start_unix_s = time.time()
         while time.time() < start_unix_s + arguments.seconds:
@@ -97,7 +97,7 @@ def measure_flapping(arguments: argparse.Namespace, directory: Path) -> dict[str
             if is_training(client, machine_count):
                 time.sleep(FREEZE_DELAY_S)
                 frozen_at_unix_s.append(time.time())
-                freeze_machine(client, sick)
+                freeze_machine(client, faulty)
         stop_unix_s = time.time()
         rates = [measure_rate(item, start_unix_s, stop_unix_s) for item in (client, baseline)]
         medians_s = [measure_median_step_s(item, start_unix_s) for item in (client, baseline)]

@@ -225,7 +225,7 @@ def test_excluded_rows_keep_their_index_and_affect_nothing(preparer, use_small_b
     assert expected.manifest.positive_count == preparer.read_records().labels.sum()
     assert not preparer.read_records().levels[:141].any()
     for row in [*range(141), 300, 599]:
-        columns["rate"][row], columns["grade"][row], columns["default"][row] = "junk", "Z", 7
+        columns["rate"][row], columns["grade"][row], columns["default"][row] = "invalid", "Z", 7
     assert preparer.prepare_text(format_csv(columns), **options).manifest == expected.manifest
 
 

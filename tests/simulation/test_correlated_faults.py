@@ -275,7 +275,7 @@ def test_archive_waits_for_a_slow_holder_only_until_a_timeout():
     world = create_world(5, archive_interval=25)
     run_until_step(world, 15)
     world.write_delays_s[list_holders(world)[0]] = 20
-    run_for(world, saves.SLOW_HOLDER_TIMEOUT + 4)
+    run_for(world, saves.SLOW_HOLDER_TIMEOUT_FACTOR + 4)
     assert world.published.record.step > 25
 
 

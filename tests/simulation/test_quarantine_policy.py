@@ -25,7 +25,7 @@ from tests.simulation.test_gray_failures import get_status, list_quarantined
 from tests.simulation.world import run_for
 from tests.support.jobs import build_job
 
-SICK = MachineId("sick", "disk")
+FAULTY_MACHINE = MachineId("faulty", "disk")
 
 
 class PolicyDriver:
@@ -46,14 +46,14 @@ class PolicyDriver:
         self.context, self._machine_count = Context(run, Layout(job), term, 50, 50), machine_count
         self.policy = QuarantinePolicy(self.context)
 
-    def report(self, kind, weight=1.0, after_s=0.0, is_spare=True, machine=SICK):
+    def report(self, kind, weight=1.0, after_s=0.0, is_spare=True, machine=FAULTY_MACHINE):
         """Return the seconds for which machine is out after the finding."""
         self.context.now_s += after_s
         finding = Finding(machine, kind, "reason", weight)
         self.policy.judge_finding(finding, self._machine_count, lambda: is_spare)
         return self.measure_remaining_s(machine)
 
-    def measure_remaining_s(self, machine=SICK):
+    def measure_remaining_s(self, machine=FAULTY_MACHINE):
         quarantine = self.policy.find_quarantine(machine)
         return quarantine.until_s - self.context.now_s if quarantine else 0
 
@@ -76,9 +76,9 @@ def test_second_finding_quarantines_unless_the_first_has_decayed(kind):
 @pytest.mark.parametrize(
     ("kind", "expected_machines", "is_kept"),
     [
-        ("unusable", ("sick",), False),
+        ("unusable", ("faulty",), False),
         ("wrong_result", (), False),
-        ("wrong_result", ("sick",), True),
+        ("wrong_result", ("faulty",), True),
         ("flapping", (), True),
         ("slow", (), True),
     ],
@@ -139,11 +139,11 @@ def freeze_machines(world, names):
 def test_machine_that_freezes_after_each_admission_stays_out_under_the_next_leader():
     world = create_large_world(5, timeout_s=1.0)
     run_until_event(world, "training_resumed")
-    sick = max(world.workers)
-    freeze_machines(world, [sick])
+    faulty = max(world.workers)
+    freeze_machines(world, [faulty])
     run_until_event(world, "training_resumed")
     assert get_status(world).machine_count == 5 and not list_quarantined(world)
-    freeze_machines(world, [sick])
+    freeze_machines(world, [faulty])
     run_until_event(world, "saved")
     run_for(world, 0.5)
     world.coordinators["coordinator-0"].kill()
@@ -151,8 +151,8 @@ def test_machine_that_freezes_after_each_admission_stays_out_under_the_next_lead
     run_until_event(world, "leader_elected")
     run_until_event(world, "saved")
     status = get_status(world)
-    assert (status.machine_count, status.quarantined_machines) == (4, (sick,))
-    assert list_quarantined(world) == {sick}
+    assert (status.machine_count, status.quarantined_machines) == (4, (faulty,))
+    assert list_quarantined(world) == {faulty}
 
 
 def measure_detection_s(world, names):

@@ -21,7 +21,7 @@ MIN_POLL_INTERVAL_S = 0.2
 POLL_INTERVAL_PER_MACHINE_S = 0.01  # so that all machines send 100 reports a second at most
 # These two are multiples of the failure timeout.
 STALL_TIMEOUT_FACTOR = 12  # after that long without a new step, an idle machine duplicates any task
-STOP_TIMEOUT = 12  # for the runners' last snapshots
+STOP_TIMEOUT_FACTOR = 12  # for the runners' last snapshots
 
 LogEvent = Callable[[str, dict[str, object]], None]
 
@@ -70,7 +70,7 @@ class Scheduler:
         return not self._open_tasks or is_stopped or self._find_erratic_task() is not None
 
     def request_stop(self, waits_for_snapshots: bool = True) -> None:
-        timeout_s = STOP_TIMEOUT * self._run.options.failure_timeout_s * waits_for_snapshots
+        timeout_s = STOP_TIMEOUT_FACTOR * self._run.options.failure_timeout_s * waits_for_snapshots
         self._stop_deadline_s = min(self._stop_deadline_s, self._now_s + timeout_s)
 
     def describe_state(self) -> tuple[State, str | None, int]:

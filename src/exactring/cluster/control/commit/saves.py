@@ -26,7 +26,7 @@ from exactring.cluster.record import Failure, History, MachineId
 from exactring.errors import MismatchError, OverflowRefusal
 
 # Durations, as multiples of the failure timeout, from when each chunk is in two failure domains.
-SLOW_HOLDER_TIMEOUT = 3  # an archive and the last save wait that long for the other holders
+SLOW_HOLDER_TIMEOUT_FACTOR = 3  # an archive and the last save wait that long for the other holders
 REPAIR_DELAY = 1  # the copies of a slow holder are not yet replaced
 # A save costs the leader up to three messages, about 1 ms, for each worker: a tenth of its core.
 SAVE_INTERVAL_PER_WORKER_S = 0.01
@@ -182,7 +182,9 @@ class SaveCollector:
         saved = save.reports[0]
         step, is_archive = saved.step, self._context.archives.includes_step(saved.step)
         is_written = len(save.durable_ranks) == len(self._workers)
-        is_overdue = context.now_s >= save.durable_at_s + SLOW_HOLDER_TIMEOUT * context.timeout_s
+        is_overdue = (
+            context.now_s >= save.durable_at_s + SLOW_HOLDER_TIMEOUT_FACTOR * context.timeout_s
+        )
         waits_for_all = (is_archive or saved.is_last) and not is_overdue
         if step > self.checked_step or (waits_for_all and not is_written):
             return

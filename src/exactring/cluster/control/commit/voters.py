@@ -18,8 +18,8 @@ MAX_VOTER_COUNT = 15
 # A voter is slow when it has taken SLOW_VOTER_RATIO times as long as a majority, and the timeout.
 SLOW_VOTER_RATIO = 3
 # Durations, as multiples of the failure timeout.
-SLOW_VOTER_TIMEOUT = 0.2
-SMALL_MEMBERSHIP_TIMEOUT = 1  # if fewer than five would remain, which tolerate fewer faults
+SLOW_VOTER_TIMEOUT_FACTOR = 0.2
+SMALL_MEMBERSHIP_TIMEOUT_FACTOR = 1  # if fewer than five would remain, which tolerate fewer faults
 SLOW_VOTER_EXCLUSION = 12
 
 
@@ -51,7 +51,7 @@ class SlowVoters:
         if self._majority_time_s is None:
             self._majority_time_s = elapsed_s
         is_small = len(fast) < ROLLBACK_TOLERANT_MEMBER_COUNT
-        timeout = SMALL_MEMBERSHIP_TIMEOUT if is_small else SLOW_VOTER_TIMEOUT
+        timeout = SMALL_MEMBERSHIP_TIMEOUT_FACTOR if is_small else SLOW_VOTER_TIMEOUT_FACTOR
         if elapsed_s < max(timeout * context.timeout_s, SLOW_VOTER_RATIO * self._majority_time_s):
             return False
         if not _spans_two_domains(fast, voters):

@@ -7,7 +7,7 @@ from exactring.cluster.control.health.stragglers import StragglerDetector, find_
 from exactring.cluster.control.membership.generation import Generation
 from exactring.cluster.control.roster import STALL_LIMIT, Roster
 
-STOP_TIMEOUT = 2 * STALL_LIMIT  # failure timeouts; a quarantine comes first, and keeps the steps
+STOP_TIMEOUT_FACTOR = 2 * STALL_LIMIT  # a quarantine comes first, and keeps the steps
 
 
 class HealthMonitor:

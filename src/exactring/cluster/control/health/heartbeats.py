@@ -13,7 +13,7 @@ from exactring.cluster.record import MachineId
 
 # Durations, as multiples of the failure timeout.
 HEARTBEAT_INTERVAL = 0.2
-CONGESTED_TIMEOUT = 4
+CONGESTED_TIMEOUT_FACTOR = 4
 SUSPICION_DURATION = 12  # after a machine alone has timed out
 
 INTERVAL_PER_WORKER_S = 0.003  # at most 333 heartbeats a second arrive
@@ -84,4 +84,4 @@ class Heartbeats:
             if 2 * sum(time_s < oldest_s for time_s in heard_at_s) > len(heard_at_s):
                 self._congested_until_s = context.now_s + context.timeout_s
         is_congested = context.now_s < self._congested_until_s
-        return max(timeout_s, CONGESTED_TIMEOUT * context.timeout_s * is_congested)
+        return max(timeout_s, CONGESTED_TIMEOUT_FACTOR * context.timeout_s * is_congested)

@@ -102,7 +102,7 @@ class QuarantinePolicy:
 
     @property
     def change_duration_s(self) -> float:
-        """What a generation change costs. The recent minimum, since a sick machine slows some."""
+        """What a generation change costs. The recent minimum, since a faulty machine slows some."""
         return min(self._change_durations_s, default=0.0)
 
     def record_change(self, duration_s: float) -> None:

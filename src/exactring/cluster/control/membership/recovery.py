@@ -12,7 +12,7 @@ from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.health.broken_links import BrokenLinks
 from exactring.cluster.control.health.failed_checks import FailedChecks
 from exactring.cluster.control.health.failure_policy import FailurePolicy, find_shortage
-from exactring.cluster.control.health.health_monitor import STOP_TIMEOUT, HealthMonitor
+from exactring.cluster.control.health.health_monitor import STOP_TIMEOUT_FACTOR, HealthMonitor
 from exactring.cluster.control.health.losses import LossDetector
 from exactring.cluster.control.membership.admission import Admission
 from exactring.cluster.control.membership.generation import Generation, describe_members
@@ -172,7 +172,7 @@ class Recovery:
         if health.wait_reason and plan and plan.last_step > plan.step:
             self.is_stop_urgent = True
             self.end_generation(health.wait_reason)  # the next one saves, and needs no data
-        elif idle_s > STOP_TIMEOUT * context.timeout_s and self._publisher.is_idle:
+        elif idle_s > STOP_TIMEOUT_FACTOR * context.timeout_s and self._publisher.is_idle:
             self.end_generation("no step could be saved for the stop")
             self.send_surveys()
             self.is_complete = self.is_stop_urgent = True
