@@ -17,8 +17,10 @@ from tests.support.commands import run_command, run_json_command
 
 RELEASE = "release-1"
 # From that commit's README, docs/audit.md and docs/data.md, with the names of the archive's files.
+# --missing-value is the upgrade step of CHANGELOG.md for a sentinel, which used to be a warning.
 DOCUMENTED_COMMANDS = """
-prepare loans.csv --label status --positive-label default --key loan_id --categorical zip --output a
+prepare loans.csv --label status --positive-label default --key loan_id --categorical zip \
+    --missing-value score=-999 --output a
 prepare week-2.parquet --label status --positive-label default --preprocessing bundle --output b
 samples job.toml --step 3
 samples job.toml --record 47

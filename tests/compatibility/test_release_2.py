@@ -16,8 +16,10 @@ from tests.support.commands import run_command, run_json_command
 
 RELEASE = "release-2"
 # From that commit's README, docs/audit.md and docs/data.md, with the names of the archive's files.
+# --missing-value is the upgrade step of CHANGELOG.md for a sentinel, which used to be a warning.
 DOCUMENTED_COMMANDS = """
-prepare week-2.parquet --label status --positive-label default --key loan_id --output new.dataset
+prepare week-2.parquet --label status --positive-label default --key loan_id \
+    --missing-value score=-999 --output new.dataset
 init new.dataset --output new.toml --trials 0
 plan new.toml --workers 4
 samples job.toml --step 3
