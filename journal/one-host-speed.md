@@ -82,3 +82,54 @@ The kernels' vectors and the codec's blocks each had their own Numba type and th
 operation once, and one Numba type of any width exposes it. Writing SHA-256 and AdamW in that type too was not tried: they
 are unrolled by Python loops while the code is generated. In three alternating runs on a busy host, packing a chunk took 118 to 134 us
 against 97 to 132 before, and version 1 steps of three shapes had equal hashes and overlapping times.
+
+## Why batch 100 became slower than 38c67b3
+
+Commit 8639098 took 8 to 21% longer a step on 16 idle Zen 3 cores. Its GEMMs took the same processor time as before, with either back end, and its update 2 to 5% more.
+The [row check](row-checks.md) adds 3 ms with VNNI and 11 ms with AVX2, which is only 2 to 3% of the step's processor time. But every update waits for it, and it was nearly serial:
+
+| Cause | Change |
+|---|---|
+| A task had 2^23 products, so with 8 rows a layer had 4 tasks for 16 threads. With AVX2 that is 2.7 ms or more of a 46 ms step. | A weight counts as at least 32 products, which gives 16 tasks. |
+| The check was queued behind six tasks that pack factors, on three task threads. | A lone worker packs all layers in one task. |
+| Since the sparse GEMM, each column task allocated its tile from the heap. A worker's threads share one heap and its lock, and start these tasks together. | Tiles, and the tables for hashing and applying a chunk, are on the stack. |
+
+**These three were not timed on idle cores.** The host had two to four runnable threads a core, which hides any wait. They follow from the traces' order of
+tasks and from the processor times. The I/O thread and `SCHED_BATCH` were wrong suspects: one computing worker on one host uses neither change.
+
+[Faster hashing](weights-hash.md) pays for the check's processor time. With AVX2, in profiles of two simultaneous runs, the step's total fell from 7.2 to 6.9 times that of
+the unchanged gradient kernel, and at batch 8,192 from 7.5 to 6.7. Narrower vectors in the AVX2 update, or one horizontal sum a chunk, changed it by -6 to +11%, and were dropped.
+
+## How far 10 times the peer is
+
+Shares of the processor time of both holders before the changes above, from `perf` on a busy Zen 5 host:
+
+| Kernel | Dense, 100 | Dense, 4,096 | Dense, 65,536 | Weekly, 16,384 on 8 threads |
+|---|---|---|---|---|
+| Processor time a step, ms | 200 | 707 | 7,628 | 943 |
+| Forward GEMM | 4% | 35% | 64% | 42% |
+| Backward GEMM | 3% | 10% | 9% | 7% |
+| Gradient GEMM | 9% | 19% | 11% | 8% |
+| Update | 19% | 5% | 1% | 2% |
+| Hash | 16% | 4% | 0.4% | 1.4% |
+| Helpers that spin | 17% | 5% | 0.4% | 0.7% |
+| All else, with the operating system | 32% | 22% | 15% | 39%, with the saves |
+
+The roofline has the GEMMs at 665 GOP/s, the update at its measured 17 ms for each holder, and the hash at 28 ms, all on 16 cores:
+
+| Batch | Rows that run backward | Roofline, ms of processor time | Samples/s | Times the peer | Measured on 38c67b3 |
+|---|---|---|---|---|---|
+| 65,536 | 12% | 5,320 | 197,000 | 9.3 | 6.2 |
+| 65,536, with the [zeros skipped](sparse-gemm.md) as now | 12% | 4,860 | 216,000 | 10.1 | |
+| 4,096 | 27%; both holders compute the gradients | 540 | 121,000 | 6.7 | 3.3 |
+| 100 | 48%; the same | 78 | 20,500 | 3.0 | 0.62 |
+
+So 10 times is above the dense roofline at every batch size, and needs 99% of the sparse one, which leaves out the 15% of all else.
+Only fewer multiplications help at 65,536, and pairing rows gained 6% there. At the smaller batches the
+largest gap is the use of the cores: 24 ms on 16 cores are three times the kernels' processor time at batch 100. That step also moves 0.8 GB through memory. Which of the two binds is open.
+
+Not built:
+
+- Running gradient, checksum and update on eight rows at a time, so that the int64 sums stay in L1. Writing them to L2 and reading them twice is an estimated 10% of the step at batch 100.
+- `vpmaddubsw` in the AVX2 kernel. It is exact while all weights are within 64, as those of the hidden layers were here, and needs 24 operations instead of 46.
+- Dense tiles for a block whose columns several threads share. Its rows are paired on one thread, which at batch 100 costs an estimated 1% of the step.

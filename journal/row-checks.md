@@ -33,6 +33,19 @@ Only the chosen option was built; the others were rejected on paper.
 
 A lone worker could skip most checks of such tiny steps, but then its saved steps would not all be checked. It does not.
 
+**Cheaper calls.** With warm caches the tiny check took 41 us: 8 for Numba to inspect its arguments' types, 7 to sum level gradients that it then discards, and 9 in Python.
+Between a step's other work each part takes five to seven times as long. Processor time a step, with the selection of the rows:
+
+| Change | `small-step`, us | Share of both holders' step |
+|---|---|---|
+| Before | 414 | 5.4% |
+| The checker reuses its arrays, and the passes share their derived keys | 341 | 4.4% |
+| It calls the compiled kernel directly, and sums no gradients | 215 | 3.3% |
+
+Switching off the row check, the word sums and the holders' comparison in every other ten steps then saved **5.1, 5.3 and 7.3%** of the processor time in three runs, and 2.6 to 7.4% of the
+fastest tenth's wall time. The rest is about 25 calls that each sum a small array. Before the last change, the same switch saved 5% of the dense step at batch 100 (one short run).
+The checksums inside the kernels cannot be switched off. In profiles they take 2.5 to 3% of the dense step at batch 100, and about 2% at 65,536.
+
 ## State that a generation inherits
 
 Comparing the survivors at the start of a generation is not enough: often one holder is left, and a failed step leaves the compute

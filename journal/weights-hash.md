@@ -50,7 +50,7 @@ between two processes on a busy Zen 5 host:
 | Change | Target of the compiler | Ratio of the times | Kept |
 |---|---|---|---|
 | Empty assembly statements pin the order of the additions | AVX-512 | 0.91 on the fastest cores, 0.97 on the slowest | Yes |
-| SHA-NI, with two messages interleaved | AVX2 | **0.39** | Yes, without AVX-512 |
+| SHA-NI, with two messages interleaved | AVX2 | **0.39 to 0.46** | Yes, without AVX-512 |
 | 32 messages in two sets of registers; leaves only | AVX-512 | 1.28 | No |
 | A precomputed schedule for the padding block; leaves only | AVX-512 | 0.99 | No |
 
