@@ -3,6 +3,7 @@
 A thread in each worker of FAULTY_MACHINE waits for the file DIRECTORY/request, which holds a seed.
 It flips one bit of one array that the step loop can reach, and names it in DIRECTORY/response.
 The thread runs whenever a kernel releases the GIL, so flips land in every phase of a step.
+The variable BIT_FLIP_MACHINE selects another machine, for a `worker` of a real cluster.
 """
 
 import functools
@@ -16,7 +17,7 @@ from pathlib import Path
 
 import numpy as np
 
-FAULTY_MACHINE = "machine-0"
+FAULTY_MACHINE = os.environ.get("BIT_FLIP_MACHINE", "machine-0")
 DIRECTORY_VARIABLE = "BIT_FLIP_DIRECTORY"
 MIN_BUFFER_BYTES = 1024
 POLL_INTERVAL_S = 0.005
