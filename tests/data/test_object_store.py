@@ -27,8 +27,9 @@ from exactring.cluster.worker.cancellation import Cancellation
 from exactring.cluster.worker.pages.page_exchange import Peers, assign_shards
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.data.synthetic_files import write_synthetic_loans
+from exactring.datasets.dataset import DatasetSource
 from exactring.datasets.source import open_source
-from exactring.errors import InputError
+from exactring.errors import CorruptionError, InputError
 from exactring.job.spec import SyntheticSpec
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import (
@@ -384,6 +385,34 @@ def test_windows_follow_any_slices_and_steps(server, directory, tmp_path, seed):
         cancellation.cancel()
     for endpoint in endpoints:
         endpoint.close()
+
+
+def test_flipped_bit_in_the_page_hashes_is_a_memory_error(directory):
+    source = DatasetSource(directory / "dataset", None)
+    source._reader._roots[0, 0] ^= 1
+    with pytest.raises(CorruptionError):
+        source.read_batch(np.arange(4))
+
+
+@requires_s3
+@pytest.mark.parametrize(("array_name", "bit"), [("pages", 0), ("page_numbers", 62)])
+def test_flipped_bit_in_a_window_is_a_memory_error(server, directory, tmp_path, array_name, bit):
+    job = load_job_or_bundle(write_job(tmp_path / "job.toml", directory / "dataset", 300))[0]
+    schedule, source = Schedule(job), open_source(job, directory / "dataset")
+    prefetcher = PagePrefetcher(job, schedule, parse_path(DATASET_URL), tmp_path / "shards", None)
+    cancellation, positions = Cancellation(), range(512)
+    peers = Peers([Member("m0", "127.0.0.1", 0, 1, True)], 0, None, cancellation)
+    records = schedule.select_samples(1, 0).get_indices(0, positions.stop)
+    prefetcher.begin_generation(peers)
+    window = prefetcher.wait_for_slice(1, 0, positions)
+    getattr(window.table, array_name)[0] ^= 1 << bit
+    with pytest.raises(CorruptionError):
+        window.read_batch(records)
+    prefetcher.discard_windows()
+    prefetcher.begin_generation(peers)
+    window = prefetcher.wait_for_slice(1, 0, positions)
+    assert_batches_equal(window.read_batch(records), source.read_batch(records))
+    cancellation.cancel()
 
 
 @requires_s3

@@ -198,6 +198,21 @@ def miscompute_loss_once():
     step_loop.summarize_step = summarize_step
 
 
+def flip_bit_in_dataset_page():
+    """Flip a bit of a prefetched page once in each process, after the page was verified."""
+    from exactring.cluster.worker.pages.page_windows import Window
+
+    real_read, call_counts = Window.read_batch, itertools.count()
+
+    def read_batch(self, indices, *arguments):
+        if next(call_counts) == FAULTY_STEP:
+            page_number = indices[0] >> self.cache.reader.layout.page_shift
+            self.table.pages[self.table.page_numbers.searchsorted(page_number), 0] ^= 1
+        return real_read(self, indices, *arguments)
+
+    Window.read_batch = read_batch
+
+
 def omit_frames():
     """From the generation's FAULTY_STEP-th collective on, send no partial sums."""
     from exactring.collective.links import Links
@@ -233,6 +248,7 @@ def build_command(bug):
 BUGS = {
     "bit-flip": flip_bit_in_memory,
     "bit-flip-in-snapshot": flip_bit_in_snapshot,
+    "bit-flip-in-page": flip_bit_in_dataset_page,
     "chunks-not-synced": lambda: skip_fsync(".chunks"),
     "commit-record-not-synced": lambda: skip_fsync("state.json"),
     "fastest-copy-only": publish_fastest_copy,

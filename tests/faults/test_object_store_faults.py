@@ -11,10 +11,12 @@ from exactring import api
 from exactring.data.synthetic_files import write_synthetic_loans
 from exactring.job.spec import SyntheticSpec
 from tests.faults import faults
-from tests.faults.disks import assert_no_worker_errors
+from tests.faults.disks import assert_no_worker_errors, list_events
+from tests.faults.planted_bugs import build_command
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 from tests.faults.workloads import Workload
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.waiting import wait_until
 
 pytestmark = [pytest.mark.scale, requires_s3]
 
@@ -68,3 +70,26 @@ def test_machines_fail_during_outages_of_the_store(start_cluster, tmp_path, monk
             cluster.wait_for_progress()
         cluster.finish()
     assert_no_worker_errors(cluster.get_directory("coordinator-0"))
+
+
+def is_blamed_or_quarantined(cluster, machine):
+    events = list_events(cluster, "machine_blamed") + list_events(cluster, "quarantined")
+    return machine in [event["machine"] for event in events]
+
+
+def test_flipped_bits_in_prefetched_pages_are_not_taken_for_an_altered_dataset(
+    start_cluster, tmp_path, monkeypatch
+):
+    """An altered dataset on two machines would fail the job."""
+    with S3Server(tmp_path / "s3") as server:
+        server.configure_clients(monkeypatch)
+        local = Workload(dataset=upload_dataset(server, tmp_path), batch_size=512)
+        cluster = start_cluster(replace(local, dataset=f"s3://{BUCKET}/dataset"), machine_count=2)
+        cluster.workload, cluster.product_command = local, build_command("bit-flip-in-page")
+        for machine in ("machine-2", "machine-3"):
+            cluster.start_hosts(machine)
+            wait_until(lambda machine=machine: is_blamed_or_quarantined(cluster, machine))
+            cluster.wait_for_all_machines()
+        cluster.finish()
+    blamed = [event["machine"] for event in list_events(cluster, "machine_blamed")]
+    assert blamed == ["machine-2", "machine-3"]

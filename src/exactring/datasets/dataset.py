@@ -1,5 +1,6 @@
 """Random reads of a prepared dataset. Each page is verified every time that it is read."""
 
+import hashlib
 import os
 import weakref
 from pathlib import Path
@@ -11,7 +12,7 @@ from numba import types
 from exactring.datasets.batches import RECORDS_PER_TASK, allocate_batch, check_indices
 from exactring.datasets.manifest import INDEX_NAME, RECORDS_NAME, read_manifest, read_verified_file
 from exactring.datasets.pages import plan_pages
-from exactring.errors import InputError
+from exactring.errors import CorruptionError, InputError
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, Batch, Bytes, Int8Array, Int32Array, Int64Array
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.memory import copy_bytes, get_address
@@ -225,6 +226,7 @@ class PageReader:
         roots = read_verified_file(directory / INDEX_NAME, manifest.index_hash)
         check_file_size(directory / INDEX_NAME, len(roots), layout.group_count * DIGEST_BYTES)
         self._roots = np.frombuffer(roots, np.uint8).reshape(-1, DIGEST_BYTES).copy()
+        self._index_hash = manifest.index_hash
         self._widths = np.array(layout.category_widths, np.int64)
         columns = manifest.preprocessing.categorical_columns
         self._cardinalities = np.array([column.cardinality for column in columns], np.int64)
@@ -275,7 +277,9 @@ class PageReader:
             raise self.build_page_error(records_path, bad_page)
         return batch
 
-    def build_page_error(self, records_path: Path, bad_page: int) -> InputError:
+    def build_page_error(self, records_path: Path, bad_page: int) -> Exception:
+        if hashlib.sha256(self._roots.data).hexdigest() != self._index_hash:
+            return CorruptionError("the hashes of the dataset's pages changed in memory")
         first = bad_page << self.layout.page_shift
         return InputError(
             f"dataset file {records_path} was altered or is unreadable: records {first} to "

@@ -12,6 +12,7 @@ import numpy as np
 
 from exactring.datasets.dataset import PageTable
 from exactring.datasets.shard_cache import ShardCache
+from exactring.errors import CorruptionError, InputError
 from exactring.job.arrays import Batch, Int64Array
 from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.numerics.sampling.schedule import Schedule
@@ -44,8 +45,16 @@ class Window(NamedTuple):
     cache: ShardCache
 
     def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
-        records_path = self.cache.dataset.records_path
-        return self.cache.reader.read_batch(self.table, indices, thread_state_address, records_path)
+        """Every page was verified on arrival, so one that differs now has changed in memory."""
+        reader, records_path = self.cache.reader, self.cache.dataset.records_path
+        try:
+            return reader.read_batch(self.table, indices, thread_state_address, records_path)
+        except InputError as error:
+            numbers = self.table.page_numbers
+            is_in_range = np.all((numbers >= 0) & (numbers < reader.layout.page_count))
+            if is_in_range and reader.find_bad_page(self.table) is None:
+                raise  # a malformed record that the dataset hash covers
+            raise CorruptionError("a prefetched dataset page changed in memory") from error
 
 
 def add_margin(positions: range, batch_size: int, share: float = 1.0) -> range:
