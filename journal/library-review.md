@@ -123,4 +123,5 @@ Found right:
 | Packed ranges | 5,000 | Nothing. The test first demanded equal bytes, but two zlib streams can hold the same ranges |
 | Bundles with the new keys, a warm start and a bitmap | 3,600 | Nothing |
 
+The earlier fuzzers of worker messages, ring frames, run files and `prepare` ran again with another seed, about 415,000 cases, and found nothing.
 Messages from the coordinator to a worker are still not fuzzed.
