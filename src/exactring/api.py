@@ -84,7 +84,7 @@ def init(
 ) -> InitResult:
     """Create the job file output_path, with every setting chosen for dataset.
 
-    trials is the most settings to try; None means 20 to 30, or 0 from 500,000 records on.
+    trials is the most settings to try; None means 20 to 30, or 0 for a large, narrow dataset.
     warm_start is a bundle, whose model and settings the job continues without trials.
     target_workers chooses the batch and the rates that reach equal quality soonest on that many.
     increasing and decreasing name the numeric columns in which the probability is monotonic.

@@ -89,6 +89,25 @@ def test_the_settings_are_valid_for_any_size(record_count, numeric_count, cardin
     assert job.steps * job.global_batch_size >= min(record_count, 6 * 10**10)
 
 
+@pytest.mark.parametrize(
+    ("record_count", "column_count", "trial_count"),
+    [(499_999, 32, 20), (499_999, 33, 30), (500_000, 100, 0), (500_000, 101, 30), (10**7, 400, 0)],
+)
+def test_a_large_dataset_gets_trials_if_it_is_wide_and_fits_in_memory(
+    record_count, column_count, trial_count
+):
+    data = DataSummary(
+        dataset_hash="",
+        record_count=record_count,
+        positive_count=1000,
+        numeric_column_count=column_count,
+        categorical_names=(),
+        categorical_cardinalities=(),
+    )
+    job = build_job(choose_settings(data), data)
+    assert job_writer._choose_trial_count(job, None) == trial_count
+
+
 def test_settings_whose_job_learns_nothing_are_replaced_by_the_next_best(tmp_path):
     api.prepare(build_loans(600), dataset := tmp_path / "dataset", label="default")
     data = read_data_summary(dataset)

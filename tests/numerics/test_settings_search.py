@@ -49,6 +49,13 @@ def test_the_selection_and_all_columns_are_compared_at_their_own_weight_decay():
     assert (best.column_count, best.weight_decay) == (None, 12.5)
 
 
+def test_all_columns_of_a_large_dataset_are_compared_at_fewer_epochs():
+    data = summarize_data(500_000)
+    steps = choose_settings(data).steps
+    best, _ = run_search(data, lambda s: 1 if s.column_count else 1.1 if s.steps >= steps else 0.9)
+    assert best.column_count is None and best.steps < steps
+
+
 def test_the_selection_grows_as_long_as_that_lowers_the_error():
     best, _ = run_search(summarize_data(), lambda s: 1 + abs((s.column_count or 300) - 96) / 100)
     assert best.column_count == 96

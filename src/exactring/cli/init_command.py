@@ -18,7 +18,8 @@ def run_init(
         Option(
             "--trials",
             min=0,
-            help="The most settings to try; by default 20 to 30, and 0 from 500,000 records.",
+            help="The most settings to try; by default 20 to 30, and 0 from 500,000 records "
+            "with at most 100 columns.",
         ),
     ] = None,
     warm_start: Annotated[

@@ -30,6 +30,9 @@ from exactring.tuning.trials import FOLD_COUNT, CrossValidation, Score
 DEFAULT_TRIAL_COUNT = 20
 WIDE_TRIAL_COUNT = 30  # with the trials that select columns
 
+# A large dataset gets trials only with more columns than this. With 43, other settings gained
+# at most 0.001 AUC (journal/init.md); with 400, up to 0.009 (journal/column-selection.md).
+_MAX_UNTUNED_COLUMN_COUNT = 100
 _MAX_CONFIRMATION_COUNT = 4
 _MAX_TRIAL_BYTES = 1 << 30  # of records; each running fold holds a copy
 _MIN_CLASS_COUNT = 2 * FOLD_COUNT  # with fewer records of a class, trials would compare noise
@@ -162,8 +165,8 @@ def _choose_trial_count(job: Job, requested_count: int | None) -> int:
     if requested_count is not None:
         return requested_count
     has_both_classes = min(data.positive_count, count - data.positive_count) >= _MIN_CLASS_COUNT
-    is_small = count < LARGE_RECORD_COUNT and byte_count <= _MAX_TRIAL_BYTES
-    if not is_small or not has_both_classes:
+    needs_trials = count < LARGE_RECORD_COUNT or data.column_count > _MAX_UNTUNED_COLUMN_COUNT
+    if not needs_trials or not has_both_classes or byte_count > _MAX_TRIAL_BYTES:
         return 0
     is_wide = data.column_count > MAX_UNSELECTED_COLUMN_COUNT
     return WIDE_TRIAL_COUNT if is_wide else DEFAULT_TRIAL_COUNT

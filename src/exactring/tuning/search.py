@@ -121,7 +121,7 @@ class LocalSearch:
         return best
 
     def _choose_selection(self, start: Settings, data: DataSummary, min_gain: float) -> Settings:
-        """Return a selection unless all columns gain min_gain. Each gets its own weight decay."""
+        """Return a selection unless all columns gain min_gain. Each is regularized first."""
         selection = choose_selection_settings(start, data)
         if not self._run_trial(selection):
             return start
@@ -129,8 +129,10 @@ class LocalSearch:
         doubling = _scale_column_count(Fraction(2), data.column_count)
         selection = self._follow_axis([doubling], selection, min_gain)
         if start in self.scores:
-            # Many columns usually need more weight decay, so that direction comes first.
-            start = self._follow_axis(_WEIGHT_DECAY_AXIS[::-1], start, min_gain)
+            # All columns overfit. A large dataset needs fewer epochs, a small one more weight decay.
+            is_large = data.included_count >= LARGE_RECORD_COUNT
+            axis = [_scale_steps("0.6")] if is_large else _WEIGHT_DECAY_AXIS[::-1]
+            start = self._follow_axis(axis, start, min_gain)
         return start if self._is_better(start, selection, min_gain) else selection
 
     def _follow_axis(self, axis: list[Move], start: Settings, min_gain: float) -> Settings:
