@@ -129,7 +129,7 @@ class LocalSearch:
         doubling = _scale_column_count(Fraction(2), data.column_count)
         selection = self._follow_axis([doubling], selection, min_gain)
         if start in self.scores:
-            # All columns overfit. A large dataset needs fewer epochs, a small one more weight decay.
+            # Against overfitting, a large dataset gets fewer epochs, a small one more weight decay.
             is_large = data.included_count >= LARGE_RECORD_COUNT
             axis = [_scale_steps("0.6")] if is_large else _WEIGHT_DECAY_AXIS[::-1]
             start = self._follow_axis(axis, start, min_gain)
