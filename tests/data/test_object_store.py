@@ -395,7 +395,7 @@ def test_flipped_bit_in_the_page_hashes_is_a_memory_error(directory):
 
 
 @requires_s3
-@pytest.mark.parametrize(("array_name", "bit"), [("pages", 0), ("page_numbers", 62)])
+@pytest.mark.parametrize(("array_name", "bit"), [("pages", 0), ("page_numbers", 62), ("roots", 0)])
 def test_flipped_bit_in_a_window_is_a_memory_error(server, directory, tmp_path, array_name, bit):
     job = load_job_or_bundle(write_job(tmp_path / "job.toml", directory / "dataset", 300))[0]
     schedule, source = Schedule(job), open_source(job, directory / "dataset")
@@ -405,10 +405,11 @@ def test_flipped_bit_in_a_window_is_a_memory_error(server, directory, tmp_path, 
     records = schedule.select_samples(1, 0).get_indices(0, positions.stop)
     prefetcher.begin_generation(peers)
     window = prefetcher.wait_for_slice(1, 0, positions)
-    getattr(window.table, array_name)[0] ^= 1 << bit
+    roots = window.cache.reader._roots[window.table.page_numbers[0] :]
+    (window.table._asdict() | {"roots": roots})[array_name][0] ^= 1 << bit
     with pytest.raises(CorruptionError):
         window.read_batch(records)
-    prefetcher.discard_windows()
+    prefetcher.discard_memory()
     prefetcher.begin_generation(peers)
     window = prefetcher.wait_for_slice(1, 0, positions)
     assert_batches_equal(window.read_batch(records), source.read_batch(records))

@@ -112,7 +112,7 @@ class TrainingThread:
             source, self._engine = self._engine.source, None  # any part may hold the wrong bit
             prefetcher = source if isinstance(source, PagePrefetcher) else None
             if prefetcher:
-                prefetcher.discard_windows()
+                prefetcher.discard_memory()
             self._engine = create_engine(self._resources, plan, layout, prefetcher)
         self._failed_check_count = plan.failed_check_count
         return self._engine

@@ -153,9 +153,10 @@ class PagePrefetcher:
         self._generation = _Generation(peers, self._access, self._get_client(peers.tls))
         self._prefetch = None
 
-    def discard_windows(self) -> None:
-        """Fetch all pages again, since one may hold a flipped bit. Call it between generations."""
+    def discard_memory(self) -> None:
+        """Between generations, drop the pages and their hashes, which may have a flipped bit."""
         self._windows = []
+        self._access.reload_page_hashes()
 
     def wait_for_slice(self, step: int, cursor: int, positions: range) -> Window:
         """Return a window with the records at positions of step. cursor is that of the step before.

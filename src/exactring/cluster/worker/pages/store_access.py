@@ -90,6 +90,11 @@ class StoreAccess:
                     self.cache = ShardCache(self._directory, dataset, self._max_bytes)
         return self.cache
 
+    def reload_page_hashes(self) -> None:
+        """Replace the open cache's reader with one from this machine's disk, if that is intact."""
+        if self.cache and (reader := read_cached_metadata(self._directory, self._dataset_hash)):
+            self.cache.reader = self.cache.dataset.reader = reader
+
     def open_cache(self, client: PageClient, peers: Sequence[Address]) -> ShardCache:
         """Take the dataset's manifest and index from this disk, the store, or else one of peers."""
         if cache := self.open_stored_cache():
