@@ -86,7 +86,7 @@ class RowSelector:
             for item in carried
             if item.kind not in VARIANT_KINDS
         ]
-        self._matchers += [(matcher.name, matcher) for matcher in self._variant_matchers]
+        self._matchers += [(normalize_name(item.name), item) for item in self._variant_matchers]
         # Then a matcher that parses cells sees no row that another one excludes by its text.
         self._matchers.sort(key=lambda item: item[1].interprets_cells)
         self.column_names = [name for name, _ in self._matchers]  # that the exclusions read
