@@ -29,8 +29,8 @@ from exactring.job.layout import CHUNK_VALUE_COUNT
 from exactring.kernels.backend import get_backend_index, get_backend_name
 from exactring.kernels.buffers import allocate_arrays
 from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS, multiply_tile
+from exactring.kernels.ir.memory import get_address
 from exactring.kernels.jit import compile_kernel
-from exactring.kernels.memory import get_address
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.statistics import summarize_backward_samples
 from exactring.numerics.slice_trainer import SliceTrainer

@@ -26,7 +26,7 @@ from benchmarks.workloads import EMBEDDING_SIZE, WORKLOADS, Workload, build_job,
 from exactring.datasets.synthetic import SyntheticSource
 from exactring.job.arrays import MISSING_LEVEL
 from exactring.job.layout import ERROR_FRACTION
-from exactring.numerics.model.keep_probability import compute_threshold
+from exactring.numerics.model.gradients.keep_probability import compute_threshold
 from tests.support.ports import find_free_ports
 
 WARMUP_STEP_COUNT = 3

@@ -20,7 +20,7 @@ Reading the files that share a concern (renames, locks, LLVM vectors) found them
 | `cluster/` had 23 loose modules, and nothing stated their order. | `launch/`, `disk/` and `network/`; the server joined `coordinator/`. A second import contract covers every module. It held without a changed dependency. |
 | Locks were split between `files.py` and `run_directory.py`. | `locks.py`. |
 | `prepare` and `export` each staged a directory. | `files.stage_directory`. An export's temporary directory now ends in `.tmp`, not `.partial`. |
-| LLVM broadcast and shuffle existed three times, resize twice. | One of each in `kernels/intrinsics.py`. |
+| LLVM broadcast and shuffle existed three times, resize twice. | One of each in `kernels/ir/intrinsics.py`. |
 | `ring/transport.py` had both the framed socket and the handshake. | `ring/connection.py` has the socket. |
 | The tests built etcd's command line twice. | `build_etcd_command`. |
 | About 25 conditions were spread over lines by the formatter, and about 25 private functions had a bare verb as their name. | Named terms; a verb and a noun. |
@@ -43,7 +43,7 @@ Every other report of vulture was a callback, a serialized field, or a method th
 - **One process launcher and one `wait_until` for tests and benchmarks.** Command tests kill only the parent, to prove
   that no child outlives it. Fault tests signal whole process groups inside namespaces. Benchmarks poll slowly, so as not to
   disturb the measurement, and tolerate an absent coordinator. One function would need a flag for each difference.
-- **One vector type.** `kernels/lanes.py` builds the body of an intrinsic, `kernels/vectors.py` is called from
+- **One vector type.** `kernels/ir/lanes.py` builds the body of an intrinsic, `kernels/ir/vectors.py` is called from
   kernel code, and `ring/blocks.py` has 64 lanes of any width on raw pointers. Merging them changes the generated code
   of every hot loop, for little less source.
 - **Splitting kernels of 40 to 50 lines**, such as `scan_stream`, `round_deltas` and `pack_values`. Passing arrays to a

@@ -71,6 +71,6 @@ need column sums of the weights, recomputed every step.
 
 ## Per-value work
 
-Numba widens scalar integers to 64 bits, so its loops vectorize unpredictably. `kernels/vectors.py` gives
+Numba widens scalar integers to 64 bits, so its loops vectorize unpredictably. `kernels/ir/vectors.py` gives
 kernels a 16-lane int32 type with operators instead. The epilogues read like scalar code and are generic
 IR on every target. All network kernels compile in 18 s on one core; the largest takes 5 s.

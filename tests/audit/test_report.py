@@ -14,7 +14,7 @@ from exactring.audit.report.page import write_report
 from exactring.datasets.batches import allocate_batch
 from exactring.datasets.stored_lineage import SourceRecord, redact_source
 from exactring.errors import InputError, MismatchError
-from exactring.ingest.histograms import ColumnHistograms
+from exactring.ingest.distributions.histograms import ColumnHistograms
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.checksums import hash_file
 from tests.audit.conftest import build_loans

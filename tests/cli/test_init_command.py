@@ -12,7 +12,7 @@ from exactring.ingest.job_loading import load_job
 from exactring.job.job_file import ModelSection, OptimizerSection
 from exactring.job.layout import Layout
 from exactring.job.spec import DataSummary, hash_job
-from exactring.numerics.model.bounds import prove_bounds
+from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.tuning import job_writer, trials
 from exactring.tuning.settings import build_job, choose_settings
 

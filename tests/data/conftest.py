@@ -18,7 +18,7 @@ def use_small_buffers(monkeypatch):
         "ingest.tables.csv.reader._MIN_SPLIT_FACTOR": 3,
         "ingest.tables.arrow_reader.CHUNK_ROW_COUNT": 97,
         "ingest.fitting.quantiles.MAX_SAMPLE_SIZE": 100,
-        "ingest.fitting.key_counts.MAX_PENDING_KEY_COUNT": 150,
+        "ingest.fitting.vocabularies.key_counts.MAX_PENDING_KEY_COUNT": 150,
         "ingest.fitting.records_file._MIN_SEALED_BYTES": 2000,
         "ingest.fitting.schema.INFERENCE_ROW_COUNT": 120,
         "datasets.pages.MAX_GROUP_COUNT": 3,

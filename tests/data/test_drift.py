@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 from exactring.errors import InputError
-from exactring.ingest.calendar_ranges import are_period_keys
+from exactring.ingest.distributions.calendar_ranges import are_period_keys
 from tests.support.tables import Preparer
 
 UNIX_EPOCH = date(1970, 1, 1)

@@ -6,8 +6,8 @@ import pytest
 
 from exactring import api
 from exactring.errors import InputError
-from exactring.ingest import key_columns
-from exactring.ingest.key_columns import find_matching_records
+from exactring.ingest.exclusions import key_columns
+from exactring.ingest.exclusions.key_columns import find_matching_records
 from exactring.ingest.options import ColumnFilter, PrepareOptions
 from exactring.numerics.sampling.ranges import convert_mask_to_ranges
 

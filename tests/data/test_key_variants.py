@@ -6,11 +6,11 @@ import pytest
 from exactring.datasets.manifest import OTHER_CATEGORY
 from exactring.datasets.stored_exclusions import read_dataset_exclusions
 from exactring.errors import InputError
-from exactring.ingest.carried_exclusions import digest_tokens
+from exactring.ingest.exclusions.carried_exclusions import digest_tokens
 from exactring.ingest.job_loading import load_job
 from exactring.ingest.key_folding import fold_keys
 from exactring.ingest.options import ColumnFilter, Dialect
-from exactring.ingest.tables.text import build_text_array
+from exactring.ingest.tables.values.text import build_text_array
 
 SPELLINGS = [
     ["7", "00007", "007", "'007", '="00007"', " 7.0"],

@@ -11,7 +11,7 @@ from exactring import api
 from exactring.errors import InputError
 from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.options import ColumnFilter
-from exactring.ingest.tables.text import build_text_array
+from exactring.ingest.tables.values.text import build_text_array
 from tests.support.commands import run_command
 from tests.support.tables import build_loan_columns, format_csv
 

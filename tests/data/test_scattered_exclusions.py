@@ -16,8 +16,8 @@ from exactring.audit.rebuild import rebuild_dataset
 from exactring.audit.verify import verify_bundle
 from exactring.datasets.bitmap_cache import BitmapCache, read_bitmap_part
 from exactring.errors import InputError, MismatchError
+from exactring.ingest.exclusions.selected_records import SelectedRecords
 from exactring.ingest.options import ColumnFilter
-from exactring.ingest.selected_records import SelectedRecords
 from exactring.job.record_sets import pack_ranges
 from exactring.job.revision import find_revision_problem
 from exactring.job.spec import Exclusion, Job, RecordSet, hash_job, hash_job_settings, hash_json
@@ -129,7 +129,9 @@ def test_selection_becomes_a_bitmap_above_the_limit_for_any_chunks(seed, monkeyp
     generator = np.random.default_rng(seed)
     mask, limit_offset = generator.random(1003) < 0.4, seed % 3 * 40
     limit = len(list_ranges(mask)) - limit_offset
-    monkeypatch.setattr("exactring.ingest.selected_records.MAX_PACKED_RANGE_COUNT", limit)
+    monkeypatch.setattr(
+        "exactring.ingest.exclusions.selected_records.MAX_PACKED_RANGE_COUNT", limit
+    )
     monkeypatch.setattr("exactring.numerics.sampling.excluded_records._WINDOW_SIZE", 64)
     selected, starts = SelectedRecords(len(mask)), np.sort(generator.integers(1003, size=30))
     for start, part in zip([0, *starts], np.split(mask, starts), strict=True):

@@ -12,7 +12,7 @@ import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, Dialect
-from exactring.ingest.tables.text import canonicalize_key
+from exactring.ingest.tables.values.text import canonicalize_key
 from tests.support.tables import assert_batches_equal, format_csv
 
 MOMENTS = [datetime(1965, 3, 1, 9, 30, 0, 250_000), datetime(2024, 1, 31)]

@@ -83,7 +83,7 @@ def double_segment():
     """Add one worker's sums of one chunk twice, with the product's checksums turned off."""
     import numpy as np
 
-    from exactring.numerics.model.weight_gradients import compute_gradients
+    from exactring.numerics.model.gradients.weight_gradients import compute_gradients
     from exactring.numerics.slice_trainer import SliceTrainer
     from exactring.step.executor import StepExecutor
 
@@ -167,7 +167,7 @@ def miscompute_errors(row_share=0.001, correct_pass_count=0):
     """
     import numpy as np
 
-    from exactring.numerics.model.backward_sampler import BackwardSampler
+    from exactring.numerics.model.gradients.backward_sampler import BackwardSampler
     from exactring.numerics.model.statistics import BALANCE_INDEX
 
     real_forward, generator = BackwardSampler.run_forward, np.random.default_rng(1)

@@ -6,7 +6,7 @@ import numba
 import numpy as np
 import pytest
 
-from exactring.kernels.memory import fetch_and_add
+from exactring.kernels.ir.memory import fetch_and_add
 from exactring.kernels.parallel import get_scratch, parallel_kernel
 from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.kernels.threads import ThreadPool

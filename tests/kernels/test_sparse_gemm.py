@@ -7,8 +7,8 @@ from exactring.kernels import row_groups
 from exactring.kernels.backend import get_backend_index
 from exactring.kernels.buffers import allocate_arrays, round_up
 from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS
+from exactring.kernels.ir.memory import get_address
 from exactring.kernels.jit import helper_kernel, inline_kernel
-from exactring.kernels.memory import get_address
 from exactring.kernels.row_groups import GROUP_ROWS, WINDOW_BYTES, group_rows
 from exactring.kernels.sparse_gemm import allocate_products, multiply_rows
 

@@ -11,8 +11,8 @@ from exactring.datasets.source import open_source
 from exactring.errors import CorruptionError
 from exactring.job.arrays import SparseRows
 from exactring.kernels.threads import ThreadPool
+from exactring.numerics.model.gradients.weight_gradients import store_all_gradients
 from exactring.numerics.model.statistics import DENSE_TOTAL_INDEX
-from exactring.numerics.model.weight_gradients import store_all_gradients
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.step.local_trainer import LocalTrainer
 

@@ -12,7 +12,7 @@ from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Batch
 from exactring.job.layout import Layout
 from exactring.job.spec import OptimizerSpec, hash_job
-from exactring.numerics.model.bounds import prove_bounds
+from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.numerics.model.inference import Predictor
 from exactring.numerics.optimizer.initialization import initialize_master
 from exactring.numerics.optimizer.quantization import get_compute_shift, get_master_limit

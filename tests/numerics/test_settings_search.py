@@ -7,7 +7,7 @@ import pytest
 
 from exactring.job.layout import Layout
 from exactring.job.spec import DataSummary
-from exactring.numerics.model.bounds import prove_bounds
+from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.tuning.search import LocalSearch
 from exactring.tuning.settings import build_job, choose_selection_settings, choose_settings
 from exactring.tuning.trials import Score

@@ -6,7 +6,7 @@ import pytest
 
 from exactring.collective.topology import NO_TILE
 from exactring.job.layout import Layout
-from exactring.numerics.model.keep_probability import estimate_backward_share
+from exactring.numerics.model.gradients.keep_probability import estimate_backward_share
 from exactring.step.factors.tiling import (
     ClusterShape,
     choose_plan_tiling,

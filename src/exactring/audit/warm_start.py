@@ -176,7 +176,7 @@ def _find_parent_rows(paths: list[Path], columns: tuple[CategoricalColumn, ...])
         return np.arange(columns[0].cardinality)
     # Imported here, so that only a job with other vocabularies loads PyArrow.
     from exactring.ingest.encoding import read_vocabulary
-    from exactring.ingest.fitting.vocabulary import Vocabularies
+    from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 
     parent_keys, keys = map(read_vocabulary, paths, columns)
     rows = Vocabularies([parent_keys]).find_categories(keys)

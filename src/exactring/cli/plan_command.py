@@ -62,7 +62,7 @@ def run_plan(
     )
     from exactring.job.layout import Layout
     from exactring.job.spec import hash_job
-    from exactring.numerics.model.bounds import prove_bounds
+    from exactring.numerics.model.checks.bounds import prove_bounds
 
     job, _ = load_job_or_bundle(job_path)
     layout = Layout(job)

@@ -17,7 +17,7 @@ from exactring.errors import InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
 from exactring.numerics.model import early_blocks
-from exactring.numerics.model.keep_probability import estimate_backward_share
+from exactring.numerics.model.gradients.keep_probability import estimate_backward_share
 from exactring.step.dense.waves import assign_waves
 from exactring.step.factors.tiling import (
     CORE_BYTE_NS,

@@ -48,7 +48,7 @@ def check_archive_count(run: RunSettings) -> None:
 def check_run_settings(run: RunSettings) -> None:
     """Raise InputError for a bad option, and OverflowRefusal for a job with no provable bound."""
     from exactring.job.layout import Layout
-    from exactring.numerics.model.bounds import prove_bounds
+    from exactring.numerics.model.checks.bounds import prove_bounds
 
     options = run.options
     check_range("failure_timeout", options.failure_timeout_s, MIN_FAILURE_TIMEOUT_S, MAX_DURATION_S)

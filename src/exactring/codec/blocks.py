@@ -1,4 +1,4 @@
-"""The codec's operations on a block: 64 integers in one vector of kernels.vectors.
+"""The codec's operations on a block: 64 integers in one vector of ir.vectors.
 
 Nothing here checks bounds. Memory is reached through raw pointers, because passing arrays costs
 reference counting in the inner loops.
@@ -11,15 +11,15 @@ from numba import types
 from numba.core import cgutils
 
 from exactring.kernels.instruction_sets import has_features
-from exactring.kernels.intrinsics import INT64, CallSite, Value, emit_resize, to_pointer
-from exactring.kernels.lanes import (
+from exactring.kernels.ir.intrinsics import INT64, CallSite, Value, emit_resize, to_pointer
+from exactring.kernels.ir.lanes import (
     Lanes,
     broadcast_scalar,
     build_mask,
     get_vector_type,
     load_vector,
 )
-from exactring.kernels.vectors import VectorType, define_vector_function, emit_load
+from exactring.kernels.ir.vectors import VectorType, define_vector_function, emit_load
 
 BLOCK_SIZE = 64
 PLANE_BYTES = BLOCK_SIZE // 8

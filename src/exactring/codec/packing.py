@@ -20,14 +20,14 @@ from exactring.codec.blocks import (
     Pointer,
 )
 from exactring.job.arrays import Bytes, Int64Array
-from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
-from exactring.kernels.random import draw_bits
-from exactring.kernels.vectors import (
+from exactring.kernels.ir.vectors import (
     count_ones,
     count_trailing_zeros,
     shift_right_logical,
     store_lanes,
 )
+from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
+from exactring.kernels.random import draw_bits
 
 _EMPTY, _FULL, _MASKED = range(3)
 _MODES_PER_BYTE = 4

@@ -9,8 +9,8 @@ import numpy as np
 from numba import carray
 
 from exactring.job.arrays import Bytes, Int64Array
+from exactring.kernels.ir.memory import copy_bytes, get_address, to_byte_pointer
 from exactring.kernels.jit import compile_kernel, inline_kernel
-from exactring.kernels.memory import copy_bytes, get_address, to_byte_pointer
 
 SIZE_BYTES = 4
 

@@ -14,8 +14,8 @@ from exactring.datasets.manifest import INDEX_NAME, RECORDS_NAME, read_manifest,
 from exactring.datasets.pages import plan_pages
 from exactring.errors import CorruptionError, InputError
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, Batch, Bytes, Int8Array, Int32Array, Int64Array
+from exactring.kernels.ir.memory import copy_bytes, get_address
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
-from exactring.kernels.memory import copy_bytes, get_address
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.sha256 import DIGEST_BYTES, allocate_address_table, hash_scattered_messages
 from exactring.kernels.task_queue import NO_THREAD_STATE

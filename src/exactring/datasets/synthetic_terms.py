@@ -14,12 +14,12 @@ import numpy as np
 from exactring.datasets.batches import RECORDS_PER_TASK
 from exactring.job.arrays import MISSING_LEVEL, Int8Array, Int32Array, Int64Array
 from exactring.job.spec import SyntheticSpec
+from exactring.kernels.ir.lanes import LANE_COUNT
+from exactring.kernels.ir.vectors import broadcast_lanes, load_lanes, store_lanes, take_maximum
 from exactring.kernels.jit import helper_kernel
-from exactring.kernels.lanes import LANE_COUNT
 from exactring.kernels.parallel import divide_up
 from exactring.kernels.random import Stream, derive_key, draw_bits
 from exactring.kernels.signatures import Int32s1D, Int32s2D
-from exactring.kernels.vectors import broadcast_lanes, load_lanes, store_lanes, take_maximum
 
 MAX_NUMERIC_FACTOR_COUNT = 24
 MAX_KEY_FACTOR_COUNT = 4

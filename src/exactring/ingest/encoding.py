@@ -27,24 +27,28 @@ from exactring.datasets.manifest import (
 )
 from exactring.datasets.stored_notation import StoredNotation, copy_date_rules, read_notation
 from exactring.errors import InputError
-from exactring.ingest.drift import DriftCheck
+from exactring.ingest.distributions.drift import DriftCheck
+from exactring.ingest.distributions.histograms import read_histograms
+from exactring.ingest.distributions.time_window import TimeWindow
 from exactring.ingest.features import FeatureParser, Features
 from exactring.ingest.fitting.quantiles import LevelTables
-from exactring.ingest.fitting.vocabulary import Vocabularies
-from exactring.ingest.histograms import read_histograms
+from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.single_row import SingleRowParser
 from exactring.ingest.tables.chunk import Chunk, Column
-from exactring.ingest.tables.dates import STRPTIME_EARLIEST_YEAR
 from exactring.ingest.tables.lines import split_lines
 from exactring.ingest.tables.reader import TableReader
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Inputs, Warn, list_sources
 from exactring.ingest.tables.targets import parse_labels, parse_weights
-from exactring.ingest.tables.text import DEFAULT_MISSING_VALUES, build_text_array, parse_texts
-from exactring.ingest.time_window import TimeWindow
+from exactring.ingest.tables.values.dates import STRPTIME_EARLIEST_YEAR
+from exactring.ingest.tables.values.text import (
+    DEFAULT_MISSING_VALUES,
+    build_text_array,
+    parse_texts,
+)
 from exactring.ingest.training_profile import TrainingProfile
 from exactring.job.arrays import Batch
 

@@ -83,7 +83,7 @@ def collect_value_exclusions(
     exclusions = read_dataset_exclusions(dataset)
     sections = parse_job_file(job_path)[0].data.exclusions
     if filters := [_build_filter(section) for section in sections if section.column is not None]:
-        from exactring.ingest.carried_exclusions import digest_filters  # loads PyArrow
+        from exactring.ingest.exclusions.carried_exclusions import digest_filters  # loads PyArrow
 
         added = digest_filters(filters, read_manifest(dataset).preprocessing.rules)
         return replace(exclusions, items=merge_exclusions([*exclusions.items, *added, *distinct]))
@@ -126,7 +126,7 @@ def _resolve_column(
             f"an exclusion names column {column_filter.column!r}, but the data is synthetic"
         )
     # Imported here, so that only jobs with such an exclusion load PyArrow.
-    from exactring.ingest.key_columns import find_matching_records
+    from exactring.ingest.exclusions.key_columns import find_matching_records
 
     selected = find_matching_records(dataset, column_filter, keep_distinct)
     if selected.bitmap is not None:

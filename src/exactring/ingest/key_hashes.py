@@ -6,8 +6,8 @@ import pyarrow.compute as pc
 
 from exactring.ingest.tables.lines import get_text_buffers
 from exactring.job.arrays import Bytes, Int64Array
+from exactring.kernels.ir.memory import get_address
 from exactring.kernels.jit import compile_kernel
-from exactring.kernels.memory import get_address
 from exactring.kernels.sha256 import DIGEST_BYTES, allocate_address_table, hash_scattered_messages
 
 _DIGIT_COUNT = 32

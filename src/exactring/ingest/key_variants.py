@@ -16,11 +16,11 @@ import pyarrow.compute as pc
 
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT
 from exactring.datasets.stored_exclusions import StoredExclusion
-from exactring.ingest.carried_exclusions import StoredMatcher, hash_column_keys
-from exactring.ingest.fitting.vocabulary import Vocabularies
+from exactring.ingest.exclusions.carried_exclusions import StoredMatcher, hash_column_keys
+from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.key_folding import fold_keys
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
-from exactring.ingest.tables.text import build_text_array, encode_texts
+from exactring.ingest.tables.values.text import build_text_array, encode_texts
 from exactring.job.arrays import Int32Array
 
 _MAX_LISTED_COUNT = 5

@@ -26,12 +26,14 @@ from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.checkpoints import Checkpoints, compute_fingerprint
 from exactring.ingest.dataset_output import STAGED_DATASET_NAME, stage_dataset
-from exactring.ingest.drift import DriftCheck
+from exactring.ingest.distributions.drift import DriftCheck
+from exactring.ingest.distributions.histograms import summarize_sample
+from exactring.ingest.distributions.time_window import TimeWindow
 from exactring.ingest.encoding import Encoder, get_reading_rules, load_encoder
-from exactring.ingest.fitting.diagnosis import diagnose_input
+from exactring.ingest.fitting.checks.diagnosis import diagnose_input
+from exactring.ingest.fitting.checks.kind_checks import UncertainKindError
+from exactring.ingest.fitting.checks.label_leaks import find_label_leaks
 from exactring.ingest.fitting.fit import FittedColumns, fit_columns
-from exactring.ingest.fitting.kind_checks import UncertainKindError
-from exactring.ingest.fitting.label_leaks import find_label_leaks
 from exactring.ingest.fitting.passes import FIRST_PASS_STATE, INPUT_STATE, Passes
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.reuse import StoredFeatures
@@ -39,15 +41,13 @@ from exactring.ingest.fitting.row_selection import OriginalDataset, RowSelector
 from exactring.ingest.fitting.schema import Schema
 from exactring.ingest.fitting.weight_rounding import WeightRounding
 from exactring.ingest.fitting.writer import DatasetWriter
-from exactring.ingest.histograms import summarize_sample
 from exactring.ingest.lineage import LineageRecorder
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name, resolve_dialect
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import CellError
-from exactring.ingest.tables.dates import STRPTIME_EARLIEST_YEAR
 from exactring.ingest.tables.sources import Inputs, list_sources
-from exactring.ingest.tables.text import canonicalize_text
-from exactring.ingest.time_window import TimeWindow
+from exactring.ingest.tables.values.dates import STRPTIME_EARLIEST_YEAR
+from exactring.ingest.tables.values.text import canonicalize_text
 from exactring.object_store import parse_path
 
 _SPILL_NAME, _CACHE_NAME = "counts", "rows"  # in the staging directory

@@ -21,10 +21,14 @@ from exactring.ingest.features import Features, round_to_float32
 from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.tables.chunk import Column
-from exactring.ingest.tables.dates import parse_dates
-from exactring.ingest.tables.numbers import list_sentinels
-from exactring.ingest.tables.text import build_text_array, get_canonicalizer, list_missing_values
-from exactring.ingest.tables.text_guards import GUARD_PREFIXES
+from exactring.ingest.tables.values.dates import parse_dates
+from exactring.ingest.tables.values.numbers import list_sentinels
+from exactring.ingest.tables.values.text import (
+    build_text_array,
+    get_canonicalizer,
+    list_missing_values,
+)
+from exactring.ingest.tables.values.text_guards import GUARD_PREFIXES
 
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d(?:[ T].*)?")  # needs no order of day and month
 _NUMBER_TYPES = frozenset({float, int, bool, type(None)})

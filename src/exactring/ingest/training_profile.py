@@ -5,8 +5,8 @@ import math
 import numpy as np
 
 from exactring.datasets.manifest import OTHER_CATEGORY, CategoricalColumn, Manifest, NumericColumn
-from exactring.ingest.calendar_ranges import find_year_length
-from exactring.ingest.histograms import MISSING_BIN, ColumnHistograms
+from exactring.ingest.distributions.calendar_ranges import find_year_length
+from exactring.ingest.distributions.histograms import MISSING_BIN, ColumnHistograms
 from exactring.job.arrays import MISSING_LEVEL, Int64Array
 
 MAX_CHECKED_SHARE = 0.9  # above it, most values were missing or unknown in training too

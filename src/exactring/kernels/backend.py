@@ -8,8 +8,8 @@ from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS, multiply_packed_tile, multiply_tile
 from exactring.kernels.instruction_sets import INSTRUCTION_SETS
+from exactring.kernels.ir.memory import get_address
 from exactring.kernels.jit import compile_kernel
-from exactring.kernels.memory import get_address
 
 BACKEND_VARIABLE = "EXACTRING_KERNEL"
 

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from exactring.kernels.memory import CACHE_LINE_BYTES
+from exactring.kernels.ir.memory import CACHE_LINE_BYTES
 
 
 def round_up(value: int, multiple: int) -> int:

@@ -2,7 +2,7 @@
 
 A *quad* is four consecutive steps of the summed dimension, the bytes of one int32. The right
 operand is packed into *panels*: int32[panel, quad, PANEL_WIDTH]. One operand is signed and the
-other unsigned. Sums wrap modulo 2**32; model.bounds proves that every result fits.
+other unsigned. Sums wrap modulo 2**32; checks.bounds proves that every result fits.
 """
 
 import itertools
@@ -16,7 +16,7 @@ from numba.core import cgutils
 
 from exactring.job.arrays import Bytes, Int8Array
 from exactring.kernels.instruction_sets import INSTRUCTION_SETS, InstructionSet
-from exactring.kernels.intrinsics import (
+from exactring.kernels.ir.intrinsics import (
     INT32,
     INT64,
     CallSite,
@@ -24,14 +24,14 @@ from exactring.kernels.intrinsics import (
     define_intrinsic,
     emit_broadcast,
 )
-from exactring.kernels.jit import inline_kernel
-from exactring.kernels.memory import (
+from exactring.kernels.ir.memory import (
     CACHE_LINE_BYTES,
     define_stack_allocator,
     emit_prefetch,
     get_address,
 )
-from exactring.kernels.vectors import Vector, load_lanes
+from exactring.kernels.ir.vectors import Vector, load_lanes
+from exactring.kernels.jit import inline_kernel
 
 TILE_ROWS = 8
 PANEL_WIDTH = 32

@@ -7,7 +7,7 @@ from llvmlite import binding, ir
 from numba import config
 from numba.core.codegen import get_host_cpu_features
 
-from exactring.kernels.intrinsics import (
+from exactring.kernels.ir.intrinsics import (
     INT8,
     INT16,
     INT32,

@@ -10,9 +10,9 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 
 from exactring.job.arrays import Bytes
-from exactring.kernels.intrinsics import INT64, Value, to_pointer
+from exactring.kernels.ir.intrinsics import INT64, Value, to_pointer
+from exactring.kernels.ir.memory import to_byte_pointer
 from exactring.kernels.jit import helper_kernel, inline_kernel
-from exactring.kernels.memory import to_byte_pointer
 from exactring.kernels.task_queue import TASK_FUNCTION_TYPE, THREAD_STATE_SCRATCH, run_parallel_loop
 
 THREAD_STATE_BYTES = 2 << 20  # one huge page, so that scratch memory uses all sets of the L2 cache

@@ -14,12 +14,10 @@ from numba import carray, types
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.kernels.gemm import TILE_ROWS
 from exactring.kernels.instruction_sets import INSTRUCTION_SETS, has_features
-from exactring.kernels.intrinsics import INT64, CallSite, Value, call_llvm
-from exactring.kernels.jit import helper_kernel, inline_kernel
-from exactring.kernels.lanes import LANE_COUNT, build_constant, build_mask, load_vector
-from exactring.kernels.memory import CACHE_LINE_BYTES, define_stack_allocator, get_address
-from exactring.kernels.parallel import divide_up
-from exactring.kernels.vectors import (
+from exactring.kernels.ir.intrinsics import INT64, CallSite, Value, call_llvm
+from exactring.kernels.ir.lanes import LANE_COUNT, build_constant, build_mask, load_vector
+from exactring.kernels.ir.memory import CACHE_LINE_BYTES, define_stack_allocator, get_address
+from exactring.kernels.ir.vectors import (
     broadcast_lanes,
     count_lane_bits,
     count_ones,
@@ -33,6 +31,8 @@ from exactring.kernels.vectors import (
     take_maximum,
     transpose_words,
 )
+from exactring.kernels.jit import helper_kernel, inline_kernel
+from exactring.kernels.parallel import divide_up
 
 GROUP_ROWS = 2 * LANE_COUNT
 WINDOW_BYTES = 64

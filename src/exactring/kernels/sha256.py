@@ -8,9 +8,14 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 
 from exactring.job.arrays import Bytes, Int64Array
+from exactring.kernels.ir.lanes import LANE_COUNT, Lanes
+from exactring.kernels.ir.memory import (
+    copy_bytes,
+    define_stack_allocator,
+    emit_prefetch,
+    get_address,
+)
 from exactring.kernels.jit import compile_kernel, helper_kernel
-from exactring.kernels.lanes import LANE_COUNT, Lanes
-from exactring.kernels.memory import copy_bytes, define_stack_allocator, emit_prefetch, get_address
 from exactring.kernels.sha256_blocks import COMPRESSION
 
 DIGEST_BYTES = 32

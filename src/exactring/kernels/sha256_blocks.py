@@ -11,8 +11,8 @@ from typing import Any, NamedTuple
 from llvmlite import ir
 
 from exactring.kernels.instruction_sets import has_features
-from exactring.kernels.intrinsics import INT64, Value, call_llvm
-from exactring.kernels.lanes import (
+from exactring.kernels.ir.intrinsics import INT64, Value, call_llvm
+from exactring.kernels.ir.lanes import (
     LANE_COUNT,
     Lanes,
     Operand,

@@ -16,7 +16,7 @@ from numba.core import cgutils
 
 from exactring.job.arrays import Bytes, Int8Array
 from exactring.kernels.gemm import PANEL_WIDTH, QUAD_BYTES, TILE_ROWS, multiply_tile
-from exactring.kernels.intrinsics import (
+from exactring.kernels.ir.intrinsics import (
     INT8,
     INT32,
     INT64,
@@ -26,14 +26,19 @@ from exactring.kernels.intrinsics import (
     define_intrinsic,
     to_pointer,
 )
-from exactring.kernels.jit import helper_kernel, inline_kernel
-from exactring.kernels.lanes import LANE_COUNT, Lanes, load_vector
-from exactring.kernels.memory import (
+from exactring.kernels.ir.lanes import LANE_COUNT, Lanes, load_vector
+from exactring.kernels.ir.memory import (
     CACHE_LINE_BYTES,
     define_stack_allocator,
     emit_prefetch,
     get_address,
 )
+from exactring.kernels.ir.vectors import (
+    define_vector_function,
+    emit_transposed_rows,
+    transpose_words,
+)
+from exactring.kernels.jit import helper_kernel, inline_kernel
 from exactring.kernels.parallel import divide_up
 from exactring.kernels.row_groups import (
     GROUP_ROWS,
@@ -46,7 +51,6 @@ from exactring.kernels.row_groups import (
     WINDOW_DISTANCE,
     RowGroups,
 )
-from exactring.kernels.vectors import define_vector_function, emit_transposed_rows, transpose_words
 
 # A pass over a group's steps computes these columns. Their accumulators fill the registers.
 _PASS_COLUMNS = range(0, 11), range(11, 22), range(22, PANEL_WIDTH)

@@ -10,7 +10,7 @@ A *thread state* is one thread's record: its queue, its depth and its scratch me
 from llvmlite import ir
 from numba import types
 
-from exactring.kernels.atomics import (
+from exactring.kernels.ir.atomics import (
     SEMAPHORE_BYTES,
     WORD_BYTES,
     add_to_word,
@@ -23,10 +23,10 @@ from exactring.kernels.atomics import (
     set_word_bits,
     wait_for_semaphore,
 )
-from exactring.kernels.intrinsics import INT64, CallSite, Value, define_intrinsic, to_pointer
+from exactring.kernels.ir.intrinsics import INT64, CallSite, Value, define_intrinsic, to_pointer
+from exactring.kernels.ir.memory import CACHE_LINE_BYTES
+from exactring.kernels.ir.vectors import count_trailing_zeros
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
-from exactring.kernels.memory import CACHE_LINE_BYTES
-from exactring.kernels.vectors import count_trailing_zeros
 
 NO_THREAD_STATE = 0  # runs every loop on the caller, and has no scratch memory
 # (arguments, thread state address, task index) -> whether the task failed

@@ -8,11 +8,11 @@ from numpy.typing import NDArray
 
 from exactring.errors import CorruptionError
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
+from exactring.kernels.ir.lanes import LANE_COUNT
+from exactring.kernels.ir.vectors import broadcast_lanes, load_lanes, sum_lanes
 from exactring.kernels.jit import compile_kernel
-from exactring.kernels.lanes import LANE_COUNT
 from exactring.kernels.parallel import parallel_kernel
 from exactring.kernels.signatures import describe_input
-from exactring.kernels.vectors import broadcast_lanes, load_lanes, sum_lanes
 
 
 @compile_kernel(types.int64(describe_input(types.uint8, 1)))

@@ -8,8 +8,8 @@ from numba import carray, types
 from exactring.errors import CorruptionError
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
+from exactring.kernels.ir.memory import define_stack_allocator, get_address
 from exactring.kernels.jit import compile_kernel, inline_kernel
-from exactring.kernels.memory import define_stack_allocator, get_address
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.sha256 import (
     DIGEST_BYTES,

@@ -1,4 +1,4 @@
-"""Recomputes single rows of another worker's slice from their records (model/checked_rows.py)."""
+"""Recomputes single rows of another worker's slice from their records; see checked_rows.py."""
 
 import numpy as np
 
@@ -7,8 +7,8 @@ from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.buffers import allocate_arrays
 from exactring.kernels.threads import ThreadPool
-from exactring.numerics.model.checked_rows import count_record_bytes, unpack_records
-from exactring.numerics.model.embedding_gradients import EmbeddingGradients
+from exactring.numerics.model.checks.checked_rows import count_record_bytes, unpack_records
+from exactring.numerics.model.gradients.embedding_gradients import EmbeddingGradients
 from exactring.numerics.model.micro_batch import ForwardRows, MicroBatch
 from exactring.numerics.model.network import Network
 from exactring.numerics.model.statistics import TRACE_DIGEST

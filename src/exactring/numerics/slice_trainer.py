@@ -12,13 +12,24 @@ from exactring.job.spec import Job
 from exactring.kernels.buffers import allocate_arrays
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.checksummed_arrays import ChecksummedArrays
-from exactring.numerics.model.backward_sampler import BackwardSampler, KeptRows
-from exactring.numerics.model.checked_rows import count_checked_rows
+from exactring.numerics.model.checks.checked_rows import count_checked_rows
+from exactring.numerics.model.checks.weight_sums import add_up_sums, list_sum_segments
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.early_blocks import WaitForUnits
-from exactring.numerics.model.embedding_gradients import NO_ROWS, EmbeddingGradients, merge_row_sums
 from exactring.numerics.model.formats import describe_dropout
 from exactring.numerics.model.forward import ALL_UNITS
+from exactring.numerics.model.gradients.backward_sampler import BackwardSampler, KeptRows
+from exactring.numerics.model.gradients.embedding_gradients import (
+    NO_ROWS,
+    EmbeddingGradients,
+    merge_row_sums,
+)
+from exactring.numerics.model.gradients.weight_gradients import (
+    GradientInputs,
+    PackedOperands,
+    compute_gradients,
+    store_all_gradients,
+)
 from exactring.numerics.model.level_tables import build_entries
 from exactring.numerics.model.micro_batch import ForwardRows, MicroBatch
 from exactring.numerics.model.network import describe_network
@@ -27,13 +38,6 @@ from exactring.numerics.model.statistics import (
     EMBEDDING_TOTAL_INDEX,
     get_statistic_count,
 )
-from exactring.numerics.model.weight_gradients import (
-    GradientInputs,
-    PackedOperands,
-    compute_gradients,
-    store_all_gradients,
-)
-from exactring.numerics.model.weight_sums import add_up_sums, list_sum_segments
 from exactring.numerics.row_checker import RowChecker
 
 ReadBatch = Callable[[int, int], Batch]

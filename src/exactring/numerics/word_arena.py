@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import numpy as np
 
-from exactring.kernels.memory import CACHE_LINE_BYTES
+from exactring.kernels.ir.memory import CACHE_LINE_BYTES
 
 
 class WordArena:

@@ -12,7 +12,7 @@ from exactring.datasets.manifest import (
     RESERVED_CATEGORY_COUNT,
     Preprocessing,
 )
-from exactring.ingest.histograms import MISSING_BIN, RARE_KEY_BIN, ColumnHistograms
+from exactring.ingest.distributions.histograms import MISSING_BIN, RARE_KEY_BIN, ColumnHistograms
 from exactring.job.arrays import MISSING_LEVEL, Batch, Int64Array
 from exactring.job.layout import INT8_LIMIT
 from exactring.kernels.threads import ThreadPool

@@ -23,9 +23,9 @@ from exactring.datasets.stored_notation import read_notation
 from exactring.ingest.encoding import get_reading_rules, list_aliases, read_vocabulary
 from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
-from exactring.ingest.tables.dates import DateRules, list_date_formats, list_date_sentinels
-from exactring.ingest.tables.numbers import is_compared_as_float32, list_sentinels
-from exactring.ingest.tables.text import build_text_array, list_missing_values
+from exactring.ingest.tables.values.dates import DateRules, list_date_formats, list_date_sentinels
+from exactring.ingest.tables.values.numbers import is_compared_as_float32, list_sentinels
+from exactring.ingest.tables.values.text import build_text_array, list_missing_values
 
 _ROUNDING_MARGIN_S = 1e-3  # above the error of a time in float64 days
 _LAST_SECOND = datetime.max.replace(microsecond=0, tzinfo=UTC).timestamp()

@@ -30,7 +30,7 @@ from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.forward import ALL_UNITS
-from exactring.numerics.model.keep_probability import estimate_backward_share
+from exactring.numerics.model.gradients.keep_probability import estimate_backward_share
 from exactring.numerics.model.statistics import DENSE_TOTAL_INDEX, get_statistic_count
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.numerics.weights_hash import WeightsDigest

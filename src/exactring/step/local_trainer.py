@@ -13,7 +13,7 @@ from exactring.job.spec import Job
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
-from exactring.numerics.model.weight_gradients import store_all_gradients
+from exactring.numerics.model.gradients.weight_gradients import store_all_gradients
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.sampling.step_samples import StepSamples
 from exactring.numerics.slice_trainer import SliceTrainer

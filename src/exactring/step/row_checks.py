@@ -13,7 +13,7 @@ from typing import Any
 from exactring.codec.packing import MalformedFrame
 from exactring.collective.dataflow import Graph
 from exactring.collective.plan import RingMember
-from exactring.numerics.model.checked_rows import count_record_bytes
+from exactring.numerics.model.checks.checked_rows import count_record_bytes
 from exactring.step.context import RingContext, get_layer_event
 from exactring.transport.frames import FrameKey, Kind
 

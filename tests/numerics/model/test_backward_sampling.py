@@ -10,7 +10,10 @@ from msgspec.structs import replace
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, UNIT_SAMPLE_WEIGHT
 from exactring.job.layout import ERROR_FRACTION, Layout
 from exactring.kernels.threads import ThreadPool
-from exactring.numerics.model.keep_probability import compute_threshold, estimate_backward_share
+from exactring.numerics.model.gradients.keep_probability import (
+    compute_threshold,
+    estimate_backward_share,
+)
 from exactring.numerics.model.statistics import LOSS_INDEX, summarize_backward_samples
 from exactring.numerics.slice_trainer import SliceTrainer
 from tests.support.jobs import build_job

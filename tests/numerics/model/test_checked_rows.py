@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.kernels.threads import ThreadPool
-from exactring.numerics.model.checked_rows import (
+from exactring.numerics.model.checks.checked_rows import (
     MIN_ROWS_PER_THREAD,
     count_record_bytes,
     select_rows,

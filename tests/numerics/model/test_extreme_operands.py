@@ -7,7 +7,7 @@ import pytest
 from exactring.errors import OverflowRefusal
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, Batch
 from exactring.job.layout import Layout
-from exactring.numerics.model.bounds import prove_bounds
+from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.numerics.model.statistics import summarize_statistics
 from tests.support.jobs import build_job
 from tests.support.network import (

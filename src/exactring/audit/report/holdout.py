@@ -7,7 +7,7 @@ import numpy as np
 
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, Preprocessing
 from exactring.datasets.stored_lineage import SourceRecord
-from exactring.ingest.histograms import allocate_histograms
+from exactring.ingest.distributions.histograms import allocate_histograms
 from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.tables.sources import Inputs

@@ -10,8 +10,8 @@ import numpy as np
 from exactring.datasets.manifest import NumericColumn, read_manifest
 from exactring.datasets.stored_distributions import read_distributions
 from exactring.datasets.stored_lineage import SourceRecord, list_time_partitions
-from exactring.ingest.histograms import read_histograms
-from exactring.ingest.time_window import format_column_value
+from exactring.ingest.distributions.histograms import read_histograms
+from exactring.ingest.distributions.time_window import format_column_value
 from exactring.job.arrays import Batch
 from exactring.job.constraints import index_synthetic_columns
 from exactring.job.layout import INT8_LIMIT

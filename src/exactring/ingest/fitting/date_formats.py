@@ -7,7 +7,7 @@ import re
 from collections.abc import Iterator
 from typing import Any
 
-from exactring.ingest.tables.dates import (
+from exactring.ingest.tables.values.dates import (
     QUARTER_SPELLINGS,
     STRPTIME_EARLIEST_YEAR,
     DateRules,

@@ -18,20 +18,20 @@ from exactring.datasets.manifest import (
 )
 from exactring.files import write_durably
 from exactring.ingest.features import NumericKind
-from exactring.ingest.fitting.diagnosis import build_sentinel_error
+from exactring.ingest.fitting.checks.diagnosis import build_sentinel_error
+from exactring.ingest.fitting.checks.kind_checks import UncertainKindError
+from exactring.ingest.fitting.checks.sentinels import Sentinels, find_sentinels
 from exactring.ingest.fitting.inference import KindProfiles
-from exactring.ingest.fitting.key_counts import (
+from exactring.ingest.fitting.parsed_rows import ParsedRows
+from exactring.ingest.fitting.passes import Passes
+from exactring.ingest.fitting.quantiles import QuantileSampler, fit_levels
+from exactring.ingest.fitting.schema import Schema
+from exactring.ingest.fitting.vocabularies.key_counts import (
     CountedKeys,
     KeyCounter,
     keep_most_frequent,
     select_frequent_keys,
 )
-from exactring.ingest.fitting.kind_checks import UncertainKindError
-from exactring.ingest.fitting.parsed_rows import ParsedRows
-from exactring.ingest.fitting.passes import Passes
-from exactring.ingest.fitting.quantiles import QuantileSampler, fit_levels
-from exactring.ingest.fitting.schema import Schema
-from exactring.ingest.fitting.sentinels import Sentinels, find_sentinels
 from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.tables.lines import join_lines
 from exactring.job.arrays import Int32Array

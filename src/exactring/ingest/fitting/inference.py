@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.ingest.tables.chunk import Mask, convert_to_mask
-from exactring.ingest.tables.dates import (
+from exactring.ingest.tables.values.dates import (
     PACKED_DATE_PATTERN,
     RARE_DATE_PATTERN,
     SHORT_PERIOD_PATTERN,
@@ -23,7 +23,7 @@ from exactring.ingest.tables.dates import (
     list_date_formats,
     parse_date,
 )
-from exactring.ingest.tables.notation import ACCOUNTING_ZERO, AFFIX, CURRENCY, GROUP_SPACES
+from exactring.ingest.tables.values.notation import ACCOUNTING_ZERO, AFFIX, CURRENCY, GROUP_SPACES
 from exactring.job.arrays import Int32Array
 
 _DIGIT = r"[0-9\x{660}-\x{669}\x{ff10}-\x{ff19}]"

@@ -8,12 +8,12 @@ import numpy as np
 import pyarrow as pa
 
 from exactring.ingest.checkpoints import Checkpoints
-from exactring.ingest.fitting.kind_checks import check_for_codes
+from exactring.ingest.exclusions.key_columns import format_keys
+from exactring.ingest.fitting.checks.kind_checks import check_for_codes
 from exactring.ingest.fitting.parsed_rows import ParsedRows, RowCache
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.row_selection import IncludedRows
 from exactring.ingest.fitting.schema import Schema
-from exactring.ingest.key_columns import format_keys
 from exactring.ingest.tables.lines import join_lines
 
 Result = TypeVar("Result")

@@ -9,8 +9,8 @@ import numpy as np
 from exactring.datasets.manifest import DEFAULT_FORMAT_VERSION, ColumnKind, ValueRules
 from exactring.datasets.stored_notation import StoredNotation
 from exactring.errors import InputError
+from exactring.ingest.fitting.checks.sentinels import Sentinels
 from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
-from exactring.ingest.fitting.sentinels import Sentinels
 from exactring.ingest.fitting.weight_rounding import WeightRounding
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.parallel import OrderedPool
@@ -19,7 +19,7 @@ from exactring.ingest.tables.reader import TableReader
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Source, Warn
 from exactring.ingest.tables.targets import parse_labels, round_weights, scale_weights
-from exactring.ingest.tables.text import get_canonicalizer
+from exactring.ingest.tables.values.text import get_canonicalizer
 from exactring.job.arrays import UNIT_SAMPLE_WEIGHT, Bytes, Int32Array
 
 Result = TypeVar("Result")

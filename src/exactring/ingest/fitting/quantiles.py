@@ -10,7 +10,7 @@ from numba import types
 from exactring.datasets.manifest import NumericColumn
 from exactring.ingest.features import Float32Array, NumericKind
 from exactring.job.arrays import MISSING_LEVEL, Bytes, Int8Array, Int64Array
-from exactring.kernels.intrinsics import (
+from exactring.kernels.ir.intrinsics import (
     INT16,
     INT32,
     INT64,
@@ -19,9 +19,9 @@ from exactring.kernels.intrinsics import (
     define_intrinsic,
     emit_shuffle,
 )
+from exactring.kernels.ir.vectors import count_trailing_zeros
 from exactring.kernels.jit import compile_kernel
 from exactring.kernels.random import draw_bits
-from exactring.kernels.vectors import count_trailing_zeros
 
 MAX_SAMPLE_SIZE = 1 << 17
 _COLUMNS_PER_LOCK = 32

@@ -26,22 +26,22 @@ from exactring.datasets.stored_lineage import read_dataset_lineage
 from exactring.datasets.stored_notation import copy_date_rules, read_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
-from exactring.ingest.carried_exclusions import carry_exclusions
+from exactring.ingest.distributions.histograms import read_histograms
 from exactring.ingest.encoding import get_feature_kinds
+from exactring.ingest.exclusions.carried_exclusions import carry_exclusions
 from exactring.ingest.fitting.fit import FittedColumns
-from exactring.ingest.fitting.key_counts import KeyCounter
 from exactring.ingest.fitting.passes import Passes
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.schema import Schema
-from exactring.ingest.fitting.vocabulary_update import VocabularyUpdater
-from exactring.ingest.histograms import read_histograms
+from exactring.ingest.fitting.vocabularies.key_counts import KeyCounter
+from exactring.ingest.fitting.vocabularies.vocabulary_update import VocabularyUpdater
 from exactring.ingest.options import (
     DEFAULT_MAX_CATEGORIES,
     DEFAULT_MIN_CATEGORY_COUNT,
     PrepareOptions,
     normalize_name,
 )
-from exactring.ingest.tables.text import get_text_rules
+from exactring.ingest.tables.values.text import get_text_rules
 from exactring.ingest.training_profile import TrainingProfile
 
 _BUNDLE_SUBDIRECTORY = "preprocessing"

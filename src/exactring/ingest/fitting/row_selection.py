@@ -21,12 +21,16 @@ from exactring.datasets.stored_exclusions import (
 )
 from exactring.errors import InputError, MismatchError
 from exactring.files import write_durably
-from exactring.ingest.carried_exclusions import StoredMatcher, digest_filters, digest_tokens
-from exactring.ingest.filters import RowMatcher
+from exactring.ingest.exclusions.carried_exclusions import (
+    StoredMatcher,
+    digest_filters,
+    digest_tokens,
+)
+from exactring.ingest.exclusions.filters import RowMatcher
 from exactring.ingest.key_variants import VariantMatcher
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.tables.chunk import Chunk, Mask
-from exactring.ingest.tables.text import build_text_array
+from exactring.ingest.tables.values.text import build_text_array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 from exactring.numerics.sampling.ranges import convert_ranges_to_mask, merge_ranges
 

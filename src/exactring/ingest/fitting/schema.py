@@ -18,13 +18,18 @@ from exactring.datasets.manifest import ColumnKind
 from exactring.errors import InputError
 from exactring.ingest.features import FeatureParser
 from exactring.ingest.fitting.inference import KindProfiles
-from exactring.ingest.fitting.key_counts import KeyCounter
 from exactring.ingest.fitting.prepare_input import PrepareInput
+from exactring.ingest.fitting.vocabularies.key_counts import KeyCounter
 from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import Chunk, Column, convert_to_numpy
 from exactring.ingest.tables.request import build_missing_column_error, is_index_name
-from exactring.ingest.tables.text import build_text_array, encode_texts, get_text_rules, parse_texts
+from exactring.ingest.tables.values.text import (
+    build_text_array,
+    encode_texts,
+    get_text_rules,
+    parse_texts,
+)
 
 INFERENCE_ROW_COUNT = 1024
 # What reset_index() and its like call a row index. Only distinct integers make it one.

@@ -6,8 +6,8 @@ import threading
 import numpy as np
 
 from exactring.errors import InputError
-from exactring.ingest.tables.numbers import FloatArray
 from exactring.ingest.tables.sources import Warn
+from exactring.ingest.tables.values.numbers import FloatArray
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, UNIT_SAMPLE_WEIGHT, Bytes
 
 # Of the mean relative error in one class. A weight of at least 0.1 is always within it.

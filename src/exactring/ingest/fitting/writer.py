@@ -20,11 +20,11 @@ from exactring.datasets.manifest import (
 from exactring.datasets.pages import pack_records, plan_pages
 from exactring.files import open_output, replace_durably, sync_file, write_durably
 from exactring.ingest.encoding import Encoder
-from exactring.ingest.fitting.label_leaks import SAMPLE_ROW_COUNT
+from exactring.ingest.exclusions.selected_records import SelectedRecords
+from exactring.ingest.fitting.checks.label_leaks import SAMPLE_ROW_COUNT
 from exactring.ingest.fitting.parsed_rows import ParsedRows
 from exactring.ingest.fitting.passes import Passes
 from exactring.ingest.fitting.records_file import RecordsFile
-from exactring.ingest.selected_records import SelectedRecords
 from exactring.ingest.tables.chunk import Mask
 from exactring.job.arrays import Batch, Bytes, Int64Array
 from exactring.job.spec import RecordSet

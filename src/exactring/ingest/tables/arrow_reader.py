@@ -13,10 +13,10 @@ import pyarrow.parquet as pq
 from exactring.errors import InputError
 from exactring.ingest.tables.arrow_types import apply_logical_type, has_text_type
 from exactring.ingest.tables.chunk import Chunk
-from exactring.ingest.tables.periods import format_periods, get_period_frequency
 from exactring.ingest.tables.request import ReadRequest, Selection
 from exactring.ingest.tables.sources import Source
 from exactring.ingest.tables.typed_summaries import describe_last_rows
+from exactring.ingest.tables.values.periods import format_periods, get_period_frequency
 from exactring.object_store import S3Path
 
 # A chunk ends at the first of these limits.

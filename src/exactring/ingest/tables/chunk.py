@@ -12,7 +12,7 @@ from numpy.typing import DTypeLike, NDArray
 from exactring.datasets.manifest import ValueRules
 from exactring.errors import InputError
 from exactring.ingest.tables.arrow_types import simplify_cells
-from exactring.ingest.tables.notation import Notation
+from exactring.ingest.tables.values.notation import Notation
 from exactring.job.arrays import Int64Array
 
 Mask = NDArray[np.bool_]

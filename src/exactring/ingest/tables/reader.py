@@ -16,9 +16,9 @@ from exactring.ingest.tables.arrow_reader import split_arrow_source
 from exactring.ingest.tables.chunk import Chunk, ReadCursor
 from exactring.ingest.tables.csv.reader import split_csv_source
 from exactring.ingest.tables.csv.summary_rows import SummaryFinder
-from exactring.ingest.tables.notation import FileNotation, NotationFinder
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Source
+from exactring.ingest.tables.values.notation import FileNotation, NotationFinder
 
 
 class TableReader:

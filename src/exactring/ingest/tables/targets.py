@@ -6,8 +6,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from exactring.ingest.tables.chunk import Column
-from exactring.ingest.tables.numbers import FloatArray, parse_numbers
-from exactring.ingest.tables.text import encode_texts
+from exactring.ingest.tables.values.numbers import FloatArray, parse_numbers
+from exactring.ingest.tables.values.text import encode_texts
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, UNIT_SAMPLE_WEIGHT, Bytes, Int32Array
 
 _BINARY_LABELS = {"0": 0, "1": 1, "false": 0, "true": 1, "no": 0, "yes": 1, "n": 0, "y": 1}

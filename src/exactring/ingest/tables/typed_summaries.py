@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 from exactring.ingest.tables.arrow_types import has_text_type, simplify_cells
 from exactring.ingest.tables.chunk import CsvRows
 from exactring.ingest.tables.csv.summary_rows import choose_probes, is_caption, read_amounts
-from exactring.ingest.tables.numbers import has_number_type
+from exactring.ingest.tables.values.numbers import has_number_type
 
 _TAIL_ROW_COUNT = 16
 _SAMPLE_ROW_COUNT = 256

@@ -14,19 +14,18 @@ from numpy.typing import NDArray
 from exactring.errors import CorruptionError
 from exactring.job.arrays import Bytes, Int8Array, Int32Array, Int64Array, SparseRows
 from exactring.job.layout import Layout, Tensor
-from exactring.kernels.atomics import add_to_word
 from exactring.kernels.buffers import allocate_arrays, round_up
 from exactring.kernels.gemm import PANEL_WIDTH, QUAD_BYTES, UNSIGNED_OFFSET, pack_quads
-from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
-from exactring.kernels.lanes import LANE_COUNT
-from exactring.kernels.memory import (
+from exactring.kernels.ir.atomics import add_to_word
+from exactring.kernels.ir.lanes import LANE_COUNT
+from exactring.kernels.ir.memory import (
     CACHE_LINE_BYTES,
     copy_bytes,
     define_stack_allocator,
     get_address,
     prefetch,
 )
-from exactring.kernels.vectors import (
+from exactring.kernels.ir.vectors import (
     add_bytes,
     add_transposed_bytes,
     broadcast_lanes,
@@ -37,8 +36,9 @@ from exactring.kernels.vectors import (
     store_lanes,
     sum_lanes,
 )
+from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.numerics.checksummed_arrays import ChecksummedArrays
-from exactring.numerics.model.weight_sums import count_chunk_sums
+from exactring.numerics.model.checks.weight_sums import count_chunk_sums
 
 _BLOCK_COLUMNS = 4 * LANE_COUNT  # matrix columns that one transposition covers
 _PREFETCH_ROW_DISTANCE = 16

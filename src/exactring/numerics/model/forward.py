@@ -10,15 +10,9 @@ from exactring.kernels.gemm import (
     PANEL_WIDTH,
     UNSIGNED_OFFSET,
 )
-from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
-from exactring.kernels.lanes import LANE_COUNT
-from exactring.kernels.memory import CACHE_LINE_BYTES, fetch_and_add, get_address, prefetch
-from exactring.kernels.parallel import divide_up, parallel_kernel
-from exactring.kernels.random import draw_bits
-from exactring.kernels.row_groups import GROUP_ROWS, RowGroups, group_rows
-from exactring.kernels.signatures import describe_input
-from exactring.kernels.sparse_gemm import allocate_products, multiply_rows
-from exactring.kernels.vectors import (
+from exactring.kernels.ir.lanes import LANE_COUNT
+from exactring.kernels.ir.memory import CACHE_LINE_BYTES, fetch_and_add, get_address, prefetch
+from exactring.kernels.ir.vectors import (
     Vector,
     broadcast_lanes,
     get_lane_indices,
@@ -31,8 +25,14 @@ from exactring.kernels.vectors import (
     take_maximum,
     take_minimum,
 )
+from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
+from exactring.kernels.parallel import divide_up, parallel_kernel
+from exactring.kernels.random import draw_bits
+from exactring.kernels.row_groups import GROUP_ROWS, RowGroups, group_rows
+from exactring.kernels.signatures import describe_input
+from exactring.kernels.sparse_gemm import allocate_products, multiply_rows
 from exactring.numerics.model import formats
-from exactring.numerics.model.block_checksums import predict_product_sum
+from exactring.numerics.model.checks.block_checksums import predict_product_sum
 from exactring.numerics.model.column_dropout import fill_dropped_columns
 from exactring.numerics.model.formats import ACTIVATION_LIMIT, DROPOUT_FRACTION, LOGIT_FRACTION
 from exactring.numerics.model.level_tables import write_level_inputs

@@ -25,7 +25,7 @@ from exactring.job.layout import (
 from exactring.job.spec import MAX_LEVEL_TABLE_WIDTH
 from exactring.kernels.buffers import allocate_arrays
 from exactring.kernels.gemm import UNSIGNED_OFFSET
-from exactring.kernels.intrinsics import (
+from exactring.kernels.ir.intrinsics import (
     INT8,
     INT32,
     INT64,
@@ -35,12 +35,9 @@ from exactring.kernels.intrinsics import (
     emit_broadcast,
     emit_shuffle,
 )
-from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
-from exactring.kernels.lanes import LANE_COUNT
-from exactring.kernels.memory import copy_bytes, fetch_and_add, get_address
-from exactring.kernels.parallel import divide_up, parallel_kernel
-from exactring.kernels.signatures import Int8s2D, Int32s2D, Integer, describe_tuple
-from exactring.kernels.vectors import (
+from exactring.kernels.ir.lanes import LANE_COUNT
+from exactring.kernels.ir.memory import copy_bytes, fetch_and_add, get_address
+from exactring.kernels.ir.vectors import (
     Vector,
     broadcast_lanes,
     get_lane_indices,
@@ -49,6 +46,9 @@ from exactring.kernels.vectors import (
     take_maximum,
     take_minimum,
 )
+from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
+from exactring.kernels.parallel import divide_up, parallel_kernel
+from exactring.kernels.signatures import Int8s2D, Int32s2D, Integer, describe_tuple
 from exactring.numerics.model.formats import MISSING_BASIS
 from exactring.numerics.model.statistics import TRACE_DIGEST
 

@@ -13,17 +13,17 @@ from exactring.kernels.buffers import allocate_arrays, compute_row_stride, round
 from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS
 from exactring.kernels.random import Stream, derive_signed_key
 from exactring.kernels.threads import ThreadPool
-from exactring.numerics.model import weight_gradients
-from exactring.numerics.model.backward_sampler import KeptRows
-from exactring.numerics.model.checked_rows import select_rows
-from exactring.numerics.model.embedding_gradients import EmbeddingDeltas
+from exactring.numerics.model.checks.checked_rows import select_rows
 from exactring.numerics.model.forward import build_category_error, check_batch_shapes
-from exactring.numerics.model.keep_probability import compute_threshold
+from exactring.numerics.model.gradients import weight_gradients
+from exactring.numerics.model.gradients.backward_sampler import KeptRows
+from exactring.numerics.model.gradients.embedding_gradients import EmbeddingDeltas
+from exactring.numerics.model.gradients.keep_probability import compute_threshold
+from exactring.numerics.model.gradients.tile_operands import allocate_operands
 from exactring.numerics.model.level_tables import SUM_COUNT_PER_COLUMN
 from exactring.numerics.model.network import Network, find_block_starts
 from exactring.numerics.model.row_blocks import LayerRun, Workspaces, run_blocks
 from exactring.numerics.model.statistics import TRACE_COLUMN_COUNT, get_statistic_count
-from exactring.numerics.model.tile_operands import allocate_operands
 
 _NO_ACTIVATIONS = np.empty((0, 0, 0), np.uint8)
 _KEY_STREAMS = (  # by field of LayerRun

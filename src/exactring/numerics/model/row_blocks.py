@@ -7,8 +7,8 @@ from numba import types
 from numpy.typing import NDArray
 
 from exactring.job.arrays import Bytes, Int8Array, Int32Array, Int64Array
+from exactring.kernels.ir.memory import fetch_and_add
 from exactring.kernels.jit import compile_kernel
-from exactring.kernels.memory import fetch_and_add
 from exactring.kernels.parallel import parallel_kernel
 from exactring.kernels.signatures import (
     Bytes3D,
@@ -22,12 +22,13 @@ from exactring.kernels.signatures import (
     describe_input,
     describe_tuple,
 )
-from exactring.numerics.model.backward import Block, Workspace, run_backward_block
-from exactring.numerics.model.block_checksums import sum_samples
-from exactring.numerics.model.deltas import compute_errors
-from exactring.numerics.model.embedding_gradients import EmbeddingDeltas
+from exactring.numerics.model.checks.block_checksums import sum_samples
 from exactring.numerics.model.forward import ALL_UNITS, run_forward_units
-from exactring.numerics.model.keep_probability import sample_error
+from exactring.numerics.model.gradients.backward import Block, Workspace, run_backward_block
+from exactring.numerics.model.gradients.deltas import compute_errors
+from exactring.numerics.model.gradients.embedding_gradients import EmbeddingDeltas
+from exactring.numerics.model.gradients.keep_probability import sample_error
+from exactring.numerics.model.gradients.weight_gradients import PackedOperands, plan_passes
 from exactring.numerics.model.level_tables import store_level_gradients
 from exactring.numerics.model.network import NETWORK_TYPE, Network
 from exactring.numerics.model.statistics import (
@@ -36,7 +37,6 @@ from exactring.numerics.model.statistics import (
     TRACE_BACKWARD_THREAD,
     TRACE_FORWARD_THREAD,
 )
-from exactring.numerics.model.weight_gradients import PackedOperands, plan_passes
 
 _NEXT_BLOCK, _FAILURE_COUNT = range(2)
 

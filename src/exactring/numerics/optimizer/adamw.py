@@ -11,7 +11,7 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from exactring.kernels.lanes import (
+from exactring.kernels.ir.lanes import (
     LANE_COUNT,
     Lanes,
     broadcast_scalar,

@@ -7,15 +7,15 @@ from numba import types
 from numba.np.unsafe.ndarray import to_fixed_tuple
 
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
-from exactring.kernels.jit import compile_kernel, helper_kernel
-from exactring.kernels.lanes import LANE_COUNT
-from exactring.kernels.memory import (
+from exactring.kernels.ir.lanes import LANE_COUNT
+from exactring.kernels.ir.memory import (
     CACHE_LINE_BYTES,
     fetch_and_add,
     get_address,
     order_stores,
     prefetch,
 )
+from exactring.kernels.jit import compile_kernel, helper_kernel
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.signatures import (
     Bytes1D,

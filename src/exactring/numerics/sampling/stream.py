@@ -7,8 +7,8 @@ source may be short, which moves all later slots of that epoch forward.
 import numpy as np
 
 from exactring.job.arrays import Int64Array
+from exactring.kernels.ir.memory import get_address, prefetch, to_byte_pointer
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
-from exactring.kernels.memory import get_address, prefetch, to_byte_pointer
 from exactring.kernels.random import draw_bits
 from exactring.numerics.sampling.permutation import invert_value, permute_values
 

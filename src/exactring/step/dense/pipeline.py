@@ -19,15 +19,15 @@ from exactring.codec.packing import (
 from exactring.codec.parts import get_part, set_part
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
-from exactring.kernels.clock import read_clock_ns
+from exactring.kernels.ir.clock import read_clock_ns
+from exactring.kernels.ir.memory import fetch_and_add
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
-from exactring.kernels.memory import fetch_and_add
 from exactring.kernels.parallel import get_scratch, parallel_kernel
 from exactring.kernels.sha256 import DIGEST_BYTES
 from exactring.kernels.signatures import Bytes1D, Int64s1D, Int64s2D, describe_tuple
 from exactring.numerics.digest_trees import TREE_ARRAYS_TYPE, TreeArrays, update_trees
 from exactring.numerics.model.compute_weights import add_to_chunks
-from exactring.numerics.model.weight_gradients import (
+from exactring.numerics.model.gradients.weight_gradients import (
     GRADIENT_INPUTS_TYPE,
     GradientInputs,
     compute_gradients,

@@ -14,12 +14,12 @@ from exactring.collective.topology import NO_TILE, Tiling, Topology
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import TILE_SIZE, Layout
 from exactring.kernels.gemm import PANEL_WIDTH
-from exactring.numerics.model.tile_operands import (
+from exactring.numerics.model.gradients.tile_operands import (
     allocate_operands,
     describe_tiles,
     find_first_columns,
 )
-from exactring.numerics.model.weight_gradients import GradientInputs
+from exactring.numerics.model.gradients.weight_gradients import GradientInputs
 from exactring.step.context import PEERS_READY, RingContext, get_layer_event
 from exactring.step.dense.frame_coalescer import FrameCoalescer
 from exactring.step.factors.strips import PANELS_PER_STRIP, Side, pack_strips, unpack_strips

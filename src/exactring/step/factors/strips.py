@@ -16,11 +16,15 @@ from exactring.codec.parts import get_part, set_part
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import TILE_SIZE
 from exactring.kernels.gemm import PANEL_WIDTH, QUAD_BYTES
+from exactring.kernels.ir.memory import copy_bytes, fetch_and_add, get_address
 from exactring.kernels.jit import compile_kernel, helper_kernel
-from exactring.kernels.memory import copy_bytes, fetch_and_add, get_address
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.signatures import describe_tuple
-from exactring.numerics.model.weight_gradients import EXPONENT_COUNT, PackedOperands, plan_passes
+from exactring.numerics.model.gradients.weight_gradients import (
+    EXPONENT_COUNT,
+    PackedOperands,
+    plan_passes,
+)
 
 PANELS_PER_STRIP = TILE_SIZE // PANEL_WIDTH
 _CHECKSUM, _MALFORMED_COUNT = range(2)

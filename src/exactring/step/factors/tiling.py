@@ -17,7 +17,7 @@ from exactring.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import TILE_SIZE, Layout
 from exactring.job.spec import Job
-from exactring.numerics.model.keep_probability import estimate_backward_share
+from exactring.numerics.model.gradients.keep_probability import estimate_backward_share
 from exactring.step.factors.traffic import (
     PACKED_FACTOR_BYTES,
     PACKED_SUM_BYTES,

@@ -17,7 +17,7 @@ from exactring.collective.dataflow import Graph
 from exactring.errors import CorruptionError
 from exactring.job.arrays import Bytes, SparseRows
 from exactring.kernels.random import MASK_64
-from exactring.numerics.model.embedding_gradients import NO_ROWS
+from exactring.numerics.model.gradients.embedding_gradients import NO_ROWS
 from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
 from exactring.step.rows import requests as row_requests
 from exactring.step.rows.codec import RowCodec

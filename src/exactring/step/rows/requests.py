@@ -12,8 +12,8 @@ from numba import types
 
 from exactring.job.arrays import Batch, Bytes, Int32Array, Int64Array, SparseRows
 from exactring.job.layout import Layout
+from exactring.kernels.ir.memory import copy_bytes, get_address, prefetch
 from exactring.kernels.jit import compile_kernel
-from exactring.kernels.memory import copy_bytes, get_address, prefetch
 from exactring.kernels.signatures import describe_input
 from exactring.numerics.checksummed_arrays import sum_words
 from exactring.numerics.model.compute_weights import ComputeWeights

@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 from exactring.ingest.tables.chunk import allocate_array
 from exactring.ingest.tables.csv.blocks import Block
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
+from exactring.kernels.ir.memory import copy_bytes, get_address
 from exactring.kernels.jit import compile_kernel
-from exactring.kernels.memory import copy_bytes, get_address
 
 # How a field is read. An INTEGER field must not have a decimal point.
 SKIPPED, TEXT, INTEGER, FRACTION = range(4)

@@ -33,7 +33,7 @@ from exactring.ingest.tables.csv.summary_rows import choose_probes, read_amounts
 from exactring.ingest.tables.lines import is_utf8
 from exactring.ingest.tables.request import ReadRequest, Selection
 from exactring.ingest.tables.sources import Source
-from exactring.ingest.tables.text import SPACES
+from exactring.ingest.tables.values.text import SPACES
 from exactring.job.arrays import Int64Array
 
 _SAMPLE_BYTES = 1 << 15

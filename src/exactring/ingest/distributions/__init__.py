@@ -1,0 +1,1 @@
+"""Each column's distribution in training, and how new rows differ from it."""

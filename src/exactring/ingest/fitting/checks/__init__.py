@@ -1,0 +1,1 @@
+"""What `prepare` refuses or warns of, once it has seen the rows."""

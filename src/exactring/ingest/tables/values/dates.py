@@ -1,0 +1,328 @@
+"""Cells as whole seconds since 1970-01-01 UTC, with NaN for a missing value."""
+
+import contextlib
+import functools
+import math
+import re
+from dataclasses import replace
+from datetime import UTC, datetime, timedelta
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from exactring.datasets.manifest import ValueRules
+from exactring.ingest.options import DEFAULT_READER_VERSION
+from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
+from exactring.ingest.tables.chunk import Column, convert_to_numpy
+from exactring.ingest.tables.values.numbers import FloatArray
+from exactring.ingest.tables.values.text import (
+    convert_typed_dates,
+    encode_texts,
+    get_text_rules,
+    has_date_type,
+    list_missing_values,
+)
+
+STRPTIME_EARLIEST_YEAR = 1969
+_MONTH_NAMES = (
+    *("january", "february", "march", "april", "may", "june", "july", "august"),
+    *("september", "october", "november", "december"),
+)
+_MONTHS = {"sept": "9"} | {
+    spelling: str(number)
+    for number, name in enumerate(_MONTH_NAMES, start=1)
+    for spelling in (name, name[:3])
+}
+_INFINITIES = {"infinity": math.inf, "-infinity": -math.inf}
+_MONTH = rf"(?P<month>{'|'.join(_MONTHS)})\.?"
+_YEAR = r"(?P<year>\d{4})"
+_RECENT_YEAR = r"(?P<year>(?:19|20)\d\d)"
+_DAY = r"(?P<day>\d\d?)"
+_TIME = (
+    r"(?:[ T:](?P<time>\d\d?:\d\d(?::\d\d(?:[.,]\d+)?)?) ?(?P<suffix>am|pm)?"
+    r" ?(?:utc|gmt|z)?(?P<zone>[-+]\d\d(?::?\d\d){0,2})?)?"
+)
+_DAY_OR_MONTH_FIRST = r"(?P<first>\d\d?)[-/](?P<second>\d\d?)[-/]" + _YEAR
+_SPELLINGS = (
+    rf"{_YEAR}[-/.](?P<month>\d\d?)[-/.]{_DAY}",
+    rf"{_RECENT_YEAR}[-/m](?P<month>0[1-9]|1[0-2])",
+    rf"(?P<month>0?[1-9]|1[0-2])[-/]{_RECENT_YEAR}",
+    rf"{_DAY}\.(?P<month>\d\d?)\.{_YEAR}",
+    _DAY_OR_MONTH_FIRST,
+    rf"(?:{_DAY}[-/ ]?)?{_MONTH}[-/ ]?{_YEAR}",
+    rf"{_MONTH}[- ]{_DAY},?[- ]{_YEAR}",
+    rf"{_YEAR}[-/ ]{_MONTH}(?:[-/ ]{_DAY})?",
+    rf"{_RECENT_YEAR}[- ]?q(?P<quarter>[1-4])",
+    rf"q(?P<quarter>[1-4])[-/ ]{_RECENT_YEAR}",
+)
+# Reader version 1 took the spellings of _PERIODS and _OTHER_PERIODS for categories or numbers.
+_GAP = r"(?: ?[-/._,:'] ?| )?"
+_PARTS_OF_YEAR = (
+    r"(?:q|qtr\.?|quarter|quartal) ?0?(?P<quarter>[1-4])",
+    r"(?P<quarter>[1-4])(?:st|nd|rd|th|\.)? ?(?:q|qtr|quarter|quartal)",
+    r"h(?P<half>[12])",
+    r"(?P<half>[12])h",
+    r"m(?P<month>0?[1-9]|1[0-2])",
+    r"(?:w|kw|cw) ?(?P<week>\d\d?)",
+    _MONTH,
+)
+_PERIODS = (
+    *(f"{_RECENT_YEAR}{_GAP}{part}" for part in _PARTS_OF_YEAR),
+    *(f"{part}{_GAP}{_RECENT_YEAR}" for part in _PARTS_OF_YEAR),
+    rf"{_RECENT_YEAR}-?w(?P<week>\d\d)-?(?P<weekday>[1-7])",
+    rf"{_RECENT_YEAR}[-/](?P<month>[1-9])",
+    rf"{_YEAR}-(?P<month>\d\d)-(?P<day>\d\d)/\d{{4}}-\d\d-\d\d",  # an ISO interval, by its start
+)
+_MORE_PARTS_OF_YEAR = (
+    r"s(?P<half>[12])",
+    r"(?P<half>[12])s",
+    rf"{_MONTH} ?- ?(?:{'|'.join(_MONTHS)})",  # Jan-Mar
+)
+_MORE_PERIODS = (
+    *(f"{_RECENT_YEAR}{_GAP}{part}" for part in _MORE_PARTS_OF_YEAR),
+    *(f"{part}{_GAP}{_RECENT_YEAR}" for part in _MORE_PARTS_OF_YEAR),
+    rf"{_RECENT_YEAR}-(?P<day_of_year>\d{{3}})",
+    rf"{_YEAR}-(?P<month>\d\d)-(?P<day>\d\d) (?:to|-) \d{{4}}-\d\d-\d\d",
+)
+_PATTERNS = [
+    re.compile(spelling + _TIME, re.ASCII | re.IGNORECASE)
+    for spelling in (*_SPELLINGS, *_PERIODS, *_MORE_PERIODS)
+]
+QUARTER_SPELLINGS = [
+    (str(number), roman, word)
+    for number, (roman, word) in enumerate(
+        (("i", "first"), ("ii", "second"), ("iii", "third"), ("iv", "fourth")), start=1
+    )
+]
+
+# These are recognized too, so that such a column is refused and not taken for categories.
+_ANY_MONTH = (
+    "(?:jan|ene|gen|f[eé][bv]|m[aä]r|mr[tz]|a[pvb]r|ma[iygj]|mei|ju[nil]|giu|lug|aug|ao[uû]|ago"
+    r"|se[pt]|o[cktu]t|nov|d[eéi][cz])[a-zéû]{0,6}\.?"
+)
+_ANY_DAY = r"\d\d?(?:st|nd|rd|th|er|\.)?"
+_OTHER_SPELLINGS = (
+    r"\d\d?/\d\d?/\d\d|\d\d[-.]\d\d[-.]\d\d|(?:0[1-9]|1[0-2])\.(?:19|20)\d\d",
+    r"(?:0[1-9]|1[0-2])/\d\d|(?:19|20)\d\d(?:_0[1-9]|_1[0-2]|-\d\d-\d\d[ T]\d\d)",
+    r"\d\d?[-/. ] ?\d\d?[-/. ] ?(?:19|20)\d\d\.?|(?:19|20)\d\d[-/. _] ?\d\d?[-/. _] ?\d\d?\.?",
+    r"(?:19|20)\d\d(?:-?w\d\d(?:-?[1-7])?|\d{4}t\d{4,6}z?|\d{4} \d\d:\d\d| ?[年년].*[月日월일])",
+    rf"(?:{_ANY_DAY}[-/ ]?(?:de )?)?{_MONTH}[-/ ']?\d\d|\d\d-{_MONTH}",
+    rf"{_ANY_DAY}[-/ ]?(?:de )?{_ANY_MONTH},?[-/ ]?(?:de )?\d\d(?:\d\d)?",
+    rf"{_ANY_MONTH}[- ](?:{_ANY_DAY},? (?:[\d:]+ (?:\S+ )?)?)?(?:19|20)\d\d",
+)
+_ANY_YEAR = r"(?:[fc]y ?)?(?:19|20)\d\d(?:[-/](?:19|20)?\d\d)?"
+_PERIOD_WORD = r"(?:[qhkstmpw]|[qh][jy]|qtr|wk|kw|cw|quart[a-z]*|trim[a-z]*|sem[a-z]*|half|halbjahr"
+_PERIOD_WORD += r"|month|monat|week|woche|period[a-z]*|季度)\.?"
+_ANY_PART = rf"(?:{_PERIOD_WORD} ?\d\d?|\d\d?(?:st|nd|rd|th|er|e|\.)? ?{_PERIOD_WORD}|{_ANY_MONTH})"
+_SHORT_YEAR, _SHORT_PART = r"(?:[fc]y ?)?\d\d", r"(?:q[1-4]|h[12])"
+_OTHER_PERIODS = (
+    rf"{_ANY_YEAR}(?:{_GAP}|年第?){_ANY_PART}|{_ANY_PART}{_GAP}{_ANY_YEAR}",
+    rf"{_SHORT_YEAR}{_GAP}{_SHORT_PART}|(?:[1-4]q|[12]h){_GAP}{_SHORT_YEAR}",
+    rf"{_SHORT_PART}(?:[-/._' ]'?|fy){_SHORT_YEAR}|{_ANY_MONTH}[-/ ']'?\d\d",
+    r"[fc]y ?(?:19|20)?\d\d(?:[-/](?:19|20)?\d\d)?|(?:19|20)\d\d(?:[-/]|/19|/20)\d\d",
+    r"[1-9]\.(?:19|20)\d\d|(?:0?[1-9]|1[0-2])[_ ](?:19|20)\d\d|(?:19|20)\d\d[_ :]\d\d?",
+    r"\\?/date\(-?\d+(?:[-+]\d{4})?\)\\?/|#\d{1,4}[-/]\d\d?[-/]\d{1,4}#",  # of .NET and Access
+)
+# Reader version 2 took these for categories. Each resembles a code, so they make a column one of
+# dates only if it has nothing else.
+_QUARTER = rf"(?:{'|'.join(map('|'.join, QUARTER_SPELLINGS))})"
+_RARE_PART = (
+    rf"(?:{_ANY_PART}|{_QUARTER}[º°.]? ?(?:{_PERIOD_WORD}|кв\.?)|i{{1,3}}|iv"
+    rf"|{_MONTH} ?- ?{_MONTH})"
+)
+_ISO_DAY, _MONTH_DIGITS, _DAY_DIGITS = (
+    r"\d{4}-\d\d-\d\d",
+    "(?:0[1-9]|1[0-2])",
+    r"(?:0[1-9]|[12]\d|3[01])",
+)
+_RARE_DATES = (
+    rf"{_RECENT_YEAR}(?:{_GAP}| \(){_RARE_PART}\)?|{_RARE_PART}(?:{_GAP}| of | de ){_RECENT_YEAR}",
+    rf"{_RECENT_YEAR}-(?:00[1-9]|0[1-9]\d|[12]\d\d|3[0-5]\d|36[0-6])(?:[ T]\d\d:\d\d.*)?",
+    rf"(?:week [a-z]+ |w/?[ce] )(?:{_ISO_DAY}|\d\d?/\d\d?/\d{{4}})|{_ISO_DAY} (?:to|-) {_ISO_DAY}",
+    rf"(?:b|timestamp\()?'{_ISO_DAY}[ \d:]*'\)?|datetime\.date\(\d{{4}}, \d\d?, \d\d?\)",
+    rf"{_DAY_DIGITS}_{_DAY_DIGITS}_{_RECENT_YEAR}",
+)
+_SHORT_PERIODS = (
+    rf"m?{_MONTH_DIGITS}-[012]\d|[012]\d[-/m]{_MONTH_DIGITS}|[012]\d_?{_MONTH}|{_MONTH}_[012]\d",
+    r"(?:[1-4]t|t[1-4][-/ ])[012]\d",
+)
+RARE_DATE_PATTERN, SHORT_PERIOD_PATTERN = (
+    re.sub(r"\?P<\w+>", "?:", f"(?i:{'|'.join(items)})") for items in (_RARE_DATES, _SHORT_PERIODS)
+)
+# 3122023 for 03122023, as a number has it
+PACKED_DATE_PATTERN = rf"(?:[1-9]|{_DAY_DIGITS}){_DAY_DIGITS}(?:19[3-9]|20[0-6])\d"
+_PACKED_LENGTHS = {"%d%m%Y": 8, "%m%d%Y": 8, "%m%Y": 6}
+
+
+def build_date_like_pattern(reader_version: int) -> str:
+    """Return the pattern of the texts that make a column one of dates."""
+    spellings: tuple[str, ...] = (*_SPELLINGS, *_OTHER_SPELLINGS)
+    if reader_version > 1:
+        spellings += (*_PERIODS, *_OTHER_PERIODS)
+    return re.sub(
+        r"\?P<\w+>",
+        "?:",
+        rf"(?i:(?:[a-z]{{2,9}}\.?, |(?:mon|tue|wed|thu|fri|sat|sun)[a-z]* )?"
+        rf"(?:{'|'.join(spellings)})(?:(?:[-_ T:,]+| at )\d\d?[:.]\d\d.*)?)",
+    )
+
+
+class DateRules(NamedTuple):
+    formats: tuple[str, ...] = ()  # strptime patterns
+    earliest_year: int | None = None
+    order: str | None = None  # "day-first" or "month-first"
+
+
+def list_date_formats(rules: ValueRules, column_name: str | None) -> tuple[str, ...]:
+    """Return the column's own strptime patterns, or else those for every column."""
+    parts = [item.rpartition("=") for item in rules.other_date_formats or ()]
+    own = [pattern for name, sign, pattern in parts if sign and name == column_name]
+    shared = [pattern for _, sign, pattern in parts if not sign]
+    return tuple(own or ([] if rules.date_format is None else [rules.date_format]) + shared)
+
+
+def parse_dates(column: Column) -> FloatArray:
+    """Return the values of column. Raises InputError for the first cell that is no date."""
+    rules = DateRules(
+        list_date_formats(column.rules, column.name), column.rules.earliest_year or None
+    )
+    if has_date_type(column.cells):
+        seconds: FloatArray = convert_typed_dates(column.cells)
+    else:
+        # A key's form would turn 10.2020 into 10.202, and drop the zone that a pattern expects.
+        texts, codes = encode_texts(replace(column, rules=get_text_rules(column.rules)))
+        distinct_seconds = None if rules.formats else _parse_iso_texts(texts)
+        if distinct_seconds is None:
+            needs_order = pc.any(pc.match_substring_regex(texts, f"^{_DAY_OR_MONTH_FIRST}")).as_py()
+            if needs_order:
+                rules = rules._replace(order=_find_order(column, rules.formats))
+            distinct_seconds = np.array(
+                [parse_date(text or "", rules) for text in texts.to_pylist()]
+            )
+        seconds = distinct_seconds[codes]
+        column.refuse_rows(
+            np.isnan(seconds) & convert_to_numpy(texts.is_valid())[codes],
+            "which is not a date, or is ambiguous about day, month or century. Pass "
+            "--date-format [COLUMN=]PATTERN to `prepare`, such as '%d/%m/%Y', and for two-digit "
+            "years also --earliest-year YEAR; if it means a missing value, --missing-value VALUE; "
+            "if the column has no dates, --categorical COLUMN",
+            "date",
+        )
+    missing_values = list_missing_values(column.rules, column.name)
+    for first, last in list_date_sentinels(missing_values, rules, column.notation.reader_version):
+        seconds[(first <= seconds) & (seconds <= last)] = np.nan
+    return seconds
+
+
+def _find_order(column: Column, formats: tuple[str, ...]) -> str | None:
+    """A pattern like %m/%d/%y also gives the order of the cells that have another spelling."""
+    orders = {
+        "day-first" if match[1] == "d" else "month-first"
+        for item in formats
+        if (match := re.match(r"%([dm])[-/]%[dm]", item))
+    }
+    if orders:
+        return orders.pop() if len(orders) == 1 else None
+    return column.notation.find_date_order(column.name)
+
+
+def list_date_sentinels(
+    missing_values: tuple[str, ...], rules: DateRules, reader_version: int = DEFAULT_READER_VERSION
+) -> list[tuple[float, float]]:
+    """Return the first and last second of each of missing_values that is a date.
+
+    One without a time, like 9999-12-31, covers its whole day.
+    """
+    sentinels = []
+    for text in missing_values:
+        if not (text[:1].isdigit() or text in _INFINITIES):
+            continue
+        first = parse_date(text, rules)
+        if reader_version > 1 and math.isnan(first):  # 12/31/9999 has only one reading
+            orders = "day-first", "month-first"
+            readings = [parse_date(text, rules._replace(order=order)) for order in orders]
+            readings = list(filter(math.isfinite, readings))
+            first = readings[0] if len(readings) == 1 else math.nan
+        if not math.isnan(first):
+            is_day = reader_version > 1 and ":" not in text and first % SECONDS_PER_DAY == 0
+            sentinels.append((first, first + is_day * (SECONDS_PER_DAY - 1)))
+    return sentinels
+
+
+@functools.lru_cache(maxsize=1 << 15)  # each chunk has mostly the same dates
+def parse_date(text: str, rules: DateRules) -> float:
+    """Return the seconds of text, or NaN. A time without a zone is in UTC."""
+    results = {_apply_format(text, item, rules.earliest_year) for item in rules.formats} - {None}
+    if results:  # two patterns must not disagree
+        return (results.pop() or 0.0) if len(results) == 1 else math.nan
+    for pattern in _PATTERNS:
+        if match := pattern.fullmatch(text):
+            with contextlib.suppress(ValueError):
+                return _convert_to_seconds(_build_datetime(match.groupdict(), rules.order))
+    return _INFINITIES.get(text, math.nan)
+
+
+def _apply_format(text: str, date_format: str, earliest_year: int | None) -> float | None:
+    """Return None if text does not have date_format, and NaN if its century is ambiguous."""
+    if "%q" in date_format:  # the quarter, which strptime lacks
+        for index, names in enumerate(QUARTER_SPELLINGS):
+            for name in names:
+                literal_format = f"{date_format.replace('%q', name)} %m"
+                seconds = _apply_format(f"{text} {3 * index + 1}", literal_format, earliest_year)
+                if seconds is not None:
+                    return seconds
+        return None
+    if text.isdecimal() and len(text) + 1 == _PACKED_LENGTHS.get(date_format):
+        text = f"0{text}"  # a number has lost it
+    for spelling in (text, f"{text} 00:00:00", f"{text}T00:00:00"):  # canonical text lacks midnight
+        with contextlib.suppress(ValueError, re.error):
+            moment = datetime.strptime(spelling, date_format)
+            # strptime lets fields be short, so it would read the amount 200011 as %Y%m%d.
+            if text.isdecimal() and moment.strftime(date_format) != spelling:
+                return None
+            if "%y" in date_format:
+                if earliest_year is None:  # 12/31/99 may be in 1999, 2099 or 9999
+                    return math.nan
+                moment = moment.replace(year=earliest_year + (moment.year - earliest_year) % 100)
+            return _convert_to_seconds(moment)
+    return None
+
+
+def _build_datetime(fields: dict[str, str | None], order: str | None) -> datetime:
+    day, month = fields.get("day") or "1", fields.get("month")
+    if quarter := fields.get("quarter"):
+        month = str(3 * int(quarter) - 2)
+    if half := fields.get("half"):
+        month = str(6 * int(half) - 5)
+    if week := fields.get("week"):
+        weekday = int(fields.get("weekday") or 1)
+        start = datetime.fromisocalendar(int(str(fields["year"])), int(week), weekday)
+        fields, month, day = fields | {"year": str(start.year)}, str(start.month), str(start.day)
+    if day_of_year := fields.get("day_of_year"):
+        start = datetime(int(str(fields["year"])), 1, 1) + timedelta(int(day_of_year) - 1)
+        if str(start.year) != fields["year"]:
+            raise ValueError(f"year {fields['year']} has no day {day_of_year}")
+        month, day = str(start.month), str(start.day)
+    if month is None:
+        first, second = str(fields["first"]), str(fields["second"])
+        if order is None and int(first) != int(second):
+            raise ValueError(f"the order of day and month in {first}/{second} is unknown")
+        day, month = (first, second) if order == "day-first" else (second, first)
+    hour, _, rest = (fields["time"] or "0:00").partition(":")
+    if suffix := fields["suffix"]:
+        hour = str(int(hour) % 12 + (12 if suffix.lower() == "pm" else 0))
+    month, zone = _MONTHS.get(month.lower(), month), fields["zone"] or ""
+    return datetime.fromisoformat(f"{fields['year']}-{month:0>2}-{day:0>2}T{hour:0>2}:{rest}{zone}")
+
+
+def _convert_to_seconds(moment: datetime) -> float:
+    return moment.replace(microsecond=0, tzinfo=moment.tzinfo or UTC).timestamp()
+
+
+def _parse_iso_texts(texts: pa.Array) -> FloatArray | None:
+    for zone in (None, "UTC"):  # Arrow parses ISO 8601 either all without a zone or all with
+        with contextlib.suppress(pa.ArrowInvalid):
+            return convert_typed_dates(texts.cast(pa.timestamp("us", zone)))
+    return None

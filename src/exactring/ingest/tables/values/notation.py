@@ -1,0 +1,317 @@
+"""Deciding what 1,234 and 01/02/2024 mean, from the unambiguous values around them.
+
+The first unambiguous value decides, wherever it is in the file. The parsers refuse a value that
+contradicts the decision, so the result does not depend on which value came first. Only numeric
+columns can show a decimal mark, and only date columns an order of day and month.
+"""
+
+import functools
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from exactring.datasets.manifest import ColumnKind
+from exactring.datasets.stored_notation import StoredNotation
+from exactring.ingest.options import DEFAULT_READER_VERSION, Dialect, normalize_name
+from exactring.ingest.tables.arrow_types import has_text_type, may_hold_text, simplify_cells
+from exactring.ingest.tables.values import number_shapes
+from exactring.ingest.tables.values.text_guards import remove_text_guards
+
+# Codes are listed, because most other words beside a number make it a category, like "36 months".
+CURRENCY = (
+    r"[A-Z]{0,2}\p{Sc}|USD|EUR|GBP|JPY|CHF|CAD|AUD|NZD|CNY|RMB|HKD|SGD|INR|KRW|SEK|NOK|DKK|PLN|CZK"
+    r"|HUF|RON|TRY|RUB|BRL|MXN|ZAR|AED|SAR|IDR|NGN|KES|(?:[Kk]r|Rs|Fr)\.?|Rp|zł|Kč|Ft|lei|円|元"
+)
+GROUP_SPACES = r" '\x{2019}\x{a0}\x{2009}\x{202f}"
+AFFIX = rf"(?:[-+\x{{2212}}()%\s\x{{a0}}\x{{202f}}]|{CURRENCY})*"
+LAKH_INTEGER = r"[1-9]\d?(?:,\d\d)+,\d{3}"  # Indian grouping, as in 12,34,567
+_DASH = r"[\s\x{a0}\x{202f}]*[-\x{2013}\x{2014}][\s\x{a0}\x{202f}]*"
+ACCOUNTING_ZERO = rf"(?:{CURRENCY}){_DASH}|{_DASH}(?:{CURRENCY})"  # $ -
+_DAY_ABOVE_12 = r"(1[3-9]|2\d|3[01])"
+_PROBE_ROW_COUNT = 16
+_HEAD_ROW_COUNT = 1024
+
+
+def build_ambiguous_pattern(marks: str) -> str:
+    """Return the pattern of numbers like 1,234, whose mark may be decimal or group thousands."""
+    return rf"^{AFFIX}[1-9]\d{{0,2}}[{marks}]\d{{3}}{AFFIX}$"
+
+
+def _build_evidence_pattern(mark: str, group_mark: str) -> str:
+    """Return the pattern of the numbers that are valid only with this decimal mark."""
+    grouped = rf"\d+([{group_mark}{GROUP_SPACES}]\d{{3}})+[{mark}]\d+"
+    if mark == ".":
+        grouped += rf"|{LAKH_INTEGER}(\.\d+)?"
+    fraction = rf"\d*[{mark}](\d\d?|\d{{4,}}|\d*[eE][-+]?\d+)|(0\d*|\d{{4,}})?[{mark}]\d{{3}}"
+    return rf"^{AFFIX}({grouped}|{fraction}|\d{{1,3}}([{group_mark}]\d{{3}}){{2,}}){AFFIX}$"
+
+
+_EVIDENCE_PATTERNS = {
+    "number": {".": _build_evidence_pattern(".", ","), ",": _build_evidence_pattern(",", ".")},
+    "date": {
+        "day-first": rf"^\s*{_DAY_ABOVE_12}[/-]\d\d?[/-]\d{{4}}",
+        "month-first": rf"^\s*\d\d?[/-]{_DAY_ABOVE_12}[/-]\d{{4}}",
+    },
+}
+
+
+class NumberFormat(NamedTuple):
+    decimal_mark: str = "."
+    ambiguous_marks: str = ""  # one of these before exactly three digits is refused
+
+
+class Notation:
+    """The notation of canonical text, and the interface of that of a file."""
+
+    reader_version = DEFAULT_READER_VERSION
+    removes_text_guards = False
+
+    def __init__(self) -> None:
+        # For each column with more than plain numbers, the currencies found in it so far.
+        self.currencies: dict[str, set[str]] = {}
+
+    def normalize_cells(self, cells: pa.Array) -> pa.Array:
+        cells = simplify_cells(cells)
+        return remove_text_guards(cells) if self.removes_text_guards else cells
+
+    def find_number_format(self, name: str) -> NumberFormat:
+        return NumberFormat()
+
+    def find_doubtful_mark(
+        self, names: Sequence[str], texts: pa.Array, sentinels: tuple[float, ...]
+    ) -> str | None:
+        """Return the decimal mark, if it more likely groups thousands in one of these columns.
+
+        texts has the next cells of the columns names, end to end.
+        """
+        return None
+
+    def find_date_order(self, name: str) -> str | None:
+        """Return "day-first", "month-first", or None if the order in this column is unknown."""
+        return None
+
+    def read_files(self, name: str) -> Iterator[Iterator[pa.Array]]:
+        """Yield the cells of this column for each file of the input, in parts."""
+        return iter(())
+
+
+class NotationFinder:
+    """Searches the files of one input on demand, and remembers what each shows. Thread-safe.
+
+    read_columns(source_index, names) reads those of names that the file has, from its start.
+    dialect overrides what the files show, and stored decides what none shows.
+    """
+
+    STATE_FIELDS = "currencies", "_marks", "_orders", "_shapes"
+
+    def __init__(
+        self,
+        source_count: int,
+        read_columns: Callable[[int, Sequence[str]], Iterable[pa.Table]],
+        dialect: Dialect,
+        stored: StoredNotation,
+    ) -> None:
+        self.dialect, self.stored = dialect, stored
+        self.column_marks: dict[str, Any] = {
+            normalize_name(name): mark for name, mark in dialect.column_decimal_marks.items()
+        }
+        self.stored_column_marks: dict[str, Any] = stored.column_decimal_marks or {}
+        self._shapes: dict[str, int] = {}
+        self._shapes_lock = threading.Lock()
+        self.has_unambiguous_mark = functools.cache(self._has_unambiguous_mark)
+        self.currencies: dict[str, set[str]] = {}
+        self.names: dict[str, tuple[str, ...]] = {"number": (), "date": ()}
+        self._read_columns = read_columns
+        self._locks = [threading.Lock() for _ in range(source_count)]
+        self._evidence: dict[tuple[int, str, tuple[str, ...]], str | None] = {}
+        self._marks: set[Any] = set()
+        self._orders: dict[str, set[Any]] = {}
+        self.collect_evidence = functools.cache(self._collect_evidence)
+
+    def set_kinds(self, kinds: dict[str, ColumnKind]) -> None:
+        """Name the columns whose values count as evidence, and forget earlier decisions."""
+        self.names = {kind: tuple(n for n in kinds if kinds[n] == kind) for kind in self.names}
+        self._marks, self._orders, self._shapes = set(), {}, {}
+        self.currencies.clear()
+        # That also keeps such a column out of the stacks, whose columns share one decimal mark.
+        self.currencies.update(
+            {name: set() for name in self.stored_column_marks | self.column_marks}
+        )
+
+    def find_evidence(
+        self, source_index: int, kind: str, names: tuple[str, ...], head: pa.Table | None = None
+    ) -> str | None:
+        """Return what these columns of a file show. head, its first rows, may save a read."""
+        key = source_index, kind, names
+        with self._locks[source_index]:
+            if key not in self._evidence:
+                tables = self._iterate_tables(source_index, names, head) if names else ()
+                self._evidence[key] = _search_tables(tables, names, _EVIDENCE_PATTERNS[kind])
+            return self._evidence[key]
+
+    def record_mark(self, mark: str) -> None:
+        self._marks.add(mark)
+
+    def record_order(self, name: str, order: str) -> None:
+        self._orders.setdefault(name, set()).add(order)
+
+    def add_shapes(self, name: str, shapes: int) -> int:
+        """Return the union of shapes and of all that were added for the column before."""
+        with self._shapes_lock:
+            self._shapes[name] = self._shapes.get(name, 0) | shapes
+            return self._shapes[name]
+
+    def summarize_decisions(self) -> StoredNotation:
+        """Return the decisions on which all files agree, or else the stored ones."""
+        marks = self._marks or {self.stored.decimal_mark}
+        orders = {name: {order} for name, order in self.stored.date_orders.items()} | self._orders
+        return StoredNotation(
+            decimal_mark=_get_only(marks),
+            date_orders={name: _get_only(item) for name, item in orders.items() if len(item) == 1},
+            column_decimal_marks=self.stored_column_marks | self.column_marks or msgspec.UNSET,
+            converts_periods=self.stored.converts_periods,
+            removes_text_guards=self.stored.removes_text_guards,
+        )
+
+    def read_files(self, name: str) -> Iterator[Iterator[pa.Array]]:
+        for index in range(len(self._locks)):
+            tables = self._read_columns(index, [name])
+            yield (part for table in tables for part in table[name].chunks)
+
+    def _has_unambiguous_mark(self, name: str, sentinels: tuple[float, ...]) -> bool:
+        return any(
+            number_shapes.collect_shapes(_join_texts(table, [name]), 1, sentinels)[0]
+            & number_shapes.UNAMBIGUOUS_MARK
+            for index in range(len(self._locks))
+            for table in self._read_columns(index, [name])
+        )
+
+    def _collect_evidence(self, kind: str, names: tuple[str, ...]) -> set[str | None]:
+        return {self.find_evidence(index, kind, names) for index in range(len(self._locks))}
+
+    def _iterate_tables(
+        self, source_index: int, names: tuple[str, ...], head: pa.Table | None
+    ) -> Iterator[pa.Table]:
+        if head is not None:
+            if not any(may_hold_text(head[name].type) for name in {*names} & {*head.column_names}):
+                return
+            yield from (head[:_PROBE_ROW_COUNT], head[:_HEAD_ROW_COUNT])
+        yield from self._read_columns(source_index, names)
+
+
+class FileNotation(Notation):
+    """The notation of one file, whose first rows are head. separator is None unless it is CSV."""
+
+    def __init__(
+        self, finder: NotationFinder, source_index: int, head: pa.Table, separator: str | None
+    ) -> None:
+        self.currencies = finder.currencies
+        self._finder, self._source_index, self._head = finder, source_index, head
+        self._may_group_with_points = separator not in (None, ",")
+        self.reader_version = finder.dialect.reader_version
+        self.removes_text_guards = bool(finder.stored.removes_text_guards)
+
+    def find_number_format(self, name: str) -> NumberFormat:
+        finder, names = self._finder, self._finder.names["number"]
+        if name in finder.column_marks:
+            return NumberFormat(finder.column_marks[name])
+        given_mark, stored_mark = finder.dialect.decimal_mark, finder.stored_column_marks.get(name)
+        if stored_mark and not given_mark:
+            return NumberFormat(self._find_evidence("number", (name,)) or stored_mark)
+        own_mark = None if name in names else self._find_evidence("number", (name,))
+        if mark := given_mark or own_mark or self._find_evidence("number", names):
+            if name in names:
+                finder.record_mark(mark)
+            return NumberFormat(mark)
+        marks = finder.collect_evidence("number", names) - {None} or {finder.stored.decimal_mark}
+        if mark := _get_only(marks):
+            # Unless a file needs another separator, 1.234 usually is a fraction.
+            return NumberFormat(mark, "" if mark == "." or self._may_group_with_points else ".")
+        return NumberFormat(".", ".," if self._may_group_with_points or "," in marks else ",")
+
+    def find_doubtful_mark(
+        self, names: Sequence[str], texts: pa.Array, sentinels: tuple[float, ...]
+    ) -> str | None:
+        finder = self._finder
+        is_given = names[0] in finder.column_marks or names[0] in finder.stored_column_marks
+        if is_given or finder.dialect.decimal_mark or self.reader_version == 1:
+            return None
+        marks = [
+            self._check_shapes(name, shapes, sentinels)
+            for name, shapes in zip(
+                names, number_shapes.collect_shapes(texts, len(names), sentinels), strict=True
+            )
+        ]
+        return next(filter(None, marks), None)
+
+    def _check_shapes(self, name: str, shapes: int, sentinels: tuple[float, ...]) -> str | None:
+        """A writer gives all fractions of a column equal decimals, or each its shortest digits.
+
+        So values like 1.234 are doubtful beside an integer or with a currency symbol, unless a
+        value of the same column, in any file, is unambiguous.
+        """
+        finder, ambiguous = self._finder, sum(number_shapes.AMBIGUOUS_SHAPES.values())
+        if shapes & ambiguous:  # keep only the values that this file reads as fractions
+            mark = self.find_number_format(name).decimal_mark
+            if not shapes & number_shapes.AMBIGUOUS_SHAPES[mark]:
+                shapes &= number_shapes.INTEGER | number_shapes.UNAMBIGUOUS_MARK
+        union = finder.add_shapes(name, shapes)
+        if not shapes or union & number_shapes.UNAMBIGUOUS_MARK or not union & ambiguous:
+            return None
+        mark = "." if union & number_shapes.AMBIGUOUS_POINT else ","
+        is_doubtful = union & (number_shapes.INTEGER | number_shapes.CURRENCY_SYMBOL)
+        if mark == finder.stored.decimal_mark:  # a few new rows may well be 5 and 4.125
+            is_doubtful = union & number_shapes.INTEGER and union & number_shapes.TRAILING_ZERO
+        return mark if is_doubtful and not finder.has_unambiguous_mark(name, sentinels) else None
+
+    def find_date_order(self, name: str) -> str | None:
+        finder, stored = self._finder, self._finder.stored.date_orders
+        order = self._find_evidence("date", (name,))
+        if order is None:
+            orders = finder.collect_evidence("date", (name,)) - {None} or {stored.get(name)}
+            for other in finder.names["date"]:  # unless it agrees with its own stored order
+                shown = self._find_evidence("date", (other,))
+                if name not in stored or shown != stored.get(other):
+                    orders = orders | {shown}
+            order = _get_only(orders - {None})
+        if order is not None and name in finder.names["date"]:
+            finder.record_order(name, order)
+        return order
+
+    def read_files(self, name: str) -> Iterator[Iterator[pa.Array]]:
+        return self._finder.read_files(name)
+
+    def _find_evidence(self, kind: str, names: tuple[str, ...]) -> str | None:
+        return self._finder.find_evidence(self._source_index, kind, names, self._head)
+
+
+def _get_only(choices: set[Any]) -> Any:
+    return next(iter(choices)) if len(choices) == 1 else None
+
+
+def _search_tables(
+    tables: Iterable[pa.Table], names: Sequence[str], patterns: dict[str, str]
+) -> str | None:
+    for table in tables:
+        texts = _join_texts(table, names)
+        for choice, pattern in patterns.items():
+            if _has_match(texts, pattern):
+                return choice
+    return None
+
+
+def _join_texts(table: pa.Table, names: Sequence[str]) -> pa.Array:
+    columns = table.select(sorted({*names} & {*table.column_names})).columns
+    parts = [
+        simplify_cells(p) for cells in columns if may_hold_text(cells.type) for p in cells.chunks
+    ]
+    texts = [part.cast(pa.large_string()) for part in parts if has_text_type(part)]
+    return remove_text_guards(pa.chunked_array(texts, pa.large_string()).combine_chunks())
+
+
+def _has_match(texts: pa.Array, pattern: str) -> bool:
+    return len(texts) > 0 and bool(pc.any(pc.match_substring_regex(texts, pattern)).as_py())

@@ -1,0 +1,1 @@
+"""The intrinsics from which kernels are built. Each emits LLVM IR at its call site."""

@@ -1,0 +1,1 @@
+"""The proof of the bounds, and the checksums and recomputed rows that find wrong values."""
