@@ -89,6 +89,17 @@ def test_a_copied_cache_serves_the_same_source_at_another_path_and_mtime(tmp_pat
 
 
 @pytest.mark.slow
+def test_a_module_that_moved_to_another_package_is_compiled_again(tmp_path):
+    (tmp_path / "old").mkdir()
+    (tmp_path / "old/kernel.py").write_text(SCRIPT)
+    (tmp_path / "script.py").write_text("import old.kernel")
+    assert run_kernel(tmp_path) == (15, 0)
+    (tmp_path / "old").rename(tmp_path / "new")
+    (tmp_path / "script.py").write_text("import new.kernel")
+    assert run_kernel(tmp_path) == (15, 0)
+
+
+@pytest.mark.slow
 def test_another_processor_does_not_load_the_entry(tmp_path, monkeypatch):
     assert run_kernel(tmp_path) == (15, 0)
     monkeypatch.setenv("NUMBA_CPU_NAME", "generic")

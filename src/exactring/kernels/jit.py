@@ -40,7 +40,8 @@ class PendingKernel:
         self._signatures = signature if isinstance(signature, list) else [signature]
         directory = _find_cache_directory(Path(function.__code__.co_filename))
         assert function.__closure__ is None, f"the cache key of {function} omits its closure"
-        name = f"{function.__name__}-{function.__code__.co_firstlineno}"
+        # Loading an entry imports its module, so a module that has moved needs a new entry.
+        name = f"{function.__module__}.{function.__name__}-{function.__code__.co_firstlineno}"
         self._paths = [directory / f"{name}-{i}.kernel" for i in range(len(self._signatures))]
         self.lock_path = directory / f"{name}.lock"
 
