@@ -31,7 +31,7 @@ DEFAULT_TRIAL_COUNT = 20
 WIDE_TRIAL_COUNT = 30  # with the trials that select columns
 
 # A large dataset gets trials only with more columns than this. With 43, other settings gained
-# at most 0.001 AUC (journal/init.md); with 400, up to 0.009 (journal/column-selection.md).
+# at most 0.001 AUC (journal/init.md); with 400, about 0.003 (journal/column-selection.md).
 _MAX_UNTUNED_COLUMN_COUNT = 100
 _MAX_CONFIRMATION_COUNT = 4
 _MAX_TRIAL_BYTES = 1 << 30  # of records; each running fold holds a copy
