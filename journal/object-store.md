@@ -13,7 +13,7 @@ The weekly dataset has about 170 GB, and a small machine has 8 GB of disk. A ste
 A worker's positions move with its measured speed, so a window has a margin of a quarter of the slice, or 1/128 of the batch. At 512 workers
 that is nine times the needed pages, but only 100 KB a step. A window of 48 MiB then lasts about 500 steps, and costs one connection per machine.
 These figures are computed. The tests count bytes: four machines read the records from the store exactly once. On one host, steps took 4 to 7% longer than
-with the synthetic source, and the first one 0.7 s longer. It has not run on real machines, or on a dataset above 30 MB.
+with the synthetic source, and the first one 0.7 s longer. The first run on real machines is in [two-billion-rows.md](two-billion-rows.md).
 
 `S3Path` subclasses `Path`, so the readers of datasets and bundles did not change. Its `__fspath__` raises, so an operation that it lacks fails with
 a clear error instead of creating a local directory `s3:`. PyArrow was already a dependency; `s3fs` would have added a second client.
