@@ -53,3 +53,8 @@ Commit 38c67b3 took 20 to 45% longer than 2dec89c for 100 files of 10,000 rows. 
 9.6 s (8.7-9.9) for 2dec89c, with no more processor time: 16.1 s against 17.2 s. No single cause stood out. Each file costs about 3 ms each for its header, its
 summary columns, its footer and its decimal mark, and is cut into two chunks. A command that lasts over 4 s also writes checkpoints, at about 0.3 s each.
 Twice as many tasks in flight (9.8, 7.9 s), no checkpoint (8.5, 8.3 s) and one chunk for each file (8.6, 9.4 s) were all within the noise of the unchanged code (7.7, 9.6 s), so we changed nothing.
+
+## A race in probation
+
+While testing the joiner's download, the fault test for too few file descriptors failed once with "its disk failed: Too many open files". The check opened descriptors until none was left, and
+the history thread needed one at that moment. It now compares the limit with the count of open ones, and the unchanged test passed 12 times in a row. It no longer notices a full system-wide file table; heartbeats report that.

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import shutil
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -96,10 +97,17 @@ def _name_check(name: str) -> Iterator[None]:
 
 
 def _check_descriptors(member_count: int) -> None:
-    """Open as many descriptors as the links of a generation of member_count workers can need."""
-    with contextlib.ExitStack() as stack:
-        for _ in range(2 * min(member_count, _MAX_PEER_COUNT) + _SPARE_DESCRIPTOR_COUNT):
-            stack.callback(os.close, os.open(os.devnull, os.O_RDONLY))
+    """Require as many free descriptors as the links among member_count workers can need.
+
+    Opening them would make another thread's disk operation fail, and the disk would be blamed.
+    """
+    needed_count = 2 * min(member_count, _MAX_PEER_COUNT) + _SPARE_DESCRIPTOR_COUNT
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    free_count = limit - len(os.listdir("/proc/self/fd"))
+    if free_count < needed_count:
+        raise ExactringError(
+            f"{free_count} are free under `ulimit -n {limit}`, and the links need {needed_count}"
+        )
 
 
 def _check_disk(resources: Resources, byte_count: int, retention: Retention | None) -> None:
