@@ -21,3 +21,17 @@ before each save was missing from it. The estimate now includes that check's wal
 
 A restart would save the same step again. The worker reads its disk's copy instead, and writes only the chunks
 that fail, which also repairs corrupt copies of the head.
+
+## Deleting beside writing
+
+Two fault tests each failed about once in several full runs, and neither did when it was repeated alone. Both causes were in the deletion of old steps.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A machine in a crash loop kept the manifests of five superseded saves | The record that adds a voter again has no new save, so its publication frees nothing. The deletion compared the old record with the new one, and after that publication no record named the old steps. | The deletion lists the directory, and depends only on the stored records. So it also completes one that a crash interrupted. |
+| A machine behind a 4 Mbit/s link was quarantined for "No such file or directory" | The cause is inferred from the files' times: a commit needed seconds to arrive, and wrote its manifest while the machine's new generation deleted that step. A listing has the same race. | A step that disappears counts as deleted, which it could have been a moment later anyway. |
+
+Taking the history's lock for every deletion would also have closed the second race. But a generation would then wait for a voter's blocked `fsync`.
+
+The second failure had been repeated alone 84 times without effect. It came back in the first run of all fault tests beside other load, with the directories of failed tests kept.
+Each race now has a test that forces its order.
