@@ -83,6 +83,19 @@ def test_leaving_machines_wait_for_others_that_are_about_to_reconnect():
     assert count_events(world, "handover_finished") == 1
 
 
+@pytest.mark.parametrize("restart_delay_s", [1, 1000])
+def test_leaving_machines_wait_for_a_crashed_one_that_may_be_the_second_to_stay(restart_delay_s):
+    world = create_world(5, step_count=2000)
+    run_until_step(world, 10)
+    crashed_name, _, *leaving_names = sorted(world.workers)
+    for worker in world.workers[crashed_name]:
+        worker.kill()
+    run_for(world, 2)
+    world.clock.call_later(restart_delay_s, world.start_workers, crashed_name)
+    assert terminate_machines(world, leaving_names) < NOTICE_S - 1
+    assert count_events(world, "handover_finished") == (restart_delay_s == 1)
+
+
 def test_shutdown_of_all_machines_hands_nothing_over():
     world = create_world(8)
     run_until_step(world, 10)

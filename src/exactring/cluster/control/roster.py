@@ -125,6 +125,7 @@ class Roster:
         self.machines: dict[str, Machine] = {}  # by name
         self.changed_at_s = context.now_s  # of the last join or closed connection
         self.unplanned_change_at_s = context.now_s  # of the last join, or loss without a notice
+        self.lost_at_s: dict[str, float] = {}  # by absent machine that had given no notice
         self.largest_ring_size = 0
         self.policy = QuarantinePolicy(context)
         self.heartbeats = Heartbeats(context)
@@ -158,6 +159,7 @@ class Roster:
         worker = Worker(connection_id, hello, context.now_s, machine.listing)
         self.workers[connection_id] = machine.workers[hello.worker_index] = worker
         machine.is_stale = True
+        self.lost_at_s.pop(hello.machine.name, None)
         self.changed_at_s = self.unplanned_change_at_s = context.now_s
         self.largest_ring_size = max(self.largest_ring_size, hello.ring_size)
         context.send(connection_id, self.heartbeats.create_welcome())
@@ -178,6 +180,8 @@ class Roster:
             machine.pending_request_worker, machine.is_stale = None, True
         if not machine.workers:
             del self.machines[machine.id.name], self._machines_by_disk_id[machine.id.disk_id]
+            if not worker.is_leaving:
+                self.lost_at_s[machine.id.name] = self._context.now_s
             self._usable = None
 
     def disconnect(self, worker: Worker) -> None:

@@ -13,6 +13,7 @@ from exactring.cluster.control.roster import Roster, Worker
 
 BATCH_WAIT_IN_TIMEOUTS = 0.1  # for the notices of a machine's other workers, and of other machines
 RECONNECT_WAIT_IN_TIMEOUTS = 1  # after a join or a loss, before too few machines are taken to stay
+RESTART_WAIT_IN_TIMEOUTS = 4  # for a lost machine that would be the second to stay
 
 
 class Handover:
@@ -56,7 +57,8 @@ class Handover:
             context.now_s >= self._noticed_at_s + BATCH_WAIT_IN_TIMEOUTS * context.timeout_s
         )
         if len(staying) < MIN_HOLDER_COUNT or publisher.missing_machines:
-            self.release_workers()
+            if not len(staying) < MIN_HOLDER_COUNT <= len(staying) + self._count_recent_losses():
+                self.release_workers()
         elif not is_batch_complete:
             return
         elif not names:  # single workers of machines that stay
@@ -72,6 +74,10 @@ class Handover:
             generation.has_deferred_moves = True
         elif is_copied and publisher.is_idle:
             self._end_membership(publisher, recovery, generation)
+
+    def _count_recent_losses(self) -> int:
+        oldest_s = self._context.now_s - RESTART_WAIT_IN_TIMEOUTS * self._context.timeout_s
+        return sum(lost_at_s > oldest_s for lost_at_s in self._roster.lost_at_s.values())
 
     def _has_chunks_to_move(self, generation: Generation) -> bool:
         pairs = zip(generation.members, generation.held_chunks, strict=True)
