@@ -378,7 +378,58 @@ The run had no backup, object store, bit flip or old disk.
 On 8bd08fc, the same kinds of fault on 64 machines, with a whole zone paused, gave no violation in 14,243 and 14,025 reads, nor on the 43 remaining disks. Saved steps were
 at most 25.9 and 24.2 s apart. Two fixes followed, to evictions and to slow voters. After them, all nine scenarios of `test_mixed_faults.py` passed on 28314ed, in one run on one host.
 
+## Bit flips and an object store on 64 real machines
+
+At `171b46d`, one job of each numerics version ran at the same time on 64 one-core virtual machines in three zones, with T = 5 s and batch 4,096. Their datasets of 500,009
+records and their backups, every 15 s, were in a SeaweedFS on the readers' machine. Another machine had both coordinators. Eight machines used kernels compiled for AVX2.
+The references were one-worker runs on another host. Each job made only one or two steps a second, since the two shared each core.
+
+| At | Fault | Longest time without a new saved step, version 1 | Version 2 |
+|---|---|---|---|
+| | None yet | 8.9 s | 9.8 s |
+| 65 s | 5% loss and 20 ms between two zones; from here on, clocks 90 s ahead, 240 s behind, and 45 s ahead on the coordinators | 9.7 s | 20 s |
+| 100 s | At once: a disk of 20 operations a second, a link of 2 Mbit/s, a machine that runs a tenth of the time, and one paused for 10 s | 27 s | 20 s |
+| 155 s | A zone cut off for 18 s | 27 s | 19 s |
+| 195 s | Four machines cannot send to a zone | 19 s | 19 s |
+| 230 s | The store killed for 40 s, during which one machine loses power and another its disk | 35 s | 34 s |
+| 305 s | The store paused for 20 s | 20 s | 18 s |
+| 335 s | The coordinator killed, and started 3 s later | 20 s | 18 s |
+| 370 s | Power loss of all workers and coordinators, with an audit | 47 s | 60 s |
+| 435 s | Seven voters return with empty disks; then five restart, one with an old disk; then all 15 restart | 14 s | 27 s |
+| 565 s | In 110 s, 53 and 54 flips in the arrays of 16 machines, and 114 each at any address of 16 others | 26 s | 21 s |
+| 710 s | SIGTERM to a zone; the handovers took 4.0 and 2.8 s | | |
+| 742 s | Power loss, an audit, and every disk wiped; 43 machines resume the backup | 27 s | 27 s |
+
+A gap that spans two faults is in both rows. No read of 33,155 and 33,462 broke a promise, among them 37 and 38 exports. No status showed a recomputation. The flips caused 17 and 15 failed checks,
+and 5 and 2 exclusions; only machines with flips were blamed. The resumed runs lost 3 and 6 steps, and published a new one 21 s after their start. One healthy machine was evicted for
+running "only 17% of the time" during the flips. One export, 15 s after the resumed coordinator's start, lacked an archive that had not been copied yet.
+
+One of the six audits reported `TWO_ZONES`, wrongly. The old disk had been restored with `cp` and no `sync`, so the next power loss destroyed its job file, and the audit ignores a disk without
+a readable record. The chunk was on that disk, in the second zone. In both jobs, that disk was the only damaged one.
+
+The weekly job then lost a zone on the same machines: `docs/correlated-failures.md` has the durations. Its 13,206 reads, one export and the audit of 42 disks showed no violation.
+
+### Bugs found
+
+None gave a wrong hash.
+
+| Finding | Cause and fix |
+|---|---|
+| Two flipped bits on two machines failed the job with exit code 2, "the dataset was altered" | A worker keeps up to 96 MiB of prefetched pages and 2 MiB of page hashes, and reported any mismatch as bad input. All earlier flips had used the synthetic source, which has neither. One of the rehearsal's first 12 flips at any address found it. Both are now failed checks. |
+| After that fix, 4 of 360 flips still failed the job | The page hashes of an `s3://` dataset outlived the new engine, so every later check failed too. They are now read again; 0 of the next 360 flips failed it. |
+| A handover was taken for a shutdown, and the job paused until `retire` | Three of four machines got SIGTERM while a fifth was restarting, 2T after its crash. `test_other_faults_interrupt_handovers` failed twice with the seed 1209. The leader now waits up to 4T for a lost machine that would be the second to stay. A shutdown within 4T of two crashes takes that much longer. |
+
+The three-zone scenario failed once with the seed 1210, because it sent SIGTERM to a process that was still importing. That test was wrong. It now accepts death by SIGTERM
+from a machine that has no history, and is otherwise unchanged.
+
+### Tests changed since `8639098`
+
+| Test | Verdict |
+|---|---|
+| A zone that was slow votes when another is lost (simulator) | As strict: the rule changed, so a slow zone now keeps its voters. It runs on four sizes instead of one, and the return after a reconnection has its own test. |
+| Integrity, wrong values, gray failures, failpoints, quarantine policy | As strict: renames and shared helpers, with the same limits, workloads and seeds. |
+
 ## Not covered
 
-Replacing a destroyed machine on real machines; and failure costs,
+Replacing a destroyed machine with a new one, on real machines; and failure costs,
 which are a benchmark. Sums of worst-case operands need the kernels' interface and are tested there.

@@ -117,6 +117,8 @@ def run_product(directory):
     from exactring.cli.main import main
     from exactring.cluster.launch import launcher
 
+    if sys.argv[1] == "worker":  # it forks its workers itself
+        install_injector(Path(directory))
     os.environ[DIRECTORY_VARIABLE], real_start_module = directory, launcher.start_module
     launcher.start_module = lambda _, *args, **kwargs: real_start_module(
         __spec__.name, *args, **kwargs
