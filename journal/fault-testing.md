@@ -422,6 +422,9 @@ None gave a wrong hash.
 The three-zone scenario failed once with the seed 1210, because it sent SIGTERM to a process that was still importing. That test was wrong. It now accepts death by SIGTERM
 from a machine that has no history, and is otherwise unchanged.
 
+With the committed seeds, all nine scenarios of `test_mixed_faults.py` passed at `171b46d`, and the four with handovers of zones or random machines passed after the last fix. The seed 1209 then
+passes the round that had paused, but fails in a later one for the same reason as 1210: it signals a crashed machine 1.7 s into its restart. That scenario was left as it is.
+
 ### Tests changed since `8639098`
 
 | Test | Verdict |
