@@ -419,8 +419,8 @@ None gave a wrong hash.
 | After that fix, 4 of 360 flips still failed the job | The page hashes of an `s3://` dataset outlived the new engine, so every later check failed too. They are now read again; 0 of the next 360 flips failed it. |
 | A handover was taken for a shutdown, and the job paused until `retire` | Three of four machines got SIGTERM while a fifth was restarting, 2T after its crash. `test_other_faults_interrupt_handovers` failed twice with the seed 1209. The leader now waits up to 4T for a lost machine that would be the second to stay. A shutdown within 4T of two crashes takes that much longer. |
 
-The three-zone scenario failed once with the seed 1210, because it sent SIGTERM to a process that was still importing. That test was wrong. It now accepts death by SIGTERM
-from a machine that has no history, and is otherwise unchanged.
+The three-zone scenario failed once with the seed 1210, because it sent SIGTERM to a process that was still importing. The test was changed to accept death by SIGTERM from a machine
+without a history. A review found that weaker, so the change was reverted, and `worker` now installs its handler before it loads the kernels. The interpreter's start and the command line's imports remain without one.
 
 With the committed seeds, all nine scenarios of `test_mixed_faults.py` passed at `171b46d`, and the four with handovers of zones or random machines passed after the last fix. The seed 1209 then
 passes the round that had paused, but fails in a later one for the same reason as 1210: it signals a crashed machine 1.7 s into its restart. That scenario was left as it is.
@@ -429,7 +429,9 @@ passes the round that had paused, but fails in a later one for the same reason a
 
 | Test | Verdict |
 |---|---|
-| A zone that was slow votes when another is lost (simulator) | As strict: the rule changed, so a slow zone now keeps its voters. It runs on four sizes instead of one, and the return after a reconnection has its own test. |
+| A zone that was slow votes when another is lost (simulator) | As strict: the rule changed, so a slow zone now keeps its voters. A second review had its original timing restored beside the new one. It runs on four sizes instead of one, and the return after a reconnection has its own test. |
+| An altered backup shard; an outage of the store | As strict |
+| Sparse GEMM | Its rewrite had no saturated row beside a partial group. That case has its own test again. |
 | Integrity, wrong values, gray failures, failpoints, quarantine policy | As strict: renames and shared helpers, with the same limits, workloads and seeds. |
 
 ## Not covered

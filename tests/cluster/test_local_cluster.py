@@ -1,5 +1,7 @@
 import itertools
 import os
+import subprocess
+import sys
 from dataclasses import replace
 from pathlib import Path
 
@@ -67,6 +69,16 @@ def test_settings_reach_the_launcher_unchanged(settings):
     )
     expected = replace(settings, run=run)
     assert decode_settings(encode_settings(expected)) == expected
+
+
+def test_sigterm_while_a_machine_loads_its_worker_is_a_clean_exit(tmp_path):
+    program = (
+        "import signal; from exactring.cluster.launch import supervisor;"
+        "supervisor.load_worker = lambda: signal.raise_signal(signal.SIGTERM) or 1 / 0;"
+        "from exactring.cli.main import main; main()"
+    )
+    arguments = ["worker", "--coordinator", "http://127.0.0.1:1", "--data-dir", tmp_path]
+    assert subprocess.run([sys.executable, "-c", program, *arguments], timeout=120).returncode == 0
 
 
 def test_first_restarts_are_immediate_and_a_crash_loop_backs_off():

@@ -68,13 +68,8 @@ def send_sigterm(cluster, *machines):
 def terminate_machines(cluster, *machines):
     send_sigterm(cluster, *machines)
     for machine in machines:
-        exit_code = cluster.processes.pop(machine).wait_for_exit()
-        directory = cluster.get_directory(machine)
-        # A process that is still importing has no signal handler, and nothing to hand over.
-        was_starting = exit_code == -signal.SIGTERM and not (directory / "history").exists()
-        assert exit_code == 0 or was_starting
-        if directory.exists():
-            faults.wipe_disk(cluster, machine)
+        assert cluster.processes.pop(machine).wait_for_exit() == 0
+        faults.wipe_disk(cluster, machine)
 
 
 def flip_memory_bits(cluster, generator, machine):

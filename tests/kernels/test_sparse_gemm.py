@@ -72,6 +72,19 @@ def test_random_sparse_operands_of_odd_shapes(seed):
     assert len(check_product(left, right, is_signed=seed % 2 == 1)) >= row_count // GROUP_ROWS
 
 
+@pytest.mark.parametrize("is_signed", [False, True])
+@pytest.mark.parametrize("row_count", [48, 49, 65, 101, 127, 255])
+def test_one_saturated_row_among_sparse_rows_in_any_group(row_count, is_signed):
+    generator = np.random.default_rng(row_count)
+    left = generator.integers(0, 256, (row_count, 1031), np.uint8)
+    left[generator.random(left.shape) > 0.001] = 0
+    left[generator.integers(row_count)] = 128 if is_signed else 255
+    right = generator.integers(0, 256, (WIDTH, 1031), np.uint8)
+    right[:4] = np.array([[255], [127], [128], [0]])
+    step_counts = check_product(left, right, is_signed)
+    assert step_counts or row_count < 101  # fewer rows may take the dense tile
+
+
 def test_rows_with_the_same_zeros_share_a_lane():
     generator = np.random.default_rng(0)
     patterns = np.arange(512) % 8 == np.arange(8)[:, None]

@@ -72,14 +72,17 @@ def list_zone_machines(world, zone):
     return [name for name in world.workers if world.zones[name] == zone]
 
 
+@pytest.mark.parametrize(("stall_s", "wait_s"), [(1.5, 2), (2.5, 3)])
 @pytest.mark.parametrize("is_reconnected", [False, True])
 @pytest.mark.parametrize("machine_count", [3, 7, 12, 40])
-def test_zone_that_was_slow_votes_when_another_zone_is_lost(machine_count, is_reconnected):
+def test_zone_that_was_slow_votes_when_another_zone_is_lost(
+    machine_count, is_reconnected, stall_s, wait_s
+):
     world = create_world(machine_count, zones="abc")
     run_until_step(world, 20)
     slow_names = list_zone_machines(world, "a")
-    stall_disks(world, slow_names, 2.5)
-    run_for(world, 3)
+    stall_disks(world, slow_names, stall_s)
+    run_for(world, wait_s)
     assert set(slow_names) & set(list_voters(world))
     if is_reconnected:
         kill_machines(world, slow_names)

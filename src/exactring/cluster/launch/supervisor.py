@@ -2,6 +2,7 @@
 
 import gc
 import os
+import signal
 import sys
 from collections.abc import Callable, Sequence
 from contextlib import closing
@@ -43,6 +44,8 @@ def run_supervisor(settings: WorkerSettings) -> None:
     Worker i listens on settings.port + i. Call this in a process that has only one thread.
     """
     _check_settings(settings)
+    # Until a ProcessGroup takes the signal over, no worker runs that could hand anything over.
+    signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
     with closing(lock_data_directory(settings.data_directory)) as lock:
         run_worker = load_worker()
         for item in list_worker_settings(settings):
