@@ -189,6 +189,23 @@ workers on that host: each file now also pays for its sample and for the search 
 
 `benchmarks.prepare_stream` with its six columns ran at 1.7M rows/s on the same busy host, with 0.92 us of CPU a row, and peaked at 1,191 MiB for 20M rows and 1,375 MiB for 100M.
 
+## Large CSV files wait for the GIL
+
+On 16 cores, 30M Parquet rows reach 1.6M rows/s without the row cache, but 12M CSV rows (4.5 GB) only 0.64M, with five cores busy. In a profile, the reading thread
+spent 8 of 16 s reading, cutting blocks and searching for totals. The wrong guess was that this serial work is the limit.
+
+| Change, without the row cache; one run each, on a host whose speed drifted | Seconds in three series | Peak |
+|---|---|---|
+| None | 29.9; 32.9; 37.0 | 1.6 GiB |
+| A thread that reads ahead | 25.9; 29.5; 46.5 | 1.8 GiB |
+| That, and another thread that cuts the blocks | 30.5; 29.1; not run | 1.9 GiB |
+| The reading thread, and blocks of 16 MiB instead of 8 | Third series: 25.0 | 2.4 GiB |
+| The same with 32 MiB | Third series: 18.5; 13.5 at another time | 3.7 GiB |
+
+The unchanged code had taken 18 to 20 s minutes earlier, with the same processor time. Samples of the GIL's holder show about 11 ms for each block, spread over dozens of lines, none above 6%.
+So the time goes into handing the GIL over, whose cost depends on how fast an idle virtual core wakes. Only fewer, larger blocks help, and 32 MiB still miss 1.5M rows/s at more than twice the memory.
+Nothing was kept. Parsing in processes, each with its own GIL, is the remaining design.
+
 ## Next
 
 - Without the cache, the first pass parses every number, although the quantiles need only a sample.

@@ -59,6 +59,7 @@ Four healthy machines, T = 5 s, 120 s, alternating runs on a host with a load of
 | After | 3.4, 3.3, 3.6 s | 91.6, 91.7, 92.3% | 93, 91, 84% |
 
 The last column is still noisy: the two clusters' median steps differed by up to 18%. In those runs the benchmark also polled only the flapping cluster's coordinator; it now polls both.
+Three runs side by side on a quieter host then gave 92.1, 92.9 and 93.2% of the baseline's steps, with median steps within 1.4%.
 Three runs since then, at a load of 90 to 145, had 90.8, 89.5 and 92.5% outside stalls, and 97, 91 and 89% of the baseline's steps.
 
 **The backoff is bounded.** Doubling up to 2,880T kept a machine out for 200T after seven pauses, and timed a fault test out. Past three times the decay time, a machine that
