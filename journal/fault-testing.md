@@ -425,6 +425,14 @@ without a history. A review found that weaker, so the change was reverted, and `
 With the committed seeds, all nine scenarios of `test_mixed_faults.py` passed at `171b46d`, and the four with handovers of zones or random machines passed after the last fix. The seed 1209 then
 passes the round that had paused, but fails in a later one for the same reason as 1210: it signals a crashed machine 1.7 s into its restart. That scenario was left as it is.
 
+### Repetition at `e1cb33f`
+
+A second checker repeated the run on 64 machines, with packet loss, clock skew, a slow disk, a capped link, a throttled machine, a zone cut off, an outage of the store, 52 flips for each job, a total power loss,
+seven wiped voters, and two handovers of a zone while a crashed machine restarted (5.7 to 11.6 s). None of 38,017 reads and four audits broke a promise. The last 210 s of reads were lost to a failed fetch.
+
+Then one machine crashed, and 62 got SIGTERM. The crashed one needed 21.5 s to reconnect, which is more than 4T, so the 62 exited with code 0 and without a handover. With their disks wiped, both jobs recomputed
+from step 0 for 233 and 270 s, although a backup existed, and reached the references' hashes. So the new wait has succeeded only on one host. A running job that falls back to its own backup would have saved that time.
+
 ### Tests changed since `8639098`
 
 | Test | Verdict |
