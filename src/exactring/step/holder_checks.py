@@ -3,13 +3,14 @@
 A save compares their hashes too, but a failure before it could leave only the wrong copy.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable
 
 import numpy as np
 
 from exactring.errors import CorruptionError
 from exactring.job.arrays import Int64Array
+from exactring.numerics.majority import find_outvoted_ranks
 from exactring.step.context import RingContext
 from exactring.transport.errors import ChecksumError
 
@@ -57,9 +58,4 @@ class HolderChecks:
         for rank, row in enumerate(table.tolist()):
             for chunk, checksum in zip(self._list_chunks(rank).tolist(), row, strict=False):
                 checksums[chunk][rank] = checksum
-        ranks = set()
-        for by_rank in checksums.values():
-            [(majority, count)] = Counter(by_rank.values()).most_common(1)
-            if 2 * count > len(by_rank):
-                ranks |= {rank for rank, checksum in by_rank.items() if checksum != majority}
-        return sorted(ranks)
+        return sorted(find_outvoted_ranks(checksums.values()))

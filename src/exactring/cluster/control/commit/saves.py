@@ -6,7 +6,7 @@ two machines if the generation has only one zone.
 """
 
 import functools
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 
@@ -24,6 +24,7 @@ from exactring.cluster.control.roster import Worker
 from exactring.cluster.protocol import Saved
 from exactring.cluster.record import Failure, History, MachineId
 from exactring.errors import MismatchError, OverflowRefusal
+from exactring.numerics.majority import find_outvoted_ranks
 
 # Durations, as multiples of the failure timeout, from when each chunk is in two failure domains.
 SLOW_HOLDER_TIMEOUT_FACTOR = 3  # an archive and the last save wait that long for the other holders
@@ -225,11 +226,7 @@ class SaveCollector:
             pairs = zip(self._held_chunks[rank], split_hashes(saved.state_hashes), strict=True)
             for chunk, state_hash in pairs:
                 hashes[chunk][rank] = state_hash
-        outvoted = set()
-        for by_rank in hashes.values():
-            [(common_hash, count)] = Counter(by_rank.values()).most_common(1)
-            if 2 * count > len(by_rank):
-                outvoted |= {rank for rank, item in by_rank.items() if item != common_hash}
+        outvoted = find_outvoted_ranks(hashes.values())
         return {self._workers[rank].hello.machine for rank in outvoted}
 
 
