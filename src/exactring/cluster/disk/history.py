@@ -206,7 +206,7 @@ class HistoryStore:
                 self._write_state(
                     self._extend(state, commit.record, commit.job, entries, commit.manifests)
                 )
-                self._delete_superseded_manifests()
+                self._delete_superseded_manifests(commit.record, state.published)
 
     def mark_published(self, order: tuple[int, int], frees_checkpoints: bool = True) -> None:
         with wait_for_lock(self._lock_path):
@@ -217,7 +217,7 @@ class HistoryStore:
                 if frees_checkpoints:
                     self.delete_checkpoints(state.record.retention)
                 else:
-                    self._delete_superseded_manifests()
+                    self._delete_superseded_manifests(state.record, state.record)
 
     def store_delta(
         self, delta: HistoryDelta, leader_id: str, later_blocks: Iterable[bytes] = ()
@@ -247,7 +247,7 @@ class HistoryStore:
                 state = self._extend(state, record, delta.job, entries, delta.manifests)
             self._write_state(replace(state, published=record))
             self._delete_unused_files(state)
-            self._delete_superseded_manifests()
+            self._delete_superseded_manifests(record, record)
         return True
 
     def delete_checkpoints(self, retention: Retention) -> None:
@@ -321,15 +321,15 @@ class HistoryStore:
             )
         return replace(state, record=record)
 
-    def _delete_superseded_manifests(self) -> None:
+    def _delete_superseded_manifests(
+        self, record: CommitRecord, published: CommitRecord | None
+    ) -> None:
         """A voter in a crash loop and a quarantined machine store records, but get no Published.
 
         It depends only on the stored records, so it also completes an interrupted deletion.
         """
-        state = self._read_state()
-        retentions = [record.retention for record in (state.record, state.published) if record]
-        kept_steps = {step for retention in retentions for step in retention.steps}
-        self.checkpoints.delete_lone_manifests(retentions[0].first_step, kept_steps)
+        kept_steps = {*record.retention.steps, *(published.retention.steps if published else ())}
+        self.checkpoints.delete_lone_manifests(record.retention.first_step, kept_steps)
 
     def _delete_unused_files(self, state: _State) -> None:
         used_names = {"state.json", *(blob.name for blob in (state.job, state.ledger) if blob)}
