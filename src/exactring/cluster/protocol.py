@@ -20,7 +20,7 @@ from exactring.collective.plan import Collective
 from exactring.job.spec import Job, RowMap
 from exactring.ledger.entry import LedgerEntry
 
-PROTOCOL_VERSION = 4  # it covers the ring's frames too
+PROTOCOL_VERSION = 5  # it covers the ring's frames too
 WORKER_PATH = "/v1/worker"
 MAX_MESSAGE_BYTES = 128 << 20
 ENTRIES_PER_PAGE = 2000
