@@ -11,11 +11,13 @@ import msgspec
 
 import exactring
 from exactring.audit.signatures import SigningKey, encode_public_key, load_signing_key, sign_file
-from exactring.audit.verify import Verification, check_contents, verify_bundle
+from exactring.audit.verify import Verification, check_bundle, verify_bundle
 from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.model_file import write_model_file
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.record import CheckpointId, History
+from exactring.datasets.bundle_files import CHECKSUMS_NAME, SIGNATURE_SUFFIX, SIGNER_NAME
+from exactring.datasets.regular_files import open_regular_file
 from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.errors import InputError
 from exactring.files import create_directory, replace_durably, write_durably
@@ -32,7 +34,7 @@ from exactring.saved_state.bundle import (
     Bundle,
     BundleSummary,
 )
-from exactring.saved_state.checksums import CHECKSUMS_NAME, SIGNER_NAME, hash_file, write_checksums
+from exactring.saved_state.checksums import hash_file, write_checksums
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
 from exactring.saved_state.outputs import write_bundle_directory
 from exactring.saved_state.sources import (
@@ -63,16 +65,15 @@ def export_bundle(
         raise InputError(f"--step {step}: a bundle is copied whole; export that step from the run")
     with write_bundle_directory(output_directory) as directory:
         if isinstance(source, BundleSource):
-            original = verify_bundle(source.bundle.directory)
-            _copy_files(source.bundle.directory, directory)
+            original = check_bundle(source.bundle)
+            _copy_files(source.bundle, directory)
             copy = verify_bundle(directory, original.bundle_hash)
             if signing_key is None:
                 return copy
         else:
             _write_bundle(source, directory)
         _seal_bundle(directory, signing_key)
-        bundle = Bundle(directory)
-        verification = check_contents(bundle)  # its checksums have just been read from disk
+        verification = check_bundle(bundle := Bundle(directory))
     if isinstance(source, ClusterSource):
         source.report_export(bundle.summary.run_id, verification.checkpoint_steps)
     return verification
@@ -177,9 +178,11 @@ def _encode_document(document: object) -> bytes:
     return msgspec.json.format(msgspec.json.encode(document, order="sorted")) + b"\n"
 
 
-def _copy_files(source_directory: Path, directory: Path) -> None:
-    for path in filter(lambda path: path.is_file(), source_directory.rglob("*")):
-        target = directory / path.relative_to(source_directory)
-        create_directory(target.parent)
-        with path.open("rb") as source_file, replace_durably(target) as target_file:
+def _copy_files(bundle: Bundle, directory: Path) -> None:
+    """Copy by the verified names, and never by a listing. The caller verifies the copy."""
+    signature_names = [CHECKSUMS_NAME + SIGNATURE_SUFFIX] if SIGNER_NAME in bundle.checksums else []
+    for name in (*bundle.checksums, CHECKSUMS_NAME, *signature_names):
+        create_directory((directory / name).parent)
+        source_file, _ = open_regular_file(bundle.directory / name)
+        with source_file, replace_durably(directory / name) as target_file:
             shutil.copyfileobj(source_file, target_file)

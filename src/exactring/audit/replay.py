@@ -24,12 +24,13 @@ from exactring.cluster.record import CheckpointId
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION, RunOptions, RunSettings
 from exactring.cluster.status import State, Status
+from exactring.datasets.bundle_files import CHECKSUMS_NAME
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError, build_error
 from exactring.files import write_durably
 from exactring.ledger.comparison import describe_differing_moments
 from exactring.saved_state.bundle import Bundle, BundleSummary
-from exactring.saved_state.checksums import CHECKSUMS_NAME, hash_file
+from exactring.saved_state.checksums import hash_file
 
 RESULT_NAME = "replay-result.json"
 

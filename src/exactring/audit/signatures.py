@@ -16,9 +16,9 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 
+from exactring.datasets.bundle_files import SIGNATURE_SUFFIX, read_unlisted_file
 from exactring.errors import InputError, MismatchError
 from exactring.files import write_durably
-from exactring.saved_state.checksums import SIGNATURE_SUFFIX, read_limited_file
 
 SigningKey = Ed25519PrivateKey
 PASSPHRASE_VARIABLE = "EXACTRING_SIGNING_KEY_PASSPHRASE"
@@ -88,7 +88,7 @@ def check_signature(path: Path, content: bytes, public_key: bytes) -> str:
     signature_path = get_signature_path(path)
     try:
         key = _decode_public_key(public_key)
-        key.verify(read_limited_file(signature_path, _SIGNATURE_BYTES), content)
+        key.verify(read_unlisted_file(signature_path, _SIGNATURE_BYTES), content)
     except (InvalidSignature, *_KEY_ERRORS) as error:
         raise MismatchError(f"{signature_path} is not its signer's signature of {path}") from error
     return _compute_fingerprint(key)

@@ -12,9 +12,18 @@ from exactring.audit.lineage import decode_lineage
 from exactring.audit.selection_proof import check_selected_names, prove_selection
 from exactring.audit.signatures import check_signature
 from exactring.checkpoint.model_file import MODEL_FILE_NAME
+from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES
 from exactring.datasets.bitmaps import get_bitmap_name
-from exactring.datasets.manifest import list_preprocessing_files, read_data_summary, read_manifest
-from exactring.datasets.stored_lineage import LINEAGE_NAME
+from exactring.datasets.bundle_files import CHECKSUMS_NAME, SIGNER_NAME, encode_checksums
+from exactring.datasets.manifest import (
+    MANIFEST_NAME,
+    compute_max_vocabulary_bytes,
+    get_vocabulary_name,
+    list_preprocessing_files,
+    read_data_summary,
+    read_manifest,
+)
+from exactring.datasets.regular_files import MAX_DOCUMENT_BYTES
 from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Int32Array
 from exactring.job.constraints import describe_constraints
@@ -22,21 +31,22 @@ from exactring.job.job_file import summarize_synthetic
 from exactring.job.layout import Layout
 from exactring.job.spec import Direction, hash_job_settings
 from exactring.ledger.entry import LedgerEntry
-from exactring.saved_state.bundle import EVENTS_NAME, PREPROCESSING_NAME, SUMMARY_NAME, Bundle
-from exactring.saved_state.checksums import (
-    CHECKSUMS_NAME,
-    HASH_THREAD_COUNT,
-    SIGNER_NAME,
-    check_all_files,
-    encode_checksums,
-    require_file,
+from exactring.saved_state.bundle import (
+    EVENTS_NAME,
+    MAX_EVENT_LOG_BYTES,
+    PREPROCESSING_NAME,
+    SUMMARY_NAME,
+    Bundle,
+    get_manifest_name,
 )
+from exactring.saved_state.checksums import HASH_THREAD_COUNT
 from exactring.saved_state.weights import (
     check_masters,
     read_bundle_masters,
     read_checkpoint_masters,
 )
 
+_BITMAP_BLOCK_BYTES = 1 << 20
 UNCOVERED_CONTENT_NOTE = (
     "Exclusion reasons and events are NOT verified, nor is the lineage: no ledger hash covers "
     "them. Only a trusted bundle hash or a signature by a known key does."
@@ -65,20 +75,23 @@ def verify_bundle(
 
     If there are trusted_signers, which are fingerprints, one of them must have signed the bundle.
     """
-    bundle = Bundle(directory)
-    verification = check_contents(bundle)  # first, because it names a differing step or tensor
-    check_all_files(directory, bundle.checksums)
-    if trusted_signers and verification.signer not in trusted_signers:
-        signer = f"signed by key {verification.signer}" if verification.signer else "not signed"
-        raise MismatchError(f"{directory} is {signer}; --public-key has {sorted(trusted_signers)}")
-    if expected_hash is not None:
-        _check_expected_hash(verification, expected_hash.strip().lower())
-    return verification
+    return check_bundle(Bundle(directory), expected_hash, trusted_signers)
 
 
-def check_contents(bundle: Bundle) -> Verification:
-    """Tie the job, the preprocessing, the model and the checkpoints to the ledger."""
-    directory, summary = bundle.directory, bundle.summary
+def check_bundle(
+    bundle: Bundle, expected_hash: str | None = None, trusted_signers: Collection[str] = ()
+) -> Verification:
+    """Like verify_bundle, for a caller that goes on to use the bundle that was checked."""
+    summary = bundle.summary
+    bundle.check_listing()
+    signer = _find_signer(bundle)
+    if trusted_signers and signer not in trusted_signers:
+        state = f"signed by key {signer}" if signer else "not signed"
+        raise MismatchError(
+            f"{bundle.directory} is {state}; --public-key has {sorted(trusted_signers)}"
+        )
+    if expected_hash is not None:  # the checks below tie the summary's hashes to the content
+        _check_expected_hash(bundle, expected_hash.strip().lower())
     steps = [checkpoint.step for checkpoint in summary.checkpoints]
     if steps != sorted(set(steps)) or steps[-1:] != [summary.step]:
         raise MismatchError(f"{SUMMARY_NAME} must list checkpoints in order up to {summary.step}")
@@ -92,9 +105,9 @@ def check_contents(bundle: Bundle) -> Verification:
         _prove_constraints(bundle, {s: read_checkpoint_masters(bundle, layout, s) for s in steps})
     if bundle.job.model.columns:
         _prove_selection(bundle, steps[-1])
-    require_file(directory / EVENTS_NAME)
     decode_lineage(bundle.read_lineage(), bundle.job)
-    signer = _find_signer(bundle)
+    _check_bitmaps(bundle)
+    _check_other_files(bundle)
     return Verification(
         step=summary.step,
         total_steps=summary.total_steps,
@@ -119,8 +132,7 @@ def read_verified_model(bundle: Bundle) -> Iterator[Int32Array]:
     job, step = bundle.job, bundle.summary.step
     entries = {item.step: item for item in bundle.read_entries() if item.step in (0, step)}
     _check_job(bundle, entries[0])
-    if LINEAGE_NAME in bundle.checksums or (bundle.directory / LINEAGE_NAME).exists():
-        decode_lineage(bundle.read_file(LINEAGE_NAME), job)
+    decode_lineage(bundle.read_lineage(), job)
     _find_signer(bundle)
     layout = Layout(job)
     masters = read_bundle_masters(bundle, layout, entries[step])
@@ -139,12 +151,13 @@ def _find_signer(bundle: Bundle) -> str | None:
     return check_signature(bundle.directory / CHECKSUMS_NAME, content, public_key)
 
 
-def _check_expected_hash(actual: Verification, expected_hash: str) -> None:
-    if expected_hash not in (actual.weights_hash, actual.chain_hash, actual.bundle_hash):
+def _check_expected_hash(bundle: Bundle, expected_hash: str) -> None:
+    actual, bundle_hash = bundle.summary, bundle.compute_hash()
+    if expected_hash not in (actual.weights_hash, actual.chain_hash, bundle_hash):
         raise MismatchError(
             f"the expected hash {expected_hash!r} is neither the weights hash "
             f"{actual.weights_hash} nor the chain hash {actual.chain_hash} of step {actual.step}, "
-            f"nor the bundle hash {actual.bundle_hash}"
+            f"nor the bundle hash {bundle_hash}"
         )
 
 
@@ -154,11 +167,14 @@ def _check_job(bundle: Bundle, first_entry: LedgerEntry) -> None:
         raise MismatchError("step 0 does not have the weights hash of the job's warm start")
     if bundle.summary.step > job.steps:
         raise MismatchError(f"the ledger has {bundle.summary.step} steps, the job {job.steps}")
+    if job.synthetic is None:  # outside the `try`, because a failed read is not a mismatch
+        bundle.read_file(f"{PREPROCESSING_NAME}/{MANIFEST_NAME}")
     try:
         if job.synthetic is None:
             _check_preprocessing(bundle)
         elif job.data != summarize_synthetic(job.synthetic):
             raise InputError("its data summary is not that of its synthetic source")
+        Layout(job)  # refuses too many parameters
     except InputError as error:
         raise MismatchError(f"the job of {bundle.directory} is inconsistent: {error}") from error
 
@@ -174,6 +190,60 @@ def _check_preprocessing(bundle: Bundle) -> None:
     for name, expected_hash in (list_preprocessing_files(manifest) | bitmap_files).items():
         if bundle.checksums.get(f"{PREPROCESSING_NAME}/{name}") != expected_hash:
             raise InputError(f"{directory / name} is not the file that the dataset hash covers")
+
+
+def _check_bitmaps(bundle: Bundle) -> None:
+    """The chain covers only the hash of an exclusion's bitmap, and not its bounds or count."""
+    job, record_count = bundle.job, bundle.job.data.record_count
+    counts = {item: _count_set_bits(bundle, item) for item in job.list_bitmap_hashes()}
+    sets = [(item.records, item.start, item.stop) for item in job.exclusions]
+    for records, start, stop in [*sets, (job.data.excluded_records, 0, record_count)]:
+        if records and (name := records.bitmap_hash):
+            if (records.count, start, stop) == (counts[name], 0, record_count):
+                continue
+            raise MismatchError(
+                f"{get_bitmap_name(name)} has {counts[name]} records from index 0 to "
+                f"{record_count}, but the job says {records.count} from {start} to {stop}"
+            )
+
+
+def _count_set_bits(bundle: Bundle, bitmap_hash: str) -> int:
+    name, record_count = get_bitmap_name(bitmap_hash), bundle.job.data.record_count
+    byte_count, bit_count, last_byte = -(-record_count // 8), 0, 0
+    with bundle.open_file(f"{PREPROCESSING_NAME}/{name}", byte_count) as file:
+        while block := file.read(_BITMAP_BLOCK_BYTES):
+            bit_count, last_byte = bit_count + int.from_bytes(block).bit_count(), block[-1]
+        is_intact = (file.byte_count, file.finish_hash()) == (byte_count, bitmap_hash)
+    if not is_intact or last_byte >> (record_count % 8 or 8):
+        raise MismatchError(f"{name} is not the job's bitmap for {record_count=}")
+    return bit_count
+
+
+def _check_other_files(bundle: Bundle) -> None:
+    """Hash the files that no other check has read, and refuse those that the job has no use for."""
+    job = bundle.job
+    limits = {EVENTS_NAME: MAX_EVENT_LOG_BYTES}
+    if job.synthetic is None:
+        sidecars = {f"{PREPROCESSING_NAME}/{name}" for name in SIDECAR_NAMES.values()}
+        limits |= dict.fromkeys(sidecars & bundle.checksums.keys(), MAX_DOCUMENT_BYTES)
+        remaining_bytes = compute_max_vocabulary_bytes(sum(job.data.categorical_cardinalities))
+        for index in range(len(job.data.categorical_names)):
+            name = f"{PREPROCESSING_NAME}/{get_vocabulary_name(index)}"
+            limits[name] = remaining_bytes
+            remaining_bytes = max(0, remaining_bytes - bundle.read_size(name))
+    for name in sorted(bundle.checksums.keys() - bundle.checked_names - limits.keys()):
+        if not name.endswith(".manifest"):  # manifests are addressed by hash, so others are inert
+            raise MismatchError(
+                f"{bundle.directory / name} belongs to neither the job nor a checkpoint"
+            )
+        limits[name] = bundle.read_size(get_manifest_name(bundle.summary.checkpoints[-1]))
+
+    def check_file(name: str) -> None:
+        with bundle.open_file(name, limits[name]):
+            pass
+
+    with ThreadPoolExecutor(HASH_THREAD_COUNT) as executor:
+        list(executor.map(check_file, limits))
 
 
 def _prove_constraints(bundle: Bundle, masters_by_step: dict[int, Iterator[Int32Array]]) -> None:

@@ -39,14 +39,17 @@ def write_chunk_file(path: Path, chunks: Iterable[ChunkState]) -> None:
         synced_offset = 0
         for chunk in chunks:
             failpoints.hit("save.write_chunk")
-            rows.append(
-                _INDEX_ROW.pack(chunk.chunk_index, file.write(chunk.content), chunk.state_hash)
-            )
+            rows.append((chunk.chunk_index, file.write(chunk.content), chunk.state_hash))
             if file.tell() - synced_offset >= _SYNC_INTERVAL_BYTES:
                 sync_file(file)
                 synced_offset = file.tell()
-        index = b"".join(rows)
-        file.write(index + _TRAILER.pack(len(rows), hashlib.sha256(index).digest(), MAGIC))
+        file.write(encode_chunk_index(rows))
+
+
+def encode_chunk_index(rows: list[tuple[int, int, bytes]]) -> bytes:
+    """Return what follows the states in a file. A row has chunk index, byte count and hash."""
+    index = b"".join(_INDEX_ROW.pack(*row) for row in rows)
+    return index + _TRAILER.pack(len(rows), hashlib.sha256(index).digest(), MAGIC)
 
 
 def read_chunk_index(path: Path) -> list[ChunkLocation]:

@@ -12,7 +12,8 @@ from pathlib import Path
 
 import numpy as np
 
-from exactring.errors import InputError
+from exactring.datasets.bundle_files import HashingReader
+from exactring.errors import InputError, MismatchError
 from exactring.files import replace_durably
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import MASTER_FRACTION, Layout
@@ -34,18 +35,23 @@ def write_model_file(directory: Path, layout: Layout, masters: Iterable[Int32Arr
 
 
 class ModelFile:
-    """Random access to the chunks of a model file whose tensors are exactly those of layout."""
+    """Random access to the chunks of a model file whose tensors are exactly those of layout.
 
-    def __init__(self, directory: Path, layout: Layout) -> None:
+    If stream is given, it is that file, and all chunks must be read once and in order.
+    """
+
+    def __init__(
+        self, directory: Path, layout: Layout, stream: HashingReader | None = None
+    ) -> None:
         self._path = directory / MODEL_FILE_NAME
-        self._layout = layout
+        self._layout, self._stream = layout, stream
         header = _encode_header(layout)
         self._offsets = [len(header) + offset for offset in _compute_offsets(layout)]
         try:
-            if isinstance(self._path, S3Path):
+            if stream is None and isinstance(self._path, S3Path):
                 self._path = self._path.pin_version()
-            with self._path.open("rb", buffering=0) as file:
-                actual = file.read(len(header)), self._path.stat().st_size
+            byte_count = stream.byte_count if stream else self._path.stat().st_size
+            actual = self._read_bytes(0, len(header)), byte_count
         except OSError as error:
             raise InputError(f"cannot read the model file: {error}") from error
         if actual != (header, self._offsets[-1]):
@@ -66,10 +72,18 @@ class ModelFile:
         """Return whole rows of one tensor, read-only."""
         width = self._layout.tensors[tensor_index].column_count
         row_bytes = width * _MASTER_TYPE.itemsize
-        with self._path.open("rb", buffering=0) as file:
-            file.seek(self._offsets[tensor_index] + row_start * row_bytes)
-            content = file.read(row_count * row_bytes)
+        offset = self._offsets[tensor_index] + row_start * row_bytes
+        content = self._read_bytes(offset, row_count * row_bytes)
+        if len(content) != row_count * row_bytes:
+            raise MismatchError(f"{self._path} was truncated while it was being read")
         return np.frombuffer(content, _MASTER_TYPE).reshape(row_count, width)
+
+    def _read_bytes(self, offset: int, byte_count: int) -> bytes:
+        if self._stream is not None:
+            return self._stream.read(byte_count)
+        with self._path.open("rb", buffering=0) as file:
+            file.seek(offset)
+            return file.read(byte_count)
 
 
 def group_by_band(layout: Layout, chunk_indices: Iterable[int]) -> list[list[int]]:

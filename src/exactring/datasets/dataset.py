@@ -12,6 +12,7 @@ from numba import types
 from exactring.datasets.batches import RECORDS_PER_TASK, allocate_batch, check_indices
 from exactring.datasets.manifest import INDEX_NAME, RECORDS_NAME, read_manifest, read_verified_file
 from exactring.datasets.pages import plan_pages
+from exactring.datasets.regular_files import check_regular_file
 from exactring.errors import CorruptionError, InputError
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, Batch, Bytes, Int8Array, Int32Array, Int64Array
 from exactring.kernels.ir.memory import copy_bytes, get_address
@@ -223,8 +224,9 @@ class PageReader:
     def __init__(self, directory: Path, dataset_hash: str | None) -> None:
         manifest = read_manifest(directory, dataset_hash)
         layout = self.layout = plan_pages(manifest.preprocessing, manifest.record_count)
-        roots = read_verified_file(directory / INDEX_NAME, manifest.index_hash)
-        check_file_size(directory / INDEX_NAME, len(roots), layout.group_count * DIGEST_BYTES)
+        index_bytes = layout.group_count * DIGEST_BYTES
+        roots = read_verified_file(directory / INDEX_NAME, manifest.index_hash, index_bytes)
+        check_file_size(directory / INDEX_NAME, len(roots), index_bytes)
         self._roots = np.frombuffer(roots, np.uint8).reshape(-1, DIGEST_BYTES).copy()
         self._index_hash = manifest.index_hash
         self._widths = np.array(layout.category_widths, np.int64)
@@ -294,6 +296,7 @@ class DatasetSource:
     def __init__(self, directory: Path, dataset_hash: str | None) -> None:
         self._reader, self._path = PageReader(directory, dataset_hash), directory / RECORDS_NAME
         try:
+            check_regular_file(self._path)
             self._descriptor = os.open(self._path, os.O_RDONLY)
         except OSError as error:
             raise InputError(f"cannot read dataset file: {error}") from error

@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
+from exactring.datasets.regular_files import MAX_DOCUMENT_BYTES, InvalidFileError, read_regular_file
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.job.spec import (
@@ -26,7 +27,8 @@ DEFAULT_FORMAT_VERSION = 2
 MANIFEST_NAME = "manifest.json"
 RECORDS_NAME = "records.bin"
 INDEX_NAME = "index.bin"
-MAX_MANIFEST_BYTES = 256 << 20
+MAX_MANIFEST_BYTES = MAX_DOCUMENT_BYTES
+_MAX_MEAN_KEY_BYTES = 4096
 
 MISSING_CATEGORY = 0
 OTHER_CATEGORY = 1  # a key that is not in the vocabulary
@@ -157,9 +159,7 @@ def read_manifest(directory: Path, dataset_hash: str | None = None) -> Manifest:
     """Read the manifest in directory, and check it against dataset_hash if that is given."""
     path = directory / MANIFEST_NAME
     try:
-        if path.stat().st_size > MAX_MANIFEST_BYTES:
-            raise InputError(f"{path} is larger than {MAX_MANIFEST_BYTES} bytes")
-        content = path.read_bytes()
+        content = read_regular_file(path, MAX_MANIFEST_BYTES)
     except OSError as error:
         raise InputError(f"{directory} is not a dataset written by `prepare`: {error}") from error
     actual_hash = hashlib.sha256(content).hexdigest()
@@ -183,13 +183,27 @@ def read_manifest(directory: Path, dataset_hash: str | None = None) -> Manifest:
     return manifest
 
 
-def read_verified_file(path: Path, expected_hash: str) -> bytes:
+def compute_max_vocabulary_bytes(key_count: int) -> int:
+    """Return the size limit of vocabularies with key_count keys. Those of format 1 vary in size."""
+    return MAX_DOCUMENT_BYTES + _MAX_MEAN_KEY_BYTES * key_count
+
+
+def read_verified_file(
+    path: Path, expected_hash: str, max_bytes: int = MAX_DOCUMENT_BYTES
+) -> bytes:
     try:
-        content = path.read_bytes()
+        content = read_regular_file(path, max_bytes)
+    except InvalidFileError as error:
+        raise InputError(f"a dataset file was altered: {error}") from error
     except OSError as error:
         raise InputError(f"cannot read dataset file: {error}") from error
     check_file_hash(path, hashlib.sha256(content).hexdigest(), expected_hash)
     return content
+
+
+def read_vocabulary_file(path: Path, column: CategoricalColumn) -> bytes:
+    max_bytes = compute_max_vocabulary_bytes(column.cardinality)
+    return read_verified_file(path, column.vocabulary_hash, max_bytes)
 
 
 def check_file_hash(path: Path, actual_hash: str, expected_hash: str) -> None:

@@ -9,6 +9,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from exactring.datasets.regular_files import read_regular_file
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.job.spec import Spec
@@ -37,7 +38,7 @@ def read_distributions(directory: Path, dataset_hash: str) -> StoredDistribution
     """Return None for format 1, and for a dataset of a release that did not write the file."""
     path = directory / DISTRIBUTIONS_NAME
     try:
-        distributions = msgspec.json.decode(path.read_bytes(), type=StoredDistributions)
+        distributions = msgspec.json.decode(read_regular_file(path), type=StoredDistributions)
     except FileNotFoundError:
         return None
     except (OSError, *DECODE_ERRORS) as error:

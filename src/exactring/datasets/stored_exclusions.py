@@ -12,6 +12,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from exactring.datasets.bundle_files import BundleFiles
+from exactring.datasets.regular_files import read_regular_file
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, read_dataset_lineage
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
@@ -102,7 +104,11 @@ def read_dataset_exclusions(directory: Path) -> StoredExclusions:
 
 
 def read_bundle_lineage(directory: Path) -> BundleLineage:
-    return _read_json(directory / LINEAGE_NAME, BundleLineage) or BundleLineage()
+    content = BundleFiles(directory).read_optional_file(LINEAGE_NAME)
+    try:
+        return msgspec.json.decode(content, type=BundleLineage) if content else BundleLineage()
+    except DECODE_ERRORS as error:
+        raise InputError(f"cannot read {directory / LINEAGE_NAME}: {error}") from error
 
 
 def read_bundle_exclusions(directory: Path) -> StoredExclusions:
@@ -120,7 +126,7 @@ def _recover_exclusions(lineage: DatasetLineage | None) -> StoredExclusions:
 
 def _read_json(path: Path, document_type: type) -> Any:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=document_type)
+        return msgspec.json.decode(read_regular_file(path), type=document_type)
     except FileNotFoundError:
         return None
     except (OSError, *DECODE_ERRORS) as error:

@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from exactring.datasets.regular_files import read_regular_file
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 
@@ -36,7 +37,7 @@ def read_dataset_lineage(directory: Path) -> DatasetLineage | None:
     """Read the lineage of the dataset in directory. A dataset of format 1 has none."""
     path = directory / LINEAGE_NAME
     try:
-        return msgspec.json.decode(path.read_bytes(), type=DatasetLineage)
+        return msgspec.json.decode(read_regular_file(path), type=DatasetLineage)
     except (FileNotFoundError, NotADirectoryError):
         return None
     except (OSError, *DECODE_ERRORS) as error:

@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 
 from exactring.datasets.manifest import ValueRules
+from exactring.datasets.regular_files import read_regular_file
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.job.spec import Spec
@@ -42,7 +43,7 @@ def read_notation(directory: Path) -> StoredNotation:
     """Read the notation of the dataset in directory. A dataset of format 1 has an empty one."""
     path = directory / NOTATION_NAME
     try:
-        return msgspec.json.decode(path.read_bytes(), type=StoredNotation)
+        return msgspec.json.decode(read_regular_file(path), type=StoredNotation)
     except FileNotFoundError:
         return StoredNotation()
     except (OSError, *DECODE_ERRORS) as error:

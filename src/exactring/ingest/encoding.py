@@ -23,7 +23,7 @@ from exactring.datasets.manifest import (
     ValueRules,
     get_vocabulary_name,
     read_manifest,
-    read_verified_file,
+    read_vocabulary_file,
 )
 from exactring.datasets.stored_notation import StoredNotation, copy_date_rules, read_notation
 from exactring.errors import InputError
@@ -244,7 +244,7 @@ class InputEncoder:
 
 def read_vocabulary(path: Path, column: CategoricalColumn) -> pa.Array:
     try:
-        keys = split_lines(read_verified_file(path, column.vocabulary_hash))
+        keys = split_lines(read_vocabulary_file(path, column))
     except pa.ArrowInvalid as error:
         raise InputError(f"vocabulary {path} is invalid: {error}") from error
     if RESERVED_CATEGORY_COUNT + len(keys) != column.cardinality:

@@ -25,7 +25,7 @@ from exactring.job.job_file import (
     resolve_job,
     summarize_synthetic,
 )
-from exactring.job.record_sets import pack_ranges
+from exactring.job.record_sets import check_listed_size, pack_ranges
 from exactring.job.spec import MAX_LISTED_RANGE_COUNT, Exclusion, Job, JobPaths, WarmStart
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
 
@@ -67,6 +67,9 @@ def load_job(
     paths = replace(paths, bitmaps=bitmaps)
     job_file = _normalize_column_names(job_file)
     job = resolve_job(job_file, data, exclusions, warm_start_hash, numeric_indices)
+    check_listed_size(
+        [(x.records.packed_ranges or b"", x.reason) for x in job.exclusions if x.records]
+    )
     _check_records_remain(job, paths)
     return job, paths
 

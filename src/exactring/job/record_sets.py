@@ -14,9 +14,11 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from exactring.errors import InputError
 from exactring.job.arrays import Int64Array
 from exactring.job.packed_integers import pack_pairs, unpack_pairs
 from exactring.job.spec import (
+    MAX_INDEX,
     MAX_PACKED_RANGE_COUNT,
     DataSummary,
     Exclusion,
@@ -25,6 +27,12 @@ from exactring.job.spec import (
 )
 
 _ROWS_PER_PART = 1 << 14
+_SAMPLE_STRIDE = 256
+_SAMPLES_PER_WINDOW = 1024
+_LISTED_RANGE_BYTES = 64  # about the JSON of an Exclusion without its reason
+# Hashing a job takes time for its listed form, which zlib makes far larger than the job itself.
+MAX_LISTED_BYTES = 1 << 30
+LISTED_BYTES_PER_PACKED_BYTE = 256  # added to MAX_LISTED_BYTES
 
 
 def pack_ranges(ranges: Sequence[tuple[int, int]] | Int64Array) -> RecordSet:
@@ -51,6 +59,25 @@ def check_packed_ranges(records: RecordSet, start: int, stop: int) -> None:
         raise ValueError(f"packed_ranges has {count} records, but count is {records.count}")
 
 
+def check_listed_size(sets: Sequence[tuple[bytes, str]]) -> None:
+    """Raise InputError if the (packed_ranges, reason) of a job's exclusions expand too far."""
+    packed_bytes, listed_bytes = sum(len(packed) for packed, _ in sets), 0
+    max_bytes = MAX_LISTED_BYTES + LISTED_BYTES_PER_PACKED_BYTE * packed_bytes
+    for packed, reason in sets:
+        range_count = len(unpack_pairs(packed, MAX_PACKED_RANGE_COUNT)) if packed else 0
+        listed_bytes += range_count * _estimate_range_bytes(reason)
+        if listed_bytes > max_bytes:
+            raise InputError(
+                f"data.exclusions have too many ranges: with their reasons, they take more than "
+                f"{max_bytes} bytes when listed; join the exclusions of one column, or shorten "
+                "the reasons"
+            )
+
+
+def _estimate_range_bytes(reason: str) -> int:
+    return _LISTED_RANGE_BYTES + len(msgspec.json.encode(reason))
+
+
 def list_data_ranges(data: DataSummary) -> Int64Array:
     """Return the ranges that `prepare` excluded, unless it wrote a bitmap."""
     if data.excluded_records is UNSET:
@@ -60,9 +87,31 @@ def list_data_ranges(data: DataSummary) -> Int64Array:
 
 def list_exclusion_ranges(exclusions: Sequence[Exclusion]) -> Int64Array:
     """Return the distinct ranges of exclusions in ascending order, without those of bitmaps."""
-    listed = [(item.start, item.stop) for item in exclusions if item.records is UNSET]
+    return _sort_distinct(np.vstack(_list_range_tables(exclusions)))
+
+
+def _list_range_tables(exclusions: Sequence[Exclusion]) -> list[Int64Array]:
+    """Return at least one table. Each is sorted by start."""
+    listed = sorted((item.start, item.stop) for item in exclusions if item.records is UNSET)
     packed = (unpack_ranges(item.records) for item in exclusions if item.records is not UNSET)
-    return _sort_distinct(np.vstack([np.array(listed, np.int64).reshape(-1, 2), *packed]))
+    return [np.array(listed, np.int64).reshape(-1, 2), *packed]
+
+
+def _merge_groups(groups: Iterable[Sequence[Exclusion]]) -> Iterator[Int64Array]:
+    """Yield the distinct (start, stop, group index) in ascending order.
+
+    It sorts one window of start indices at a time, so it needs no copy of all ranges.
+    """
+    tables = [(i, table) for i, group in enumerate(groups) for table in _list_range_tables(group)]
+    samples = np.sort(np.concatenate([table[::_SAMPLE_STRIDE, 0] for _, table in tables]))
+    bounds = np.append(np.unique(samples[:: _SAMPLES_PER_WINDOW + len(tables)]), MAX_INDEX + 1)
+    offsets = [np.searchsorted(table[:, 0], bounds) for _, table in tables]
+    for window in range(len(bounds) - 1):
+        parts = [
+            np.insert(table[starts[window] : starts[window + 1]], 2, index, axis=1)
+            for (index, table), starts in zip(tables, offsets, strict=True)
+        ]
+        yield _sort_distinct(np.vstack(parts))
 
 
 def _sort_distinct(rows: Int64Array) -> Int64Array:
@@ -95,7 +144,7 @@ def find_absent_exclusion(
 def hash_step_exclusions(exclusions: Sequence[Exclusion]) -> str:
     """Return the hash_json of the sorted distinct ranges, followed by the hashes of the bitmaps."""
     bitmap_hashes = sorted({item.bitmap_hash for item in exclusions if item.bitmap_hash})
-    parts = _split_rows(list_exclusion_ranges(exclusions))
+    parts = (part for rows in _merge_groups([exclusions]) for part in _split_rows(rows[:, :2]))
     return _hash_parts(_encode_list(parts, bitmap_hashes))
 
 
@@ -127,18 +176,19 @@ def _expand_exclusions(exclusions: Sequence[Exclusion]) -> Iterator[list[Exclusi
         groups.setdefault(item.from_step, {}).setdefault(item.reason, []).append(item)
     for step, by_reason in sorted(groups.items()):
         reasons = sorted(by_reason)
-        tables = (list_exclusion_ranges(by_reason[reason]) for reason in reasons)
-        rows = np.vstack([np.insert(table, 2, index, axis=1) for index, table in enumerate(tables)])
-        for part in _split_rows(_sort_distinct(rows)):
-            yield [
-                Exclusion(start=start, stop=stop, from_step=step, reason=reasons[index])
-                for start, stop, index in part
-            ]
+        row_bytes = max(map(_estimate_range_bytes, reasons))
+        row_count = 1 + _ROWS_PER_PART * _LISTED_RANGE_BYTES // row_bytes
+        for rows in _merge_groups(by_reason[reason] for reason in reasons):
+            for part in _split_rows(rows, row_count):
+                yield [
+                    Exclusion(start=start, stop=stop, from_step=step, reason=reasons[index])
+                    for start, stop, index in part
+                ]
 
 
-def _split_rows(rows: Int64Array) -> Iterator[list[list[int]]]:
-    for start in range(0, len(rows), _ROWS_PER_PART):
-        yield rows[start : start + _ROWS_PER_PART].tolist()
+def _split_rows(rows: Int64Array, row_count: int = _ROWS_PER_PART) -> Iterator[list[list[int]]]:
+    for start in range(0, len(rows), row_count):
+        yield rows[start : start + row_count].tolist()
 
 
 def _encode_list(parts: Iterable[Sequence[object]], last: Sequence[object] = ()) -> Iterator[bytes]:

@@ -1,7 +1,6 @@
 """Reading an audit bundle (docs/bundle-format.md). Imports neither NumPy nor Numba."""
 
 import functools
-import hashlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TypeVar
@@ -12,6 +11,10 @@ from msgspec.structs import replace
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.record import CheckpointId, Failure, Hash, Natural
 from exactring.cluster.status import State, Status
+from exactring.datasets.bundle_files import PREPROCESSING_NAME as PREPROCESSING_NAME
+from exactring.datasets.bundle_files import SUMMARY_NAME as SUMMARY_NAME
+from exactring.datasets.bundle_files import BundleFiles
+from exactring.datasets.bundle_files import is_bundle as is_bundle
 from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError
@@ -24,23 +27,14 @@ from exactring.ledger.entry import (
     decode_entries,
     hash_job_input,
 )
-from exactring.saved_state.checksums import (
-    CHECKSUMS_NAME,
-    check_checksum,
-    encode_checksums,
-    read_checksums,
-    read_limited_file,
-    require_file,
-)
 
 BUNDLE_FORMAT_VERSION = 1
-SUMMARY_NAME = "bundle.json"
 JOB_NAME = "job.json"
 LEDGER_NAME = "ledger.jsonl"
 EVENTS_NAME = "events.jsonl"
-PREPROCESSING_NAME = "preprocessing"
 CHECKPOINTS_NAME = "checkpoints"
-_MAX_DOCUMENT_BYTES = 256 << 20
+MAX_EVENT_LOG_BYTES = 1 << 30
+_MAX_MANIFEST_BYTES = 32 << 20
 _MAX_ENTRY_BYTES = 1 << 20
 
 Document = TypeVar("Document")
@@ -67,27 +61,44 @@ class _Versions(msgspec.Struct):
     numerics_version: int
 
 
-def is_bundle(path: Path) -> bool:
-    return any((path / name).exists() for name in (SUMMARY_NAME, CHECKSUMS_NAME))
+class _PackedSet(msgspec.Struct):
+    packed_ranges: bytes = b""
 
 
-class Bundle:
+class _PackedExclusion(msgspec.Struct):
+    reason: str = ""
+    records: _PackedSet | None = None
+
+
+class _PackedExclusions(msgspec.Struct):
+    """The part of a job that expands. Unlike a Job, it is decoded without unpacking any range."""
+
+    exclusions: tuple[_PackedExclusion, ...] = ()
+
+
+def get_chunks_name(step: int) -> str:
+    return f"{CHECKPOINTS_NAME}/step-{step:09d}/all.chunks"
+
+
+def get_manifest_name(checkpoint: CheckpointId) -> str:
+    return f"{CHECKPOINTS_NAME}/step-{checkpoint.step:09d}/{checkpoint.manifest_hash}.manifest"
+
+
+class Bundle(BundleFiles):
     """Every accessor checks what it reads and raises MismatchError; verify_bundle checks all."""
 
     def __init__(self, directory: Path) -> None:
-        if not is_bundle(directory):
-            raise InputError(f"{directory} is not a bundle written by `export`")
-        self.directory = directory
+        super().__init__(directory)
         self.checkpoints = CheckpointStore(directory / CHECKPOINTS_NAME, is_read_only=True)
-        self.checksums = read_checksums(directory)
-        versions = self._read_document(SUMMARY_NAME, _Versions)
+        content = self.read_file(SUMMARY_NAME)
+        versions = self._decode_document(SUMMARY_NAME, content, _Versions)
         if versions.format_version != BUNDLE_FORMAT_VERSION:
             raise InputError(
                 f"{directory} has format_version {versions.format_version}; this release reads "
                 f"{BUNDLE_FORMAT_VERSION}"
             )
         check_numerics_version(versions.numerics_version, directory)
-        self.summary = self._read_document(SUMMARY_NAME, BundleSummary)
+        self.summary = self._decode_document(SUMMARY_NAME, content, BundleSummary)
 
     @property
     def status(self) -> Status:
@@ -110,15 +121,21 @@ class Bundle:
     @functools.cached_property
     def job(self) -> Job:
         """The job, whose settings are tied to the ledger by read_entries."""
-        job = self._read_document(JOB_NAME, Job)
-        expected = self.summary.job_hash, self.summary.total_steps, self.summary.numerics_version
-        if (hash_job(job), job.steps, job.numerics_version) != expected:
-            raise MismatchError(f"the job differs: {JOB_NAME} is not the job of {SUMMARY_NAME}")
+        content = self.read_file(JOB_NAME)
+        items = self._decode_document(JOB_NAME, content, _PackedExclusions).exclusions
         try:
+            if sets := [(x.records.packed_ranges, x.reason) for x in items if x.records]:
+                from exactring.job.record_sets import check_listed_size  # loads NumPy
+
+                check_listed_size(sets)
+            job = self._decode_document(JOB_NAME, content, Job)
             if _resolve_again(job) != job:
                 raise InputError("it is not in canonical form")
         except (InputError, ValueError, msgspec.ValidationError) as error:
             raise MismatchError(f"{self.directory / JOB_NAME} is invalid: {error}") from error
+        expected = self.summary.job_hash, self.summary.total_steps, self.summary.numerics_version
+        if (hash_job(job), job.steps, job.numerics_version) != expected:
+            raise MismatchError(f"the job differs: {JOB_NAME} is not the job of {SUMMARY_NAME}")
         return job
 
     def read_entries(self) -> Iterator[LedgerEntry]:
@@ -148,35 +165,26 @@ class Bundle:
             raise InputError(
                 f"{self.directory} has no checkpoint at step {step}; it has steps {list(hashes)}"
             )
-        manifest = self.checkpoints.read_manifest(step, hashes[step])
-        if manifest is None:
+        name = get_manifest_name(CheckpointId(step, hashes[step]))
+        if self.checksums.get(name) != hashes[step]:
             raise MismatchError(f"the checkpoint manifest of step {step} is missing or altered")
-        return manifest
-
-    def compute_hash(self) -> str:
-        """Return the bundle hash: the SHA-256 of CHECKSUMS_NAME."""
-        return hashlib.sha256(encode_checksums(self.checksums)).hexdigest()
+        return self.read_file(name, _MAX_MANIFEST_BYTES)
 
     def read_lineage(self) -> bytes:
         """Return the content of LINEAGE_NAME, or no bytes if the bundle has none."""
-        return self.read_file(LINEAGE_NAME) if LINEAGE_NAME in self.checksums else b""
+        return self.read_optional_file(LINEAGE_NAME)
 
-    def read_file(self, name: str) -> bytes:
-        path = self.directory / name
-        content = read_limited_file(path, _MAX_DOCUMENT_BYTES)
-        check_checksum(path, hashlib.sha256(content).hexdigest(), self.checksums.get(name))
-        return content
-
-    def _read_document(self, name: str, document_type: type[Document]) -> Document:
+    def _decode_document(
+        self, name: str, content: bytes, document_type: type[Document]
+    ) -> Document:
         try:
-            return msgspec.json.decode(self.read_file(name), type=document_type)
+            return msgspec.json.decode(content, type=document_type)
         except DECODE_ERRORS as error:
             raise MismatchError(f"{self.directory / name} is malformed: {error}") from error
 
     def _decode_ledger(self) -> Iterator[LedgerEntry]:
         path = self.directory / LEDGER_NAME
-        require_file(path)
-        with path.open("rb") as file:
+        with self.open_file(LEDGER_NAME, None) as file:  # each line is limited and checked
             for step, line in enumerate(iter(lambda: file.readline(_MAX_ENTRY_BYTES), b"")):
                 try:
                     (entry,) = decode_entries(line)

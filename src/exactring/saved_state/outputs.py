@@ -7,11 +7,11 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO, cast
 
+from exactring.datasets.bundle_files import CHECKSUMS_NAME
 from exactring.errors import InputError
 from exactring.files import create_directory, replace_durably, stage_directory, sync_directory
 from exactring.object_store import AccessDeniedError, S3Path
 from exactring.saved_state.bundle import LEDGER_NAME, SUMMARY_NAME
-from exactring.saved_state.checksums import CHECKSUMS_NAME
 
 # What the upload of a bundle writes before CHECKSUMS_NAME.
 _UPLOADED_NAME = re.compile(

@@ -27,7 +27,13 @@ from exactring.job.spec import Job, JobPaths, hash_job, hash_job_settings
 from exactring.ledger.entry import LedgerEntry
 from exactring.object_store import parse_path
 from exactring.saved_state.best_checkpoint import BestCheckpoint
-from exactring.saved_state.bundle import EVENTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
+from exactring.saved_state.bundle import (
+    EVENTS_NAME,
+    MAX_EVENT_LOG_BYTES,
+    PREPROCESSING_NAME,
+    Bundle,
+    is_bundle,
+)
 from exactring.saved_state.chunk_reader import ChunkReader, ChunkUnavailableError
 from exactring.saved_state.weights import (
     check_masters,
@@ -66,7 +72,7 @@ class BundleSource:
         return self.bundle.status
 
     def read_events(self) -> bytes:
-        return self.bundle.read_file(EVENTS_NAME)
+        return self.bundle.read_file(EVENTS_NAME, MAX_EVENT_LOG_BYTES)
 
     def read_lineage(self, job: Job) -> bytes:
         return self.bundle.read_lineage()
@@ -90,12 +96,13 @@ class BundleSource:
 
     @contextmanager
     def open_preprocessing(self, job: Job) -> Iterator[Path]:
-        directory = self.bundle.directory / PREPROCESSING_NAME
+        self._check_sidecars()
+        yield self.bundle.directory / PREPROCESSING_NAME
+        self._check_sidecars()  # the directory may have been replaced while the caller read it
+
+    def _check_sidecars(self) -> None:
         for name in SIDECAR_NAMES.values():  # the dataset hash covers the other files
-            relative_path = f"{PREPROCESSING_NAME}/{name}"
-            if relative_path in self.bundle.checksums or (directory / name).exists():
-                self.bundle.read_file(relative_path)
-        yield directory
+            self.bundle.read_optional_file(f"{PREPROCESSING_NAME}/{name}")
 
 
 class ClusterSource:

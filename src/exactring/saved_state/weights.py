@@ -4,15 +4,15 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
-from exactring.checkpoint.manifest import split_hashes
+from exactring.checkpoint.chunk_file import encode_chunk_index
+from exactring.checkpoint.manifest import hash_chunk_state, split_hashes
 from exactring.checkpoint.model_file import MODEL_FILE_NAME, ModelFile
 from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.ledger.entry import LedgerEntry
 from exactring.numerics.weights_hash import combine_digests, hash_master_chunk
-from exactring.saved_state.bundle import Bundle
-from exactring.saved_state.checksums import require_file
+from exactring.saved_state.bundle import Bundle, get_chunks_name
 
 
 def extract_master(state: bytes) -> Int32Array:
@@ -43,13 +43,13 @@ def check_masters(
 
 def read_bundle_masters(bundle: Bundle, layout: Layout, head: LedgerEntry) -> Iterator[Int32Array]:
     """Yield the chunks of the bundle's model file, checked as by check_masters."""
-    require_file(bundle.directory / MODEL_FILE_NAME)
-    try:
-        model_file = ModelFile(bundle.directory, layout)
-    except InputError as error:
-        raise MismatchError(str(error)) from error
-    masters = model_file.read_chunks(range(layout.chunk_count))
-    return check_masters(layout, head, masters, MODEL_FILE_NAME)
+    with bundle.open_file(MODEL_FILE_NAME, None) as file:  # the layout determines its size
+        try:
+            model_file = ModelFile(bundle.directory, layout, file)
+        except InputError as error:
+            raise MismatchError(str(error)) from error
+        masters = model_file.read_chunks(range(layout.chunk_count))
+        yield from check_masters(layout, head, masters, MODEL_FILE_NAME)
 
 
 def read_checkpoint_masters(bundle: Bundle, layout: Layout, step: int) -> Iterator[Int32Array]:
@@ -58,12 +58,23 @@ def read_checkpoint_masters(bundle: Bundle, layout: Layout, step: int) -> Iterat
         raise MismatchError(
             f"the checkpoint of step {step} has {len(hashes)} chunks, expected {layout.chunk_count}"
         )
-    for chunk_index, state in enumerate(bundle.checkpoints.read_chunks(step, enumerate(hashes))):
-        name = f"chunk {chunk_index} of the checkpoint of step {step}"
-        if state is None or len(state) % STATE_BYTES_PER_VALUE:
-            raise MismatchError(f"{name} is missing or altered")
-        master = extract_master(state)
-        # No replay ends at step 0, so nothing else would check these moments.
-        if step == 0 and state[master.nbytes :].strip(b"\0"):
-            raise MismatchError(f"{name} has moments that are not zero")
-        yield master
+    sizes = (layout.chunk_value_counts * STATE_BYTES_PER_VALUE).tolist()
+    rows = list(zip(range(len(sizes)), sizes, hashes, strict=True))
+    index = encode_chunk_index(rows)
+    with bundle.open_file(get_chunks_name(step), sum(sizes) + len(index)) as file:
+        for chunk_index, byte_count, state_hash in rows:
+            name, state = (
+                f"chunk {chunk_index} of the checkpoint of step {step}",
+                file.read(byte_count),
+            )
+            if (len(state), hash_chunk_state(state)) != (byte_count, state_hash):
+                raise MismatchError(f"{name} is missing or altered")
+            master = extract_master(state)
+            # No replay ends at step 0, so nothing else would check these moments.
+            if step == 0 and state[master.nbytes :].strip(b"\0"):
+                raise MismatchError(f"{name} has moments that are not zero")
+            yield master
+        if file.read(len(index)) != index:
+            raise MismatchError(
+                f"the chunk index of the checkpoint of step {step} is missing or altered"
+            )

@@ -12,7 +12,7 @@ from exactring.audit.monotonic_proof import prove_constraints
 from exactring.audit.report.holdout import Holdout, Quality, measure_holdout
 from exactring.audit.report.model_facts import ModelFacts, collect_model_facts
 from exactring.audit.report.replay_evidence import ReplayEvidence, read_replay_evidence
-from exactring.audit.verify import Verification, verify_bundle
+from exactring.audit.verify import Verification, check_bundle
 from exactring.cluster.status import Status
 from exactring.datasets.source import open_source
 from exactring.datasets.stored_lineage import SourceRecord
@@ -82,11 +82,11 @@ def collect_facts(
     bundle = source.bundle if isinstance(source, BundleSource) else None
     if trusted_signers and bundle is None:
         raise InputError(f"--public-key needs a bundle, but {run} is a run, which has no signature")
-    verification = verify_bundle(bundle.directory, None, trusted_signers) if bundle else None
+    verification = check_bundle(bundle, None, trusted_signers) if bundle else None
     model = load_model(source)
     if bundle is None and (step := find_broken_link(None, model.entries)) is not None:
         raise MismatchError(f"the ledger's hash chain breaks at step {step}")
-    if bundle is None and model.job.model.monotonic:  # verify_bundle proves those of a bundle
+    if bundle is None and model.job.model.monotonic:  # check_bundle proves those of a bundle
         source.read_snapshot(
             lambda item: prove_constraints(item.job, item.layout, item.masters, "the run")
         )

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from exactring.cluster.settings import RunSettings
 from exactring.datasets.manifest import (
+    compute_max_vocabulary_bytes,
     hash_manifest,
     list_preprocessing_files,
     read_manifest,
@@ -37,9 +38,10 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
 
     manifest = read_manifest(dataset, run.job.data.dataset_hash)
     create_directory(run_directory / PREPROCESSING_DIRECTORY)
+    max_bytes = compute_max_vocabulary_bytes(sum(run.job.data.categorical_cardinalities))
     for name, file_hash in list_preprocessing_files(manifest).items():
         if find_preprocessing_file(run_directory, file_hash) is None:
-            content = read_verified_file(dataset / name, file_hash)
+            content = read_verified_file(dataset / name, file_hash, max_bytes)
             write_durably(run_directory / PREPROCESSING_DIRECTORY / file_hash, content)
     for bitmap_hash, bitmap in open_bitmaps(run.job, run.paths).items():
         if find_preprocessing_file(run_directory, bitmap_hash) is None:

@@ -17,6 +17,7 @@ from exactring.datasets.manifest import (
     get_keys_name,
     read_manifest,
 )
+from exactring.datasets.regular_files import open_regular_file
 from exactring.datasets.stored_exclusions import StoredExclusion, read_dataset_exclusions
 from exactring.errors import InputError
 from exactring.ingest.exclusions.carried_exclusions import digest_tokens, subtract_exclusions
@@ -139,7 +140,7 @@ def _read_blocks(path: Path, expected_hash: str) -> Iterator[tuple[int, bytes]]:
     """Yield whole lines with the index of the first. They are verified only at the end."""
     digest, first_index = hashlib.sha256(), 0
     try:
-        with path.open("rb") as file:
+        with open_regular_file(path)[0] as file:
             while content := file.read(_BLOCK_BYTES) + file.readline(_MAX_LINE_BYTES):
                 digest.update(content)
                 yield first_index, content

@@ -9,13 +9,16 @@ from typing import Any
 
 import msgspec
 
+from exactring.datasets.bundle_files import BundleFiles
 from exactring.datasets.manifest import (
+    MANIFEST_NAME,
     Preprocessing,
     ValueRules,
     get_vocabulary_name,
     read_manifest,
-    read_verified_file,
+    read_vocabulary_file,
 )
+from exactring.datasets.stored_distributions import DISTRIBUTIONS_NAME
 from exactring.datasets.stored_exclusions import (
     StoredExclusion,
     read_bundle_exclusions,
@@ -23,7 +26,7 @@ from exactring.datasets.stored_exclusions import (
     read_dataset_exclusions,
 )
 from exactring.datasets.stored_lineage import read_dataset_lineage
-from exactring.datasets.stored_notation import copy_date_rules, read_notation
+from exactring.datasets.stored_notation import NOTATION_NAME, copy_date_rules, read_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.distributions.histograms import read_histograms
@@ -58,7 +61,14 @@ class StoredFeatures:
     def __init__(self, directory: Path) -> None:
         is_bundle = (directory / _BUNDLE_SUBDIRECTORY).is_dir()
         self._directory = directory / _BUNDLE_SUBDIRECTORY if is_bundle else directory
-        self._is_in_bundle = (self._directory.parent / _BUNDLE_SUMMARY_NAME).is_file()
+        self._is_in_bundle = (
+            self._directory.name == _BUNDLE_SUBDIRECTORY
+            and (self._directory.parent / _BUNDLE_SUMMARY_NAME).exists()
+        )
+        if self._is_in_bundle:
+            files = BundleFiles(self._directory.parent)
+            for name in (MANIFEST_NAME, NOTATION_NAME, DISTRIBUTIONS_NAME):
+                files.read_optional_file(f"{self._directory.name}/{name}")
         self._manifest = read_manifest(self._directory)
         self.preprocessing: Preprocessing = self._manifest.preprocessing
         self.notation = read_notation(self._directory)
@@ -173,7 +183,7 @@ class StoredFeatures:
         stored = self.preprocessing
         for index, column in enumerate(stored.categorical_columns):
             name = get_vocabulary_name(index)
-            content = read_verified_file(self._directory / name, column.vocabulary_hash)
+            content = read_vocabulary_file(self._directory / name, column)
             write_durably(directory / name, content)
         record_count = passes.run_first_pass(lambda rows: None, None)
         return FittedColumns(record_count, stored.numeric_columns, stored.categorical_columns)
