@@ -136,7 +136,13 @@ class Cluster(Scenario):
             addresses = map(self.network.get_address, self.etcd_members)
             endpoints = ",".join(f"{address}:{ETCD_CLIENT_PORT}" for address in addresses)
             command += ["--store", f"etcd://{endpoints}"]
-        return [*command, *RUN_OPTIONS, *self.options, *self.credential_options]
+        return [
+            *command,
+            *RUN_OPTIONS,
+            *self.recompute_options,
+            *self.options,
+            *self.credential_options,
+        ]
 
     def _build_worker_command(self, host, address, directory):
         command = [*self.product_command, "worker", "--coordinator", self.urls, "--machine", host]

@@ -17,10 +17,17 @@ def references(tmp_path_factory):
 
 
 @pytest.fixture
-def create_scenario(request, tmp_path, references):
+def recompute_options():
+    """Only steps that are not recomputed overlap. test_recomputed_steps.py has the default."""
+    return ("--recompute-fraction", 0)
+
+
+@pytest.fixture
+def create_scenario(request, tmp_path, references, recompute_options):
     def create(scenario_class, workload, **options):
         directory = tmp_path / f"scenario-{len(os.listdir(tmp_path))}"
         scenario = scenario_class(directory, references, workload or Workload(), **options)
+        scenario.recompute_options = recompute_options
         request.addfinalizer(scenario.close)
         return scenario
 

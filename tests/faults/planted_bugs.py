@@ -4,10 +4,22 @@ Workers are forked, so they inherit the patch. The product itself has no switch 
 """
 
 import itertools
+import multiprocessing
 import os
 import sys
 
 FAULTY_STEP = 5
+
+
+def count_across_restarts():
+    """Return a counter that the forked workers share, so that a one-time fault occurs once."""
+    count = multiprocessing.RawValue("q", -1)
+
+    def increment_count():
+        count.value += 1
+        return count.value
+
+    return iter(increment_count, None)
 
 
 def skip_fsync(name_part):
@@ -119,14 +131,14 @@ def ignore_min_workers():
 
 
 def flip_bit_in_memory():
-    """A hardware fault rather than a bug: once per process, one moment of one holder changes.
+    """A hardware fault rather than a bug: once, one moment of one holder changes.
 
     The bit is in the second moment's exponent, so it changes the weight in the next steps. Rounding
     erases a flip of the mantissa's lowest bit in 4% of all steps (journal/bit-flip-test.md).
     """
     from exactring.numerics.held_state import HeldState
 
-    real_commit, commit_counts = HeldState.commit, itertools.count()
+    real_commit, commit_counts = HeldState.commit, count_across_restarts()
 
     def commit(self):
         real_commit(self)
@@ -143,7 +155,7 @@ def flip_bit_in_snapshot():
     from exactring.numerics.held_state import HeldState
 
     real_commit, real_export = HeldState.commit, HeldState.export_chunk
-    commit_counts, pending_chunks = itertools.count(), set()
+    commit_counts, pending_chunks = count_across_restarts(), set()
 
     def commit(self):
         real_commit(self)
@@ -184,11 +196,56 @@ def miscompute_errors(row_share=0.001, correct_pass_count=0):
     BackwardSampler.run_forward = run_forward
 
 
+def miscompute_row_once():
+    """One row's error is wrong in one pass, which the row checks almost always miss."""
+    from exactring.numerics.model.gradients.backward_sampler import BackwardSampler
+    from exactring.numerics.model.statistics import BALANCE_INDEX
+
+    real_forward, pass_counts = BackwardSampler.run_forward, count_across_restarts()
+
+    def run_forward(self, *arguments):
+        real_forward(self, *arguments)
+        if next(pass_counts) == FAULTY_STEP:
+            self.get_rows().errors[0] += 1024
+            self._statistics[0, BALANCE_INDEX] += 1024
+
+    BackwardSampler.run_forward = run_forward
+
+
+def miscompute_digest_once():
+    """A holder hashes right weights wrongly, as it would with a flipped round constant."""
+    from exactring.step.context import RingContext
+
+    real_take, call_counts = RingContext.take_digests, count_across_restarts()
+
+    def take_digests(self):
+        indices, digests = real_take(self)
+        is_step = len(self.held_state._find_pending_dense_chunks()) > 0
+        if is_step and next(call_counts) == FAULTY_STEP:
+            digests[:, 0] ^= 1
+        return indices, digests
+
+    RingContext.take_digests = take_digests
+
+
+def miscount_overflows_once():
+    from exactring.numerics.held_state import HeldState
+
+    real_get, call_counts = HeldState.get_pending_counts, count_across_restarts()
+
+    def get_pending_counts(self, chunk_indices):
+        counts = real_get(self, chunk_indices)
+        counts[0, 0] += next(call_counts) == FAULTY_STEP
+        return counts
+
+    HeldState.get_pending_counts = get_pending_counts
+
+
 def miscompute_loss_once():
     """The first time that FAULTY_STEP runs, its loss is wrong, which no checksum can see."""
     from exactring.cluster.worker import step_loop
 
-    real_summarize, call_counts = step_loop.summarize_step, itertools.count()
+    real_summarize, call_counts = step_loop.summarize_step, count_across_restarts()
 
     def summarize_step(job, layout, step, *arguments):
         summary = real_summarize(job, layout, step, *arguments)
@@ -199,10 +256,10 @@ def miscompute_loss_once():
 
 
 def flip_bit_in_dataset_page():
-    """Flip a bit of a prefetched page once in each process, after the page was verified."""
+    """Flip a bit of a prefetched page once on each machine, after the page was verified."""
     from exactring.cluster.worker.pages.page_windows import Window
 
-    real_read, call_counts = Window.read_batch, itertools.count()
+    real_read, call_counts = Window.read_batch, count_across_restarts()
 
     def read_batch(self, indices, *arguments):
         if next(call_counts) == FAULTY_STEP:
@@ -254,6 +311,9 @@ BUGS = {
     "fastest-copy-only": publish_fastest_copy,
     "faulty-core": miscompute_errors,
     "broken-core": lambda: miscompute_errors(row_share=0.9, correct_pass_count=30),
+    "wrong-row-once": miscompute_row_once,
+    "wrong-digest-once": miscompute_digest_once,
+    "wrong-count-once": miscount_overflows_once,
     "wrong-loss-once": miscompute_loss_once,
     "omitted-frame": omit_frames,
     "postponed-joins": postpone_every_join,

@@ -29,6 +29,7 @@ class Scenario:
         self.job_path = directory / "job.toml"
         self.processes = {}
         self.credential_options = []
+        self.recompute_options = ()
         self.product_command = PRODUCT
         self._references = references
         self._record_path = directory / "record.jsonl"

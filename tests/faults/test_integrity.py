@@ -45,7 +45,7 @@ def test_faulty_core_is_blamed_by_a_third_machine_and_excluded(start_cluster):
     assert list_event_machines(cluster, "machine_excluded") == ["machine-3"]
 
 
-def test_core_that_breaks_publishes_nothing_with_default_options(start_cluster):
+def test_core_that_breaks_publishes_nothing_with_row_checks_alone(start_cluster):
     cluster = start_cluster(SAMPLED, machine_count=3, options=("--save-interval", 0.01))
     finish_after_faulty_machine(cluster, "broken-core")
 

@@ -18,7 +18,7 @@ class TrainRun(Scenario):
     def start(self, worker_count, *options, environment=None):
         """Start or resume the run. Later options override RUN_OPTIONS."""
         command = [*self.product_command, "train", self.job_path, "--run-dir", self.run_directory]
-        options = ["--workers", worker_count, *RUN_OPTIONS, *options]
+        options = ["--workers", worker_count, *RUN_OPTIONS, *self.recompute_options, *options]
         self.log_fault(f"train {' '.join(map(str, options))}")
         self.start_process("train", "hub", command + options, environment)
         train = self.processes["train"]

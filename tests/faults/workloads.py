@@ -82,6 +82,7 @@ def train_reference(job_path, step_count):
     with tempfile.TemporaryDirectory(dir=job_path.parent) as directory:
         run_directory = Path(directory, "run")
         options = ["--workers", 1, "--until-step", step_count, "--failure-timeout", 60]
+        options += ["--recompute-fraction", 0]
         command = [*PRODUCT, "train", job_path, "--run-dir", run_directory, *options]
         result = run_command(*command, expected_exit_code=None, timeout_s=REFERENCE_TIMEOUT_S)
         assert result.returncode in (0, 3), result.stderr.decode()  # 3: it ends at an overflow

@@ -272,6 +272,10 @@ class Halt(Message, frozen=True):
     """Save at the next step boundary and stop there."""
 
 
+class Restart(Message, frozen=True):
+    """Exit, so that a new process without the memory of this one takes over."""
+
+
 class Published(Message, frozen=True):
     generation: Natural
     step: Natural
@@ -453,7 +457,9 @@ class Saved(Message, frozen=True, kw_only=True):
 
 # "error" is a verdict on the job, its data or a step. "machine" is an unexpected exception.
 # "check" is a failed checksum or recomputation, and "state" a hash that differs from the ledger's.
-FailureCause = Literal["link", "silent_link", "fetch", "state", "check", "error", "machine"]
+FailureCause = Literal[
+    "link", "silent_link", "fetch", "state", "check", "error", "machine", "overflow"
+]
 
 
 class GenerationFailed(Message, frozen=True):
@@ -463,6 +469,7 @@ class GenerationFailed(Message, frozen=True):
     peer_rank: Natural | None = None
     silent_ranks: tuple[Natural, ...] = ()  # some of the peers whose links were silent then
     suspect_ranks: tuple[Natural, ...] = ()  # those that a failed check has shown to be wrong
+    overflow_step: Natural = 0  # for the cause "overflow", which no second worker has confirmed
 
 
 class DiskFailed(Message, frozen=True):
@@ -526,6 +533,7 @@ CoordinatorMessage = (
     | CancelPreparation
     | EndGeneration
     | Halt
+    | Restart
     | Published
     | CopyChunks
     | UploadChunks

@@ -11,9 +11,8 @@ from exactring.ledger.entry import LedgerEntry
 
 DEFAULT_FAILURE_TIMEOUT_S = 5.0
 DEFAULT_BACKUP_INTERVAL_S = 300.0
-# Every step recomputes a few rows. Whole slices also find rare errors, but cost their share of the
-# steps again, without overlap. Raise it on hardware that you distrust (journal/row-checks.md).
-DEFAULT_RECOMPUTE_FRACTION = 0.0
+# Below 1, one flipped bit in a worker can publish wrong hashes (docs/integrity.md).
+DEFAULT_RECOMPUTE_FRACTION = 1.0
 DEFAULT_ARCHIVE_COUNT = 16  # as many intervals of a replay can run at once
 MIN_DEFAULT_ARCHIVE_INTERVAL = 1000
 
@@ -40,8 +39,7 @@ class RunOptions:
     # latency is high (journal/striped-rings.md). "flat-ring" is one ring over all workers. It is
     # off because it pays 2(N-1) hop latencies; use it as a baseline (journal/ring-shape.md).
     collective: Collective = "ring"
-    # The share of the steps whose rows a second machine recomputes. 1 is not the default because
-    # it runs every pass twice; use it on hardware that you distrust (journal/integrity-checks.md).
+    # The share of the steps whose rows a second machine recomputes.
     recompute_fraction: float = DEFAULT_RECOMPUTE_FRACTION
 
     def count_replicas(self, machine_count: int, holder_count: int) -> int:

@@ -15,6 +15,7 @@ class RingMember(NamedTuple):
     port: int
     thread_count: int
     computes: bool  # false for a holder-only worker, which has no samples and no compute weights
+    checks_only: bool = False  # it computes other workers' slices, and has no samples of its own
 
 
 class RingPlan(NamedTuple):

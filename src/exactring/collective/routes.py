@@ -49,6 +49,7 @@ class Routes(NamedTuple):
     is_root: Mask  # the reduction ends here
     is_holder: Mask
     is_reporter: Mask  # the one holder that hashes the chunk for the ledger
+    is_confirmer: Mask  # the second holder, which hashes it again in a recomputed step
     gather_keys: Int64Array  # chunks with equal rows have equal gather routes on all workers
 
 
@@ -245,6 +246,7 @@ def compute_routes(
     proxies = topology.ranks[holders[:, 0] % len(topology.ranks)]
     owners = np.where(has_computing_holder, first_computing, proxies)
     reporters = _order_holders(holders, owners, member_count)[:, 0]
+    confirmers = holders[np.arange(len(holders)), (holders != reporters[:, None]).argmax(axis=1)]
     is_tile, is_holder = tiling.positions != NO_TILE, (holders == rank).any(axis=1)
     roots = np.where(is_tile, _choose_tile_roots(topology, tiling, holders), owners)
     # The gather starts at the holder that has the total first.
@@ -298,6 +300,7 @@ def compute_routes(
         is_root=roots == rank,
         is_holder=is_holder,
         is_reporter=reporters == rank,
+        is_confirmer=confirmers == rank,
         gather_keys=np.column_stack([holders, origins, gather_stripes]),
     )
 

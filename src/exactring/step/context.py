@@ -73,6 +73,7 @@ class RingContext:
         self.computes = self.plan.members[self.rank].computes
         self.thread_count = self.plan.members[self.rank].thread_count
         self.reported_chunks: Int64Array = np.flatnonzero(self.routes.is_reporter)
+        self.confirmed_chunks: Int64Array = np.flatnonzero(self.routes.is_confirmer)
         layout = self.layout
         self.row_delivery = choose_row_delivery(self.plan, layout)
         self.fetches_rows = self.row_delivery is RowDelivery.FETCHED_ROWS

@@ -63,6 +63,7 @@ _CHECKSUM_COUNT = 10
 # (journal/summary-tree.md).
 _DELIVERY_KINDS = (Kind.DENSE_DIFFERENCES, Kind.SPARSE_RETURN)
 _GOODBYE_TIMEOUT_S = 1.0
+_NO_VALUES = np.empty(0, np.int64)
 # In large steps and between hosts, tasks and sockets are too much for one thread
 # (journal/overlapped-steps.md).
 _MIN_THREAD_COUNT_FOR_IO_THREAD = 4
@@ -228,6 +229,27 @@ class StepExecutor:
         return StepOutcome(
             statistics, update_counts, result.digest, result.member_values, result.own_values
         )
+
+    def confirm_digest(
+        self,
+        step: int,
+        digest: WeightsDigest,
+        terms: Int64Array = _NO_VALUES,
+        expected_sums: Int64Array = _NO_VALUES,
+    ) -> None:
+        """Let each chunk's second holder hash its newest state, and add up all workers' terms.
+
+        Raises ChecksumError unless that gives digest and expected_sums. It is a barrier.
+        """
+        context, graph = self.context, Graph()
+        context.hash_chunks(context.confirmed_chunks)
+        summary = Summary(terms, _NO_VALUES, np.zeros(context.layout.chunk_count, np.int64))
+        self._tree.add_tasks(graph, lambda: summary, shares_chunk_values=False)
+        with self._call_lock:
+            self._dataflow.run(step, graph)
+        result = self._tree.take_result()
+        if result.digest != digest or not np.array_equal(result.sums, expected_sums):
+            raise ChecksumError(f"in step {step}, second workers got another hash or other totals")
 
     def wait_for_peers(self, step: int) -> None:
         """Call it between a last step and close, which drops the frames that are still queued."""

@@ -14,7 +14,7 @@ from exactring.numerics.sampling.step_samples import StepSamples
 from exactring.numerics.weights_hash import WeightsDigest
 from exactring.step.executor import StepExecutor
 from exactring.step.in_flight import InFlightStep
-from exactring.step.recomputation import Recomputation
+from exactring.step.recomputation import Recomputation, list_check_rounds
 from exactring.step.reports import decode_report, review_reports
 from exactring.step.slice_pass import ReadRecords, SlicePass
 from exactring.step.work_split import WorkSplit
@@ -58,7 +58,9 @@ class StepPipeline:
         self._executor, self._source, self._last_step = executor, source, last_step
         self._is_recomputed = is_recomputed
         self._context = context = executor.context
-        thread_counts = [member.thread_count * member.computes for member in context.plan.members]
+        members = context.plan.members
+        self._check_rounds = list_check_rounds(members)
+        thread_counts = [m.thread_count * (m.computes and not m.checks_only) for m in members]
         split = WorkSplit(np.array(thread_counts, np.int64), context.layout.global_batch_size)
         split.restore_shares(np.array(slice_sizes, np.int64))
         executor.review_reports = functools.partial(review_reports, split)
@@ -78,13 +80,19 @@ class StepPipeline:
         cursor is the data cursor after the step before, which must be committed. get_flags is
         called once, on any thread, when this worker has updated.
         """
-        step = self._finish_forward_pass(number, cursor)
+        recomputation = None
+        if self._is_recomputed(number):
+            read_slice = functools.partial(self._read_slice, number, cursor, False)
+            recomputation = Recomputation(self._executor, self._check_rounds, number, read_slice)
+        step = self._finish_forward_pass(number, cursor, recomputation)
         samples = step.slice_pass.samples
         next_step = self._start_next_step(number + 1, samples.next_cursor)
         outcome = self._executor.exchange_step(step, next_step, get_flags)
         report = decode_report(outcome.worker_reports[0])
         if report[:2] != (samples.sample_count, samples.index_digest):
             raise ChecksumError("the processed samples are not the scheduled ones")
+        if recomputation:
+            recomputation.confirm_outcome(outcome)
         self.positions = range(*outcome.assignment.tolist())
         sums = outcome.statistics, outcome.update_counts
         return StepResult(samples, *sums, outcome.digest, report.flags)
@@ -99,13 +107,14 @@ class StepPipeline:
         """Return this worker's positions in the batch of a step whose reading starts now."""
         return self.positions
 
-    def _finish_forward_pass(self, number: int, cursor: int) -> InFlightStep:
+    def _finish_forward_pass(
+        self, number: int, cursor: int, recomputation: Recomputation | None
+    ) -> InFlightStep:
         step = self._later_steps.pop(number, None) or self._read_step(number, cursor)
         if step.forward_pass:
             step.forward_pass.result()
-        elif self._is_recomputed(number):
-            read_slice = functools.partial(self._read_slice, number, cursor, False)
-            Recomputation(self._executor, number, read_slice).run_checked_slice(step.slice_pass)
+        elif recomputation:
+            recomputation.run_checked_slice(step.slice_pass)
         else:
             step.release_units(ALL_UNITS)
             step.run_forward_pass()

@@ -1,6 +1,5 @@
 """A worker's slice of one step: reading its records, running it, and accounting for them."""
 
-import hashlib
 from collections.abc import Callable
 
 import numpy as np
@@ -55,14 +54,13 @@ class SlicePass:
         start, stop = self.positions.start, self.positions.stop
         self._trainer.start_slice(self._step, start, stop, self._read_batch, wait_for_units)
 
-    def compute_digest(self) -> int:
-        """Run the slice through all layers, and return 64 bits that depend on all its results."""
+    def compute_statistics(self) -> Int64Array:
+        """Run the slice through all layers. Its statistics depend on all its results."""
         trainer = self._trainer
         self.start_slice(lambda _: ALL_UNITS)
         trainer.run_layers(0)
         self.verify_checksums()
-        digest = hashlib.sha256(trainer.get_statistics().tobytes()).digest()
-        return int.from_bytes(digest[:8], "little", signed=True)
+        return trainer.get_statistics()
 
     def verify_checksums(self) -> None:
         """After the backward pass, raise CorruptionError if a checksummed array has changed."""

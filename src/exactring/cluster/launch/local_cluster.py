@@ -95,7 +95,10 @@ def choose_thread_count(settings: LocalClusterSettings) -> int:
 
     if settings.thread_count is not None:
         return settings.thread_count
-    total_count = min(count_available_cores(), count_useful_threads(settings.run.job))
+    core_count = count_available_cores()
+    if settings.worker_count == 1 and not settings.run.intervals:  # its checker runs beside it
+        core_count //= 1 + round(settings.run.options.recompute_fraction)
+    total_count = min(core_count, count_useful_threads(settings.run.job))
     return min(max(1, total_count // settings.worker_count), MAX_THREAD_COUNT)
 
 

@@ -64,6 +64,16 @@ class DatasetRequest(msgspec.Struct, frozen=True, tag=True):
     subject: Literal["shards", "manifest", "index", "store"]
 
 
+class RecordRequest(msgspec.Struct, frozen=True, tag=True):
+    """Records at the batch positions start to stop of step. Further such requests may follow."""
+
+    step: Natural
+    cursor: Natural  # the data cursor after the step before
+    start: Natural
+    stop: Natural
+    indices: bytes  # little-endian int64
+
+
 PeerRequest = (
     MemoryRequest
     | DeltaRequest
@@ -72,6 +82,7 @@ PeerRequest = (
     | HistoryRequest
     | PageRequest
     | DatasetRequest
+    | RecordRequest
 )
 
 

@@ -66,7 +66,7 @@ def _read_records(resources: Resources, source: RecordSource | None, indices: In
     return Batch._make(map(np.concatenate, zip(*parts, strict=True)))
 
 
-def _get_dataset(settings: WorkerSettings, plan: Plan) -> Path | None:
+def get_dataset(settings: WorkerSettings, plan: Plan) -> Path | None:
     return settings.dataset or (parse_path(plan.dataset_path) if plan.dataset_path else None)
 
 
@@ -82,7 +82,7 @@ def load_bitmaps(resources: Resources, plan: Plan) -> Bitmaps:
 
     cache = BitmapCache(settings.data_directory, request_part, resources.watchdog.count_progress)
     with resources.watchdog.declare_wait("peers"):  # each request has its own timeout
-        return cache.load_bitmaps(plan.job, _get_dataset(settings, plan))
+        return cache.load_bitmaps(plan.job, get_dataset(settings, plan))
 
 
 def _open_records(
@@ -91,7 +91,7 @@ def _open_records(
     if not settings.computes:
         return None
     failpoints.hit("data.open")
-    dataset = _get_dataset(settings, plan)
+    dataset = get_dataset(settings, plan)
     if isinstance(dataset, S3Path) and plan.job.synthetic is None:
         directory = settings.data_directory / SHARD_DIRECTORY
         return PagePrefetcher(plan.job, schedule, dataset, directory, settings.max_cache_bytes)

@@ -16,7 +16,8 @@ from exactring.cluster.protocol import (
 )
 from exactring.cluster.record import Failure
 from exactring.cluster.worker.cancellation import Cancellation, CancelledError
-from exactring.cluster.worker.engine import Engine
+from exactring.cluster.worker.checked_records import CheckedRecords
+from exactring.cluster.worker.engine import Engine, get_dataset
 from exactring.cluster.worker.leader.reporter import Reporter
 from exactring.cluster.worker.pages.page_exchange import Peers
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
@@ -25,12 +26,14 @@ from exactring.cluster.worker.state.loading import ChunkLoader, ChunksUnavailabl
 from exactring.cluster.worker.state.prefetch import Prefetch
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.cluster.worker.state.saving import SaveFlags, Saver
-from exactring.cluster.worker.step_loop import StepLoop
+from exactring.cluster.worker.step_loop import StepLoop, UnconfirmedOverflowError
 from exactring.collective.plan import RingMember, RingPlan
-from exactring.errors import CorruptionError, ExactringError, MismatchError
+from exactring.errors import CorruptionError, ExactringError, MismatchError, OverflowRefusal
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_job
 from exactring.step.executor import StepExecutor
+from exactring.step.pipeline import SliceSource
+from exactring.step.recomputation import add_checking_holders
 from exactring.transport.endpoint import Endpoint
 from exactring.transport.errors import ChecksumError, LinkError, RingAborted, RingError
 from exactring.transport.relays import RELAY_TABLE
@@ -85,6 +88,11 @@ class WorkerGeneration:
             self._run_training(endpoint, retained_state, get_engine)
         except CancelledError:
             pass
+        except UnconfirmedOverflowError as error:
+            failure = Failure(OverflowRefusal.exit_code, str(error))
+            self._reporter.send(
+                GenerationFailed(self.number, "overflow", failure, overflow_step=error.step)
+            )
         except Exception as error:
             if isinstance(error, ChecksumError | CorruptionError):
                 retained_state.drop_state()  # also if no leader receives the report
@@ -129,7 +137,7 @@ class WorkerGeneration:
             layout=layout,
             held_state=held_state,
             retained_state=retained_state,
-            engine=engine,
+            source=self._choose_source(engine, ring_plan),
             executor=executor,
             saver=self.saver,
             send=self._reporter.send,
@@ -152,6 +160,14 @@ class WorkerGeneration:
             if entries and executor.is_update_complete(entries[-1].step + 1):
                 retained_state.pending_generation = self.number
 
+    def _choose_source(self, engine: Engine, ring_plan: RingPlan) -> SliceSource:
+        rank = self._start.rank
+        if not ring_plan.members[rank].checks_only:
+            return engine
+        addresses = [(m.host, m.port) for m in self.plan.members if m.computes]
+        dataset = get_dataset(self._resources.settings, self.plan)
+        return CheckedRecords(engine, dataset, addresses[rank % len(addresses)], self.cancellation)
+
     def _install_detours(self) -> None:
         members, rank = self.plan.members, self._start.rank
         own_machine, relays, targets = members[rank].machine, {}, []
@@ -166,13 +182,15 @@ class WorkerGeneration:
 
     def _build_ring_plan(self) -> RingPlan:
         plan = self.plan
+        members = tuple(
+            RingMember(m.machine, m.host, m.port, m.thread_count, m.computes) for m in plan.members
+        )
+        if plan.recompute_fraction or max(plan.recomputed_steps, default=0) > plan.step:
+            members = add_checking_holders(members)
         return RingPlan(
             run_key=f"{plan.run_id}:{hash_job(plan.job)}",
             generation=self.number,
-            members=tuple(
-                RingMember(m.machine, m.host, m.port, m.thread_count, m.computes)
-                for m in plan.members
-            ),
+            members=members,
             holders=np.frombuffer(plan.holders, "<i4").reshape(-1, plan.replica_count).copy(),
             collective=plan.collective,
             link_timeout_s=plan.failure_timeout_s,

@@ -200,6 +200,9 @@ class _WorkerProcess:
                 generation.follow_leader(step, send)
             case protocol.EndGeneration(number) if generation and generation.number == number:
                 generation.extra_flags |= SaveFlags.END
+            case protocol.Restart() if not self._exit_requested.is_set():
+                _logger.warning("restarting, because an integrity check has failed")
+                os._exit(RESTART_EXIT_CODE)
             case protocol.Halt() if generation:
                 generation.extra_flags |= SaveFlags.HALT
             case protocol.Published(number) if generation and generation.number == number:

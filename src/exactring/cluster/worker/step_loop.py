@@ -14,7 +14,6 @@ from exactring.cluster.protocol import (
     Start,
     Timings,
 )
-from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.cluster.worker.state.saving import SaveFlags, Saver, is_save_due
@@ -25,9 +24,17 @@ from exactring.numerics.held_state import HeldState
 from exactring.numerics.step_summary import summarize_step
 from exactring.step.executor import StepExecutor
 from exactring.step.ledger_entries import build_start_entry, build_step_entry
-from exactring.step.pipeline import StepPipeline
+from exactring.step.pipeline import SliceSource, StepPipeline
 
 _STEP_TIME_DECAY = 0.75
+
+
+class UnconfirmedOverflowError(Exception):
+    """A step that no second worker has recomputed overflows, as a flipped bit can make it do."""
+
+    def __init__(self, step: int) -> None:
+        super().__init__(f"the overflow at step {step} must be recomputed")
+        self.step = step
 
 
 class StepLoop:
@@ -40,7 +47,7 @@ class StepLoop:
         layout: Layout,
         held_state: HeldState,
         retained_state: RetainedTrainingState,
-        engine: Engine,
+        source: SliceSource,
         executor: StepExecutor,
         saver: Saver,
         send: Send,
@@ -52,7 +59,7 @@ class StepLoop:
         self._saver, self._send, self._get_save_flags = saver, send, get_save_flags
         is_recomputed = functools.partial(_is_recomputed_step, plan)
         self._pipeline = StepPipeline(
-            executor, engine, plan.last_step, plan.slice_sizes, is_recomputed
+            executor, source, plan.last_step, plan.slice_sizes, is_recomputed
         )
         self._step_durations_s: list[float] = []
         self._reported_byte_count = 0
@@ -68,6 +75,7 @@ class StepLoop:
         digest = self._executor.synchronize_weights(entries[-1].step if entries else 0)
         actual = build_start_entry(job, entries[-1] if entries else None, digest)
         if not entries:
+            self._executor.confirm_digest(0, digest)
             if job.model.warm_start_hash not in (None, digest.weights_hash):
                 raise MismatchError("the weights of model.warm_start do not match their ledger")
             entries.append(actual)
@@ -139,6 +147,8 @@ class StepLoop:
         summary = summarize_step(job, self._layout, step, outcome.statistics, outcome.update_counts)
         if summary.overflow is not None:
             self._held_state.rollback()
+            if not _is_recomputed_step(self._plan, step):
+                raise UnconfirmedOverflowError(step)
             return summary.overflow, SaveFlags(0)
         entry = build_step_entry(job, previous, step, samples, summary, outcome.digest)
         self._retained_state.commit_step(entry, self._start.generation)

@@ -9,9 +9,11 @@ from exactring.cluster.network.chunk_transfer import (
     MemoryRequest,
     PageRequest,
     PlanRequest,
+    RecordRequest,
     receive_request,
     send_chunks,
 )
+from exactring.cluster.worker.checked_records import serve_records
 from exactring.cluster.worker.engine import Engine, create_engine
 from exactring.cluster.worker.generation import WorkerGeneration
 from exactring.cluster.worker.leader.plan_relay import PlanRelay
@@ -126,6 +128,10 @@ class TrainingThread:
         elif isinstance(request, PageRequest | DatasetRequest):
             if prefetcher := self.page_prefetcher:
                 prefetcher.serve_request(connection, request)
+        elif isinstance(request, RecordRequest):
+            engine, generation = self._engine, self.generation
+            if engine and engine.source and generation:
+                serve_records(connection, request, engine, generation.cancellation)
         elif isinstance(request, MemoryRequest):
             chunks, timeout_s = request.chunk_indices, resources.failure_timeout_s
             arrays = self._retained_state.export_chunks(request.generation, chunks, timeout_s)

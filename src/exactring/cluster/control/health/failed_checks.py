@@ -1,10 +1,11 @@
 """What follows from a failed integrity check: events, closer checks, blame and exclusion."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
+from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.health.findings import Finding
-from exactring.cluster.control.roster import Roster
+from exactring.cluster.control.roster import Roster, Worker
 from exactring.cluster.record import MachineId
 
 RECOMPUTED_STEP_COUNT = 16  # after a failed check, so that a faulty core shows again soon
@@ -20,6 +21,7 @@ class FailedChecks:
         self._failed_generation = self._blamed_generation = -1
         self._last_range = range(0)  # of the steps to recompute after the last failure
         self._first_generations: dict[str, int] = {}  # by message
+        self.restarted_workers: set[Worker] = set()  # until they have disconnected
 
     def record_failure(self, generation: int, saved_step: int) -> None:
         context = self._context
@@ -36,6 +38,17 @@ class FailedChecks:
             }
             # The check's own message may name an unsaved step, which no reader may see.
             context.log("check_failed", reason="the job resumes from the saved step")
+
+    def restart_workers(self, workers: Iterable[Worker], suspects: Collection[MachineId]) -> None:
+        """Restart the workers of suspects, or all if there are none.
+
+        The wrong bit may be in a kernel's code or constant tables, which last as long as a process.
+        """
+        for worker in workers:
+            is_suspect = not suspects or worker.hello.machine in suspects
+            if is_suspect and self._roster.is_connected(worker) and not worker.is_leaving:
+                self.restarted_workers.add(worker)
+                self._context.send(worker.connection_id, protocol.Restart())
 
     def is_repeated(self, generation: int, message: str) -> bool:
         """Return whether an earlier generation failed with message, which no bit flip explains."""

@@ -1,6 +1,7 @@
 """The succession of generations. Start, rejoin, resize and recovery are this one code path."""
 
 import dataclasses
+from collections.abc import Collection
 
 from exactring.cluster import protocol
 from exactring.cluster.control.commit.known_ledger import KnownLedger
@@ -21,7 +22,7 @@ from exactring.cluster.control.membership.restore import RestorePoint, choose_re
 from exactring.cluster.control.membership.survey import Survey
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.protocol import GenerationFailed, MemoryState
-from exactring.cluster.record import Failure
+from exactring.cluster.record import Failure, MachineId
 from exactring.errors import MismatchError
 from exactring.job.spec import hash_job
 
@@ -93,7 +94,7 @@ class Recovery:
                 self._receive_progress(generation, worker, message)
             except StateDivergedError as error:
                 failure = Failure(MismatchError.exit_code, str(error))
-                self._discard_memory(worker, failure, generation)
+                self._discard_memory(worker, failure, generation, error.suspects)
                 self._failed_checks.blame_machines(generation.number, error.suspects)
 
     def advance_recovery(self) -> None:
@@ -117,7 +118,9 @@ class Recovery:
     def record_disconnection(self, worker: Worker, silence_s: float = 0.0) -> None:
         """worker is lost, after silence_s. Its peers may have ended the generation already."""
         generation = self.generation or self._previous
-        if (
+        if worker in self._failed_checks.restarted_workers:
+            self._failed_checks.restarted_workers.remove(worker)
+        elif (
             generation
             and worker in generation.ranks
             and not (self.is_complete or worker.is_leaving)
@@ -238,6 +241,8 @@ class Recovery:
             self._failure_policy.record_error(worker, message.failure, message.generation)
         elif message.cause in ("state", "check"):
             self._receive_failed_check(worker, message, generation)
+        elif message.cause == "overflow":
+            self._recompute_unsaved_steps(min(message.overflow_step, self._context.run.job.steps))
         # The message itself may name an unsaved step, which no reader may see.
         self.end_generation(f"{_describe_worker(worker)} reported a failure: {message.cause}")
 
@@ -247,20 +252,35 @@ class Recovery:
         checks, failure = self._failed_checks, message.failure
         is_loaded_state = not (generation.uses_memory or generation.is_training)
         is_mismatch = message.cause == "state" and is_loaded_state
+        ranks = (rank for rank in message.suspect_ranks if rank < len(generation.workers))
+        suspects = {generation.workers[rank].hello.machine for rank in ranks}
         if is_mismatch and checks.is_repeated(generation.number, failure.message):
             self._context.fail(failure.exit_code, failure.message)
         elif self._survey.trusts_memory:
-            self._discard_memory(worker, failure, generation)
-        ranks = (rank for rank in message.suspect_ranks if rank < len(generation.workers))
-        suspects = {generation.workers[rank].hello.machine for rank in ranks}
+            self._discard_memory(worker, failure, generation, suspects)
         checks.blame_machines(generation.number, suspects)
 
-    def _discard_memory(self, worker: Worker, failure: Failure, generation: Generation) -> None:
+    def _recompute_unsaved_steps(self, last_step: int) -> None:
+        """Resume from the saved step, and let second workers check the steps up to last_step."""
+        steps = range(min(self._get_verified_step() + 1, last_step), last_step + 1)
+        if not self._context.recomputed_steps.issuperset(steps):
+            self._context.recomputed_steps.update(steps)
+            self._survey.trusts_memory = False
+            self._ledger.reset(self._publisher.latest)
+
+    def _discard_memory(
+        self,
+        worker: Worker,
+        failure: Failure,
+        generation: Generation,
+        suspects: Collection[MachineId],
+    ) -> None:
         if self._context.failure is None:
             self._failed_checks.record_failure(generation.number, self._get_verified_step())
         self._survey.trusts_memory = False
         self._ledger.reset(self._publisher.latest)
         self._failure_policy.record_error(worker, failure, generation.number)
+        self._failed_checks.restart_workers(generation.workers, suspects)
         self.end_generation("the state in memory is inconsistent")
 
     def _get_verified_step(self) -> int:
