@@ -20,8 +20,8 @@ from exactring.audit.verify import Verification
 from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import LocalClusterSettings
 from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION, RunOptions
-from exactring.cluster.status import Status
-from exactring.errors import MismatchError, build_error
+from exactring.cluster.status import Status, check_final_status
+from exactring.errors import MismatchError
 from exactring.ingest.options import Dialect, PrepareOptions
 from exactring.ingest.prepare import PrepareResult, prepare_dataset
 from exactring.ingest.tables.sources import Inputs
@@ -126,8 +126,7 @@ def train(
         credentials=_to_path(credentials),
     )
     status = run_local_cluster(settings, on_status)
-    if status.state == "failed":
-        raise build_error(status.exit_code, status.reason or "the job failed")
+    check_final_status(status)
     return status
 
 

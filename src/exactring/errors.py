@@ -25,6 +25,12 @@ class MismatchError(ExactringError):
     exit_code = 4
 
 
+class IncompleteCopyError(ExactringError):
+    """Saved data lacks a copy that had to exist before the exit, such as its last backup."""
+
+    exit_code = 5
+
+
 def build_error(exit_code: int, message: str) -> ExactringError:
     """Rebuild an error that another process reported by exit_code and message."""
     for error_type in (InputError, OverflowRefusal, MismatchError):

@@ -114,7 +114,7 @@ def test_altered_shards_are_not_trained_on(backup, tmp_path):
     options = "--run-dir", tmp_path / "run"
     result = run_command("train", backup, *options, exit_code=MismatchError.exit_code)
     assert "step 20 has a damaged shard" in result.stderr and "is damaged" in result.stderr
-    assert BackupStore(backup).read_history(max_unverified_step=30).record.step == 30
+    assert "is damaged" in run_command("status", backup, exit_code=MismatchError.exit_code).stderr
 
 
 def test_a_late_writer_does_not_replace_a_newer_backup(backup, tmp_path):

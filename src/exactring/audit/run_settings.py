@@ -10,7 +10,6 @@ from exactring.audit.lineage import collect_lineage
 from exactring.audit.verify import verify_bundle
 from exactring.audit.warm_start import read_warm_start, resolve_warm_start
 from exactring.cluster.backup.shards import is_backup
-from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.resolved_job import restore_run_settings
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY
 from exactring.cluster.run_reader import BackupReader
@@ -136,10 +135,7 @@ def _load_backup_settings(
     path: Path, options: RunOptions, run_directory: Path, dataset: Path | None
 ) -> RunSettings:
     reader = BackupReader(path)
-    stores = map(HistoryStore, _list_coordinator_directories(run_directory))
-    records = filter(None, (store.read_published_record() for store in stores))
-    # A restarted run needs no chunk of a step that it has published itself.
-    history = reader.store.read_history(max((record.step for record in records), default=-1))
+    history = reader.read_history()
     job, head = history.job, history.record.checkpoints[-1]
     dataset = dataset and dataset.resolve()
     bitmaps = {item: reader.read_preprocessing_file(item) for item in job.list_bitmap_hashes()}
@@ -148,7 +144,8 @@ def _load_backup_settings(
         dataset = dataset or (parse_path(recorded_path) if recorded_path else None)
         manifest = msgspec.json.decode(reader.read_preprocessing_file(dataset_hash), type=Manifest)
         _check_dataset(manifest, dataset, head.step)
-    manifests = {c.step: history.manifests[c.manifest_hash] for c in history.record.checkpoints}
+    checkpoints = (c for c in history.record.checkpoints if c.manifest_hash in history.manifests)
+    manifests = {c.step: history.manifests[c.manifest_hash] for c in checkpoints}
     origin = Origin(head.step, manifests.pop(head.step), path / CHECKPOINTS_NAME, manifests)
     if options.backup_path is None:
         _logger.warning("the resumed run has no backups; pass --backup %s to continue them", path)

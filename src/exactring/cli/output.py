@@ -5,8 +5,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from exactring.cluster.status import Status
-from exactring.errors import build_error
+from exactring.cluster.status import Status, check_final_status
 
 
 def print_json(value: object) -> None:
@@ -44,5 +43,4 @@ def print_final_status(status: Status, as_json: bool) -> None:
     """Print status, then raise the job's failure if it has one."""
     if as_json or status.state != "failed":
         print_result(status, as_json)
-    if status.state == "failed":
-        raise build_error(status.exit_code, status.reason or "the job failed")
+    check_final_status(status)

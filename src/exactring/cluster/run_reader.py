@@ -34,7 +34,7 @@ from exactring.cluster.disk.run_directory import (
     read_cluster_info,
     read_event_log,
 )
-from exactring.cluster.record import CommitRecord, History
+from exactring.cluster.record import CheckpointId, CommitRecord, History
 from exactring.cluster.status import Status
 from exactring.errors import InputError
 from exactring.ledger.entry import encode_entries
@@ -220,13 +220,19 @@ class BackupReader(DirectoryReader):
     def __init__(self, directory: Path) -> None:
         self.directory = self._coordinator_directory = directory
         self.store = BackupStore(directory)
+        self._archives: tuple[CheckpointId, ...] = ()  # of the history that was read last
 
     def find_client(self) -> None:
         return None
 
     def read_status(self) -> Status:
+        """Check the head and the archives by content."""
         status = self.read_stored_status()
         reason = "this is a backup" if status.state == "stopped" else status.reason
+        checkpoints, archives = self.store.checkpoints, self._archives
+        if steps := [item.step for item in archives if not checkpoints.has_intact_chunks(item)]:
+            problem = f"the archives of steps {steps} are missing or damaged"
+            return replace(status, reason=reason, backup_error=problem)
         return replace(status, reason=reason, backup_step=status.saved_step)
 
     def read_events(self) -> bytes:
@@ -236,7 +242,9 @@ class BackupReader(DirectoryReader):
         raise InputError(f"{self.directory} is a backup, not a run directory")
 
     def _read_stored_history(self, is_head_only: bool = False) -> _StoredHistory:
-        return _StoredHistory(self.store.read_history(), is_head=True)
+        history = self.store.read_history()
+        self._archives = history.record.archives
+        return _StoredHistory(history, is_head=True)
 
 
 def _is_final(history: History) -> bool:

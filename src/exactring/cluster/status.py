@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from exactring.errors import IncompleteCopyError, build_error
+
 State = Literal["starting", "running", "recovering", "paused", "stopped", "finished", "failed"]
 FINAL_STATES = ("stopped", "finished", "failed")
 
@@ -29,6 +31,17 @@ class Status(Struct, frozen=True, kw_only=True):
     missing_machines: tuple[str, ...] = ()
     slow_machines: tuple[str, ...] = ()
     quarantined_machines: tuple[str, ...] = ()
+
+
+def check_final_status(status: Status) -> None:
+    """Raise the failure of a job that has ended, or that of its last backup."""
+    if status.state == "failed":
+        raise build_error(status.exit_code, status.reason or "the job failed")
+    if status.backup_error is not None:
+        raise IncompleteCopyError(
+            f"the last backup is incomplete: {status.backup_error}. Keep the machines' disks, and "
+            "start the job again to complete it"
+        )
 
 
 class ChunkHolder(Struct, frozen=True):

@@ -1,5 +1,6 @@
 """The checkpoints of a backup: shards of concatenated chunk states, and an index for each step."""
 
+import fnmatch
 import functools
 import itertools
 from collections.abc import Iterable, Iterator
@@ -8,15 +9,19 @@ from pathlib import Path
 
 import msgspec
 
+from exactring.background import start_daemon_call
 from exactring.checkpoint.manifest import hash_chunk_state, hash_manifest, split_hashes
 from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.backup.content_checks import ContentChecks
 from exactring.cluster.record import CheckpointId, Shard
+from exactring.datasets.regular_files import MAX_DOCUMENT_BYTES, InvalidFileError, read_regular_file
 from exactring.decoding import DECODE_ERRORS
 from exactring.files import create_directory, write_durably
 from exactring.object_store import S3Path
 
 MARKER_NAME = "backup.json"
 CHECKPOINTS_NAME = "checkpoints"
+MAX_SHARD_FILE_BYTES = 64 << 20  # a writer ends a shard with the chunk that exceeds 16 MiB
 _READ_THREAD_COUNT = 8
 _READ_WINDOW_CHUNK_COUNT = 64  # at most 32 MiB of chunk states are in memory
 
@@ -46,13 +51,26 @@ def write_file(path: Path, content: bytes) -> None:
 
 def list_files(directory: Path, pattern: str = "[!.]*") -> dict[str, Path]:
     """Return the files by name, in order. The default pattern leaves out temporary files."""
-    return {path.name: path for path in sorted(directory.glob(pattern))}
+    try:
+        paths = sorted(directory.iterdir())  # glob would hide a failed listing
+    except (FileNotFoundError, NotADirectoryError):
+        return {}
+    return {path.name: path for path in paths if fnmatch.fnmatchcase(path.name, pattern)}
+
+
+def read_file(path: Path, max_byte_count: int = MAX_DOCUMENT_BYTES) -> bytes:
+    """Return no bytes unless path is a regular file of at most max_byte_count bytes."""
+    try:
+        return read_regular_file(path, max_byte_count)
+    except (FileNotFoundError, NotADirectoryError, InvalidFileError):
+        return b""
 
 
 class ShardStore:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self._locations: dict[int, _Locations] = {}  # by step
+        self.content_checks = ContentChecks()
 
     def get_step_directory(self, step: int) -> Path:
         return self.directory / f"step-{step:09d}"
@@ -60,19 +78,19 @@ class ShardStore:
     def write_index(self, step: int, index: ShardIndex) -> None:
         path = self.get_step_directory(step) / f"{hash_manifest(index.manifest)}.index"
         write_file(path, msgspec.msgpack.encode(index))
+        self._locations.pop(step, None)
 
     def read_manifest(self, checkpoint: CheckpointId) -> bytes | None:
         """Return the manifest if the checkpoint's index and all of its shards are there."""
-        files = list_files(self.get_step_directory(checkpoint.step))
-        index = _read_index(files.get(f"{checkpoint.manifest_hash}.index"))
-        if index is None or hash_manifest(index.manifest) != checkpoint.manifest_hash:
-            return None
-        return None if find_missing_shards(index.shards, files) else index.manifest
+        index = _find_index(checkpoint, list_files(self.get_step_directory(checkpoint.step)))
+        return index.manifest if index else None
 
     def has_intact_chunks(self, checkpoint: CheckpointId) -> bool:
-        manifest = self.read_manifest(checkpoint)
-        keys = enumerate(split_hashes(manifest or b""))
-        return manifest is not None and None not in self.read_chunks(checkpoint.step, keys)
+        """Return whether every chunk matches the manifest. A failed read raises instead."""
+        directory = self.get_step_directory(checkpoint.step)
+        files = list_files(directory)
+        check = functools.partial(_check_chunks, checkpoint, files)
+        return self.content_checks.run_check(directory, checkpoint, files.values(), check)
 
     def read_chunks(
         self, step: int, expected: Iterable[tuple[int, bytes]]
@@ -91,9 +109,11 @@ class ShardStore:
         for index in filter(None, indexes):
             keys = {key[0]: key for key in enumerate(split_hashes(index.manifest))}
             for shard in index.shards:
+                if find_missing_shards([shard], files):
+                    continue
                 offset = 0
                 for chunk_index, byte_count in shard.chunks:
-                    if shard.name in files and chunk_index in keys:
+                    if chunk_index in keys:
                         locations[keys[chunk_index]] = files[shard.name], offset, byte_count
                     offset += byte_count
         return locations
@@ -104,8 +124,15 @@ def find_missing_shards(shards: Iterable[Shard], files: dict[str, Path]) -> list
     return [
         shard
         for shard in shards
-        if shard.name not in files or files[shard.name].stat().st_size != shard.byte_count
+        if shard.name not in files or not _has_size(files[shard.name], shard.byte_count)
     ]
+
+
+def _has_size(path: Path, byte_count: int) -> bool:
+    try:
+        return path.is_file() and path.stat().st_size == byte_count <= MAX_SHARD_FILE_BYTES
+    except FileNotFoundError:  # the leader has deleted the step since the listing
+        return False
 
 
 def open_checkpoints(directory: Path) -> CheckpointStore | ShardStore:
@@ -117,9 +144,34 @@ def open_checkpoints(directory: Path) -> CheckpointStore | ShardStore:
 
 def _read_index(path: Path | None) -> ShardIndex | None:
     try:
-        return msgspec.msgpack.decode(path.read_bytes(), type=ShardIndex) if path else None
-    except (FileNotFoundError, *DECODE_ERRORS):
+        return msgspec.msgpack.decode(read_file(path), type=ShardIndex) if path else None
+    except DECODE_ERRORS:
         return None
+
+
+def _find_index(checkpoint: CheckpointId, files: dict[str, Path]) -> ShardIndex | None:
+    index = _read_index(files.get(f"{checkpoint.manifest_hash}.index"))
+    if index is None or hash_manifest(index.manifest) != checkpoint.manifest_hash:
+        return None
+    return None if find_missing_shards(index.shards, files) else index
+
+
+def _check_chunks(checkpoint: CheckpointId, files: dict[str, Path]) -> bool:
+    def hash_shard(shard: Shard) -> list[tuple[int, bytes]]:
+        rest, keys = memoryview(read_file(files[shard.name], MAX_SHARD_FILE_BYTES)), []
+        for chunk_index, byte_count in shard.chunks:
+            keys.append((chunk_index, hash_chunk_state(rest[:byte_count])))
+            rest = rest[byte_count:]
+        return keys
+
+    if (index := _find_index(checkpoint, files)) is None:
+        return False
+    actual: set[tuple[int, bytes]] = set()
+    for start in range(0, len(index.shards), _READ_THREAD_COUNT):
+        shards = index.shards[start : start + _READ_THREAD_COUNT]
+        calls = [start_daemon_call(functools.partial(hash_shard, s), "backup") for s in shards]
+        actual.update(*(call.result() for call in calls))
+    return actual == set(enumerate(split_hashes(index.manifest)))
 
 
 def _read_chunk(locations: _Locations, key: tuple[int, bytes]) -> bytes | None:
@@ -130,6 +182,6 @@ def _read_chunk(locations: _Locations, key: tuple[int, bytes]) -> bytes | None:
         with path.open("rb", buffering=0) as file:
             file.seek(offset)
             state = file.read(byte_count)
-    except OSError:
+    except FileNotFoundError:
         return None
     return state if hash_chunk_state(state) == key[1] else None

@@ -3,11 +3,14 @@
 So no writer can replace a newer manifest, not even a leader that was deposed meanwhile.
 """
 
+import hashlib
 import logging
 import re
 import shutil
 from collections.abc import Collection, Iterator
+from contextlib import suppress
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 
@@ -15,8 +18,8 @@ from exactring.cluster.backup.shards import (
     CHECKPOINTS_NAME,
     MARKER_NAME,
     ShardStore,
-    is_backup,
     list_files,
+    read_file,
     write_file,
 )
 from exactring.cluster.record import CheckpointId, CommitRecord, Hash, History
@@ -24,7 +27,7 @@ from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError
 from exactring.job.revision import find_revision_problem
 from exactring.job.spec import Job, hash_job, hash_job_settings
-from exactring.ledger.entry import decode_entries, encode_entries, find_broken_link
+from exactring.ledger.entry import LedgerEntry, decode_entries, encode_entries, find_broken_link
 from exactring.object_store import S3Path
 
 BACKUP_FORMAT_VERSION = 1
@@ -32,6 +35,10 @@ RETAINED_MANIFEST_COUNT = 2  # a reader may still be loading the older one
 PREPROCESSING_NAME = "preprocessing"  # a copy of that of the coordinator's directory
 _MANIFESTS_NAME, _LEDGERS_NAME, _EVENTS_NAME = "manifests", "ledgers", "events"
 _STEP_NAME = re.compile(r"step-(\d{9,})\b.*")
+_MANIFEST_NAME = re.compile(r"step-(\d{9,})-(\d{6,})\.json")
+_HASH_NAME = re.compile(r"[0-9a-f]{64}")
+_MAX_ENTRY_BYTES = 1 << 16
+_MAX_EVENT_LOG_BYTES = 4 << 30
 
 _logger = logging.getLogger(__name__)
 
@@ -41,18 +48,20 @@ class _Marker(msgspec.Struct, frozen=True):
     settings_hash: Hash
 
 
+class _TimedEvent(msgspec.Struct, frozen=True):
+    time: Annotated[float, msgspec.Meta(ge=0, lt=1e11)]
+
+
 class BackupManifest(msgspec.Struct, frozen=True):
     record: CommitRecord  # recent_saves is only the head; archives may still lack their index
     job: Job
-
-    @property
-    def order(self) -> tuple[int, int]:
-        return get_backup_order(self.record)
+    record_hash: Hash | None = None  # None in the manifests of earlier releases
 
 
-def get_backup_order(record: CommitRecord) -> tuple[int, int]:
-    """Return a key that grows with the step, and with each revision of the job."""
-    return record.step, len(record.job_hashes)
+def describe_content(record: CommitRecord) -> tuple[object, ...]:
+    """Return the fields of record that determine its backup."""
+    head = record.step, record.chain_hash, record.data_cursor, record.checkpoints[-1]
+    return record.run_id, record.job_hashes[-1], *head, record.archives, record.failure
 
 
 class BackupStore:
@@ -61,105 +70,179 @@ class BackupStore:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.checkpoints = ShardStore(directory / CHECKPOINTS_NAME)
+        self._checks = self.checkpoints.content_checks
+        self._is_claimed = False  # so files without a marker were written while it was emptied
 
-    def claim_directory(self, job: Job) -> BackupManifest | None:
-        """Reserve the directory for job, and return its newest complete manifest.
+    def claim_directory(self, job: Job, may_be_outdated: bool = False) -> BackupManifest | None:
+        """Reserve the directory for job, and return its newest manifest that job can continue.
 
-        Raises InputError if it holds anything but a backup that job can continue.
+        Raises InputError if it holds anything else. may_be_outdated says that the run may have
+        a later revision than job.
         """
         marker = _Marker(BACKUP_FORMAT_VERSION, hash_job_settings(job))
-        if not is_backup(self.directory):
-            if list_files(self.directory).keys() - {MARKER_NAME, "lost+found"}:
-                raise InputError(f"--backup {self.directory} is neither empty nor a backup")
-            write_file(self.directory / MARKER_NAME, msgspec.json.encode(marker))
-        newest = next(self._read_manifests(), None)
-        problem = "it is of another job" if self._read_marker() != marker else None
-        if newest and not problem and hash_job(job) not in newest.record.job_hashes:
-            problem = find_revision_problem(newest.job, job, newest.record.step)
+        names = list_files(self.directory).keys() - {"lost+found"}
+        stored_marker, manifests = self._read_marker(), list(self.read_manifests())
+        if names and not (manifests or stored_marker or self._is_claimed):
+            raise InputError(f"--backup {self.directory} is neither empty nor a backup")
+        newest, problem = None, None
+        for manifest in manifests:
+            if (may_be_outdated and hash_job(job) in manifest.record.job_hashes) or (
+                reason := find_revision_problem(manifest.job, job, manifest.record.step)
+            ) is None:
+                newest = manifest
+            elif hash_job_settings(manifest.job) != marker.settings_hash or self.is_intact(
+                manifest
+            ):
+                problem = reason
+            if newest or problem:
+                break
+        # A marker alone binds nothing: the job that wrote it may have been refused afterwards.
+        if names - {MARKER_NAME} and newest is None and stored_marker not in (None, marker):
+            problem = "it is of another job"
         if problem:
             raise InputError(f"--backup {self.directory} cannot take this job: {problem}")
+        if stored_marker != marker:
+            write_file(self.directory / MARKER_NAME, msgspec.json.encode(marker))
+        self._is_claimed = True
         return newest
 
-    def read_history(self, max_unverified_step: int | None = None) -> History:
-        """Return the newest intact backup, with those of its archives that are complete.
-
-        The chunks of a step above max_unverified_step are read and hashed, if that is given.
-        """
-        self._read_marker()
-        for manifest in self._read_manifests():
-            record = manifest.record
+    def read_manifests(self, step: int | None = None) -> Iterator[BackupManifest]:
+        """Yield the well-formed manifests, or those of step, from the newest to the oldest."""
+        for named_step, _, path in reversed(self._list_manifests()):
+            if step not in (None, named_step):
+                continue
             try:
-                entries = decode_entries(self._get_ledger_path(record).read_bytes())
-            except (FileNotFoundError, *DECODE_ERRORS):
-                entries = []
-            head = [(entry.step, entry.chain_hash) for entry in entries[-1:]]
-            is_linked = find_broken_link(None, entries) is None
-            needs_hashing = max_unverified_step is not None and record.step > max_unverified_step
-            if not (is_linked and head == [(record.step, record.chain_hash)]):
-                _logger.warning("the backup of step %d has a damaged ledger", record.step)
-            elif needs_hashing and not self.checkpoints.has_intact_chunks(record.checkpoints[-1]):
-                _logger.warning("the backup of step %d has a damaged shard", record.step)
+                manifest = msgspec.json.decode(read_file(path), type=BackupManifest)
+            except DECODE_ERRORS as error:
+                _logger.warning("ignoring %s: %s", path, error)
+                continue
+            record = manifest.record
+            has_job = hash_job(manifest.job) == record.job_hashes[-1]
+            has_checksum = manifest.record_hash in (None, _hash_record(record))
+            if (
+                has_job
+                and has_checksum
+                and record.checkpoints[-1].step == record.step == named_step
+            ):
+                yield manifest
             else:
-                found = {item: self.checkpoints.read_manifest(item) for item in record.checkpoints}
-                manifests = {item.manifest_hash: value for item, value in found.items() if value}
-                archives = tuple(item for item in record.archives if found[item])
-                record = msgspec.structs.replace(record, archives=archives)
-                return History(record, manifest.job, entries, manifests)
-        if list_files(self.directory / _MANIFESTS_NAME):
+                _logger.warning("ignoring %s, which is altered", path)
+
+    def is_intact(self, manifest: BackupManifest) -> bool:
+        """Return whether the ledger and the chunks of manifest's own step match their hashes."""
+        record, path = manifest.record, self._get_ledger_path(manifest.record)
+        has_ledger = self._checks.run_check(
+            path, record.chain_hash, [path], lambda: bool(self._read_ledger(record))
+        )
+        return has_ledger and self.checkpoints.has_intact_chunks(record.checkpoints[-1])
+
+    def read_history(self) -> History:
+        """Return the newest intact step. Its manifests omit the archives that lack a file."""
+        self._read_marker()
+        listing = None
+        # A leader that writes meanwhile deletes the steps that are being read.
+        while listing != (listing := self._list_manifests()):
+            manifests = list(self.read_manifests())
+            for manifest in manifests:
+                record = manifest.record
+                if not (entries := self._read_ledger(record)):
+                    _logger.warning("the backup of step %d has a damaged ledger", record.step)
+                elif not self.checkpoints.has_intact_chunks(record.checkpoints[-1]):
+                    _logger.warning("the backup of step %d has a damaged shard", record.step)
+                elif history := self._build_history(
+                    _adopt_revision(manifest, manifests[0]), entries
+                ):
+                    return history
+        if listing:
             raise MismatchError(f"every backup in {self.directory} is damaged")
         raise InputError(f"{self.directory} has no complete backup yet")
 
     def read_events(self) -> bytes:
+        """A log whose first line was damaged is stored under two names, so lines may repeat."""
         paths = list_files(self.directory / _EVENTS_NAME).values()
-        return b"".join(path.read_bytes() for path in paths)
+        logs = (read_file(path, _MAX_EVENT_LOG_BYTES) for path in paths)
+        return b"".join(dict.fromkeys(line for log in logs for line in log.splitlines(True)))
 
     def copy_preprocessing(self, source: Path) -> None:
-        """Copy the files of source. One that is named by its hash is copied only once."""
-        stored = list_files(self.directory / PREPROCESSING_NAME)
+        """Copy each file of source whose copy is missing or differs."""
         for name, path in list_files(source).items():
-            if name not in stored or path.suffix == ".path":
-                write_file(self.directory / PREPROCESSING_NAME / name, path.read_bytes())
+            is_content_addressed = _HASH_NAME.fullmatch(name) is not None
+            file_hash = name if is_content_addressed else _hash_file(path)
+            if not self._has_preprocessing_file(name, file_hash):
+                content = path.read_bytes()
+                if hashlib.sha256(content).hexdigest() == file_hash:
+                    write_file(self.directory / PREPROCESSING_NAME / name, content)
+
+    def find_missing_preprocessing(self, job: Job) -> str | None:
+        """Return the hash of a file that an export of job needs, and that is absent or damaged."""
+        from exactring.datasets.manifest import Manifest, list_preprocessing_files
+
+        hashes = list(job.list_bitmap_hashes())
+        if (dataset_hash := job.data.dataset_hash) is not None:
+            if not self._has_preprocessing_file(dataset_hash, dataset_hash):
+                return dataset_hash
+            content = read_file(self.directory / PREPROCESSING_NAME / dataset_hash)
+            hashes += list_preprocessing_files(msgspec.json.decode(content, type=Manifest)).values()
+        return next((item for item in hashes if not self._has_preprocessing_file(item, item)), None)
 
     def write_events(self, events: bytes) -> None:
-        """Store one coordinator's event log, under the time of its first event."""
-        if events:
-            start_unix_s = msgspec.json.decode(events[: events.index(b"\n")])["time"]
-            write_file(self.directory / _EVENTS_NAME / f"{start_unix_s:018.6f}.jsonl", events)
+        """Store one coordinator's event log, under the time of its first well-formed event."""
+        for line in events.splitlines():
+            with suppress(*DECODE_ERRORS):
+                name = f"{msgspec.json.decode(line, type=_TimedEvent).time:018.6f}.jsonl"
+                return write_file(self.directory / _EVENTS_NAME / name, events)
+        return None
+
+    def has_history(self, history: History, archives: Collection[CheckpointId]) -> bool:
+        """Return whether the newest manifest of history's step is intact, and describes history."""
+        stored = next(self.read_manifests(history.record.step), None)
+        expected = describe_content(_build_record(history.record, archives))
+        return bool(
+            stored and describe_content(stored.record) == expected and self.is_intact(stored)
+        )
 
     def write_manifest(self, history: History, archives: Collection[CheckpointId]) -> None:
         """Complete the backup of history, whose head checkpoint has its index."""
-        record = msgspec.structs.replace(
-            history.record,
-            recent_saves=(history.record.checkpoints[-1],),
-            spare_saves=(),
-            archives=tuple(sorted(archives, key=lambda item: item.step)),
-        )
-        entries = history.entries[: record.step + 1]
-        write_file(self._get_ledger_path(record), encode_entries(entries))
-        name = "step-{:09d}-{:06d}.json".format(*get_backup_order(record))
-        content = msgspec.json.encode(BackupManifest(record, history.job))
-        write_file(self.directory / _MANIFESTS_NAME / name, content)
+        record = _build_record(history.record, archives)
+        # Listed before the check of the revision, so that a deposed leader cannot outrank an edit.
+        numbers = [number for step, number, _ in self._list_manifests() if step == record.step]
+        self.claim_directory(history.job)
+        if not self.is_intact(
+            manifest := BackupManifest(record, history.job, _hash_record(record))
+        ):
+            entries = history.entries[: record.step + 1]
+            write_file(self._get_ledger_path(record), encode_entries(entries))
+        name = f"step-{record.step:09d}-{max(numbers, default=0) + 1:06d}.json"
+        write_file(self.directory / _MANIFESTS_NAME / name, msgspec.json.encode(manifest))
 
     def delete_old_steps(self, head_step: int, retained_steps: Collection[int]) -> None:
         """Delete what precedes the newest manifests up to head_step, except retained_steps."""
-        steps = {step for step, _ in self._list_steps(_MANIFESTS_NAME) if step <= head_step}
+        steps = {step for step, _, _ in self._list_manifests() if step <= head_step}
         first_step = min(sorted(steps)[-RETAINED_MANIFEST_COUNT:], default=0)
         for name in (_MANIFESTS_NAME, _LEDGERS_NAME, CHECKPOINTS_NAME):
             for step, path in self._list_steps(name):
                 if step < first_step and not (name == CHECKPOINTS_NAME and step in retained_steps):
                     _delete_path(path)
+                    self._checks.discard_result(path)
+
+    def _list_manifests(self) -> list[tuple[int, int, Path]]:
+        """Return the step, the number within that step and the path of each, in order."""
+        files = list_files(self.directory / _MANIFESTS_NAME)
+        matches = ((_MANIFEST_NAME.fullmatch(name), path) for name, path in files.items())
+        return sorted((int(match[1]), int(match[2]), path) for match, path in matches if match)
 
     def _list_steps(self, directory_name: str) -> list[tuple[int, Path]]:
         files = list_files(self.directory / directory_name)
         matches = ((_STEP_NAME.fullmatch(name), path) for name, path in files.items())
         return sorted((int(match[1]), path) for match, path in matches if match)
 
-    def _read_marker(self) -> _Marker:
+    def _read_marker(self) -> _Marker | None:
+        """Return None for a missing or damaged marker, whose job the manifests name too."""
         path = self.directory / MARKER_NAME
         try:
-            marker = msgspec.json.decode(path.read_bytes(), type=_Marker)
-        except DECODE_ERRORS as error:
-            raise InputError(f"{path} is malformed: {error}") from error
+            marker = msgspec.json.decode(read_file(path), type=_Marker)
+        except DECODE_ERRORS:
+            return None
         if marker.format_version != BACKUP_FORMAT_VERSION:
             raise InputError(
                 f"{path} has format_version {marker.format_version}; this release reads "
@@ -167,24 +250,61 @@ class BackupStore:
             )
         return marker
 
-    def _read_manifests(self) -> Iterator[BackupManifest]:
-        """Yield those whose head checkpoint is complete, from the newest to the oldest."""
-        for step, path in reversed(self._list_steps(_MANIFESTS_NAME)):
-            try:
-                manifest = msgspec.json.decode(path.read_bytes(), type=BackupManifest)
-            except (FileNotFoundError, *DECODE_ERRORS) as error:
-                _logger.warning("ignoring %s: %s", path, error)
-                continue
-            record, head = manifest.record, manifest.record.checkpoints[-1]
-            is_consistent = hash_job(manifest.job) == record.job_hashes[-1]
-            is_consistent &= head.step == record.step == step
-            if is_consistent and self.checkpoints.read_manifest(head):
-                yield manifest
-            else:
-                _logger.warning("ignoring %s, which is altered or lacks a file", path)
+    def _read_ledger(self, record: CommitRecord) -> list[LedgerEntry]:
+        """Return no entries unless they form the chain that record names."""
+        content = read_file(self._get_ledger_path(record), (record.step + 1) * _MAX_ENTRY_BYTES)
+        try:
+            entries = decode_entries(content)
+        except DECODE_ERRORS:
+            return []
+        head = [(entry.step, entry.chain_hash) for entry in entries[-1:]]
+        is_linked = find_broken_link(None, entries) is None
+        return entries if is_linked and head == [(record.step, record.chain_hash)] else []
+
+    def _build_history(self, stored: BackupManifest, entries: list[LedgerEntry]) -> History | None:
+        checkpoints, read_manifest = stored.record.checkpoints, self.checkpoints.read_manifest
+        manifests = {c.manifest_hash: value for c in checkpoints if (value := read_manifest(c))}
+        has_head = checkpoints[-1].manifest_hash in manifests
+        return History(stored.record, stored.job, entries, manifests) if has_head else None
+
+    def _has_preprocessing_file(self, name: str, file_hash: str) -> bool:
+        path = self.directory / PREPROCESSING_NAME / name
+        return self._checks.run_check(
+            path, file_hash, [path], lambda: path.is_file() and _hash_file(path) == file_hash
+        )
 
     def _get_ledger_path(self, record: CommitRecord) -> Path:
         return self.directory / _LEDGERS_NAME / f"step-{record.step:09d}-{record.chain_hash}.jsonl"
+
+
+def _build_record(record: CommitRecord, archives: Collection[CheckpointId]) -> CommitRecord:
+    return msgspec.structs.replace(
+        record,
+        recent_saves=(record.checkpoints[-1],),
+        spare_saves=(),
+        archives=tuple(sorted(archives, key=lambda item: item.step)),
+    )
+
+
+def _hash_record(record: CommitRecord) -> str:
+    return hashlib.sha256(msgspec.json.encode(describe_content(record))).hexdigest()
+
+
+def _adopt_revision(intact: BackupManifest, newest: BackupManifest) -> BackupManifest:
+    """Return intact with the job of newest, so that skipping a step drops no later exclusion."""
+    record = intact.record
+    if newest.job == intact.job or find_revision_problem(intact.job, newest.job, record.step):
+        return intact
+    names = "step", "data_cursor", "chain_hash", "recent_saves", "archives"
+    fields = {name: getattr(record, name) for name in names}
+    return BackupManifest(
+        msgspec.structs.replace(newest.record, failure=None, **fields), newest.job
+    )
+
+
+def _hash_file(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
 
 
 def _delete_path(path: Path) -> None:

@@ -14,9 +14,16 @@ from exactring.cluster.control import events
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.backups import BackupScheduler
 from exactring.cluster.coordinator.done_delivery import DoneDelivery
+from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.worker_connection import WorkerConnection
-from exactring.cluster.protocol import CoordinatorMessage, Done, WorkerMessage, encode_message
+from exactring.cluster.protocol import (
+    CoordinatorMessage,
+    Done,
+    Release,
+    WorkerMessage,
+    encode_message,
+)
 from exactring.cluster.record import History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
@@ -58,7 +65,10 @@ class LeaderDriver:
         self._ticker = asyncio.create_task(self._send_ticks())
         self._recorder: asyncio.Task[None] | None = None
         self.done_delivery = DoneDelivery(self._failure_timeout_s, self._send_message)
-        self._backups = BackupScheduler(settings, leader, event_log, self._send_message)
+        self.ledger_check = LedgerCheck(self.end_term)
+        self._backups = BackupScheduler(
+            settings, leader, self.ledger_check, event_log, self._send_message
+        )
         self._backup_task = asyncio.create_task(self._backups.run_backups())
 
     @property
@@ -66,12 +76,17 @@ class LeaderDriver:
         """The job has ended, and so has its last backup."""
         return self.leader.is_done and self._backups.has_final_backup_ended
 
+    @property
+    def has_complete_backup(self) -> bool:
+        return self._backups.is_complete
+
     def get_status(self, is_confirmed: bool) -> Status:
         return self._backups.extend_status(self.leader.get_status(is_confirmed))
 
     def dispatch(self, event: events.Event) -> None:
         if self.has_ended:
             return
+        self._backups.is_stop_requested |= isinstance(event, events.StopRequested)
         try:
             frames: dict[int, bytes] = {}
             actions = self.leader.handle(event, time.monotonic())
@@ -139,14 +154,15 @@ class LeaderDriver:
     def _perform_action(self, action: events.Action, frames: dict[int, bytes]) -> None:
         """frames holds the encoded messages by identity, so that a broadcast is encoded once."""
         match action:
-            case events.Send(connection_id, Done() as done):
-                self._backups.send_after_final_backup(connection_id, done)
+            case events.Send(connection_id, Done() | Release(is_handed_over=False) as last):
+                self._backups.send_after_final_backup(connection_id, last)
             case events.Send(connection_id, message):
                 if connection := self._connections.get(connection_id):
                     if id(message) not in frames:
                         frames[id(message)] = encode_message(message)
                     connection.send(frames[id(message)])
             case events.Close(connection_id):
+                self._backups.observe_message(connection_id, None)
                 if connection := self._connections.get(connection_id):
                     connection.close()
             case events.Record(history):
@@ -154,6 +170,8 @@ class LeaderDriver:
             case events.RecordEpoch(epoch):
                 self._start_write(partial(self._record_epoch, epoch), "the epoch")
             case events.AnswerRead(request_id, is_confirmed):
+                if published := self.leader.published:
+                    self.ledger_check.check_head(published)  # its failure ends all reads
                 if answer_read := self._reads.get(request_id):
                     answer_read(is_confirmed)
                     del self._reads[request_id]

@@ -195,7 +195,7 @@ def build_bitmap_route(settings: CoordinatorSettings) -> web.RouteDef:
 
 async def _get_ledger(request: web.Request, driver: LeaderDriver) -> web.StreamResponse:
     from_step = parse_step(request, "from_step") or 0
-    entries = (await _read_history(driver)).entries
+    entries = (await _read_history(driver, from_step)).entries
     response = web.StreamResponse(headers={hdrs.CONTENT_TYPE: JSON_LINES_TYPE})
     with suppress(ConnectionError):
         await response.prepare(request)
@@ -258,7 +258,9 @@ async def _read_status(driver: LeaderDriver) -> Status:
     return await driver.read(lambda _, is_confirmed: driver.get_status(is_confirmed))
 
 
-async def _read_history(driver: LeaderDriver) -> History:
+async def _read_history(driver: LeaderDriver, from_step: int = 0) -> History:
+    """Return the published history, whose entries from from_step on match their hash chain."""
+
     def copy_history(leader: Leader, is_confirmed: bool) -> History | web.HTTPError:
         history = leader.published
         if not is_confirmed or history is None:
@@ -269,6 +271,8 @@ async def _read_history(driver: LeaderDriver) -> History:
     answer = await driver.read(copy_history)
     if isinstance(answer, web.HTTPError):
         raise answer
+    if not await driver.ledger_check.check_entries(answer, from_step):
+        raise TermEndedError
     return answer
 
 

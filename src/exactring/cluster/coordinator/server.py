@@ -169,13 +169,15 @@ async def _wait_for_end(
 
 
 async def _wait_for_stop(candidate: Candidate, stop_signals: list[int]) -> Status:
-    """After a stop signal, save and return. A second Ctrl-C does not wait for the save."""
+    """After a stop signal, save, back up and return. A second Ctrl-C waits for neither."""
     while not stop_signals:
         await asyncio.sleep(TICK_INTERVAL_S)
     if driver := candidate.driver:
         driver.dispatch(StopRequested(None))
         while not driver.has_ended and signal.SIGINT not in stop_signals[1:]:
-            if driver.leader.is_done:
+            if driver.is_done:
                 return driver.get_status(True)
             await asyncio.sleep(TICK_INTERVAL_S)
-    return Status(state="stopped", reason="the coordinator exited without a final save")
+    reason = "the coordinator exited without a final save"
+    lacks_backup = driver is not None and not driver.has_complete_backup
+    return Status(state="stopped", reason=reason, backup_error=reason if lacks_backup else None)

@@ -126,7 +126,8 @@ def _decode_outcome(line: bytes, exit_code: int, settings: LocalClusterSettings)
         raise ExactringError(f"the launcher exited with code {exit_code}; {log_hint}")
     status = msgspec.json.decode(line, type=Status) if line else Status(state="stopped")
     if status.state == "stopped" and status.saved_step is None:
-        return DirectoryReader(settings.run_directory).read_stored_status()
+        stored = DirectoryReader(settings.run_directory).read_stored_status()
+        return msgspec.structs.replace(stored, backup_error=status.backup_error)
     if status.exit_code == ExactringError.exit_code:
         return msgspec.structs.replace(status, reason=f"{status.reason}; {log_hint}")
     return status

@@ -1,0 +1,196 @@
+"""Making a backup equal to the published history: compare by content, and write what differs."""
+
+import asyncio
+import time
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+from exactring import failpoints
+from exactring.background import start_daemon_call
+from exactring.cluster import protocol
+from exactring.cluster.backup.shards import ShardIndex, find_missing_shards, list_files
+from exactring.cluster.backup.store import BackupStore
+from exactring.cluster.control.leader import Leader
+from exactring.cluster.coordinator.checkpoint_upload import CheckpointUpload, SendToWorker
+from exactring.cluster.coordinator.ledger_check import LedgerCheck
+from exactring.cluster.coordinator.storage import EventLog
+from exactring.cluster.disk.preprocessing_files import PREPROCESSING_DIRECTORY
+from exactring.cluster.record import CheckpointId, CommitRecord, History
+from exactring.cluster.settings import CoordinatorSettings
+from exactring.errors import ExactringError
+
+OPERATION_TIMEOUT_S = 300.0  # a network file system can block a call for good
+
+Result = TypeVar("Result")
+
+
+class BackupWriter:
+    def __init__(
+        self,
+        store: BackupStore,
+        settings: CoordinatorSettings,
+        leader: Leader,
+        *,
+        ledger_check: LedgerCheck,
+        event_log: EventLog,
+        send: SendToWorker,
+    ) -> None:
+        self._store, self._settings, self._leader = store, settings, leader
+        self._ledger_check, self._event_log, self._send = ledger_check, event_log, send
+        self._connection_ids: dict[tuple[str, int], int] = {}  # by worker address
+        self._upload: CheckpointUpload | None = None
+        self._failed_machines: set[str] = set()  # in the previous upload
+
+    @property
+    def has_workers(self) -> bool:
+        return bool(self._connection_ids)
+
+    def observe_message(self, connection_id: int, message: protocol.WorkerMessage | None) -> None:
+        """message is None at the end of the connection."""
+        if isinstance(message, protocol.Hello):
+            self._connection_ids[message.host, message.port] = connection_id
+        elif isinstance(message, protocol.ChunksUploaded) and self._upload:
+            self._upload.receive_reply(connection_id, message)
+        elif message is None:
+            items = self._connection_ids.items()
+            self._connection_ids = {key: value for key, value in items if value != connection_id}
+            if self._upload:
+                self._upload.record_failure(connection_id, "it disconnected")
+
+    async def write_backup(self) -> CommitRecord:
+        """Return a published record whose step and archives the backup has, checked by content."""
+        store, start_s, job = self._store, time.monotonic(), self._get_history().job
+        newest = await _call_in_thread(lambda: store.claim_directory(job))
+        # Unless the backup names the head, nothing is awaited from here until the holders are
+        # asked, since the step is soon deleted.
+        history = self._get_history()
+        record, head, byte_count = history.record, history.record.checkpoints[-1], 0
+        _check_head(history, newest.record if newest else None)
+        is_named = newest is not None and newest.record.checkpoints[-1] == head
+        if not ((is_named or self._leader.is_done) and await self._has_checkpoint(head)):
+            byte_count = await self._upload_checkpoint(history, head)
+        stored_archives = newest.record.archives if newest else ()  # also of other runs
+        archives = {item.step: item for item in (*stored_archives, *record.archives)}
+        is_written = await self._write_metadata(
+            history, [item for item in archives.values() if item.step <= record.step]
+        )
+        origin = self._settings.run.origin
+        retained_steps = archives.keys() | ({origin.step} if origin else set())
+        await _call_in_thread(lambda: store.delete_old_steps(record.step, retained_steps))
+        if await self._upload_archives(history) or is_written or byte_count:
+            duration_s = time.monotonic() - start_s
+            fields = {"step": record.step, "byte_count": byte_count, "duration_s": duration_s}
+            self._event_log.append("backup_completed", dict(fields))
+        return record
+
+    async def _write_metadata(self, history: History, archives: Collection[CheckpointId]) -> bool:
+        """Write all but the checkpoints, read it back, and return whether a manifest was added."""
+        store, preprocessing = self._store, self._settings.run_directory / PREPROCESSING_DIRECTORY
+        await _call_in_thread(lambda: store.copy_preprocessing(preprocessing))
+        if name := await _call_in_thread(lambda: store.find_missing_preprocessing(history.job)):
+            raise ExactringError(
+                f"{preprocessing / name} is missing or damaged; restart the coordinator"
+            )
+        with suppress(OSError):  # an unreadable file is replaced
+            if await _call_in_thread(lambda: store.has_history(history, archives)):
+                return False
+        if not await self._ledger_check.check_entries(history):
+            raise ExactringError("the ledger in the coordinator's memory is damaged")
+        events = b""
+        with suppress(OSError):  # the run does not depend on its event log
+            events = await self._event_log.read_lines()
+        await _call_in_thread(lambda: store.write_events(events))
+        await _call_in_thread(lambda: failpoints.hit("backup.before_manifest"))
+        await _call_in_thread(lambda: store.write_manifest(history, archives))
+        if not await _call_in_thread(lambda: store.has_history(history, archives)):
+            raise ExactringError(
+                f"step {history.record.step} in {store.directory} differs from what was written"
+            )
+        return True
+
+    async def _upload_archives(self, history: History) -> int:
+        """Return the uploaded bytes. A lost archive holds up no other, and is reported last."""
+        byte_count, problems = 0, []
+        for archive in reversed(history.record.archives):
+            if not await self._has_checkpoint(archive):
+                try:
+                    byte_count += await self._upload_checkpoint(history, archive)
+                except ExactringError as error:
+                    self._event_log.append("archive_backup_failed", {"reason": str(error)})
+                    problems.append(str(error))
+        if problems:
+            raise ExactringError(f"the backup lacks {len(problems)} archives: {problems[0]}")
+        return byte_count
+
+    async def _has_checkpoint(self, checkpoint: CheckpointId) -> bool:
+        checkpoints = self._store.checkpoints
+        try:
+            return await _call_in_thread(lambda: checkpoints.has_intact_chunks(checkpoint))
+        except OSError:  # an unreadable shard is replaced
+            return False
+
+    async def _upload_checkpoint(self, history: History, checkpoint: CheckpointId) -> int:
+        """Write the checkpoint's shards and then its index, and return the shards' size."""
+        step, manifest = checkpoint.step, history.manifests.get(checkpoint.manifest_hash)
+        listing = self._leader.list_checkpoint_holders(step)
+        if listing is None or manifest is None:
+            raise ExactringError(f"the checkpoint of step {step} is not available")
+        connection_ids = self._connection_ids
+        holders = {
+            connection_ids[holder.host, holder.port]: holder
+            for holder in listing.machines
+            if (holder.host, holder.port) in connection_ids
+        }
+        avoided = {*self._failed_machines, *self._leader.get_status(False).quarantined_machines}
+        path, checkpoints = str(self._store.directory), self._store.checkpoints
+        upload = self._upload = CheckpointUpload(path, step, manifest, holders, avoided, self._send)
+        directory = checkpoints.get_step_directory(step)
+        try:
+            await upload.upload_chunks()
+            shards = list(upload.shards.values())
+            missing = await _call_in_thread(
+                lambda: find_missing_shards(shards, list_files(directory))
+            )
+            if missing:
+                raise ExactringError(
+                    f"{directory} lacks {len(missing)} shards that workers wrote; all machines "
+                    "must reach the same directory or object store"
+                )
+        except ExactringError:
+            with suppress(OSError, ExactringError):
+                await _call_in_thread(lambda: _delete_files(directory, f"{upload.upload_id}-*"))
+            raise
+        finally:
+            self._upload, self._failed_machines = None, set(upload.problems)
+        await _call_in_thread(lambda: checkpoints.write_index(step, ShardIndex(manifest, shards)))
+        if not await _call_in_thread(lambda: checkpoints.has_intact_chunks(checkpoint)):
+            raise ExactringError(f"the shards in {directory} differ from what workers wrote")
+        return sum(shard.byte_count for shard in shards)
+
+    def _get_history(self) -> History:
+        assert self._leader.published is not None
+        return self._leader.published
+
+
+def _check_head(history: History, newest: CommitRecord | None) -> None:
+    """Raise ExactringError unless the head of history can be stored beside newest."""
+    record = history.record
+    if record.lost_head or record.checkpoints[-1].step != record.step:
+        raise ExactringError("the saved step is being recomputed")
+    if newest is None or newest.step > record.step:
+        return
+    if history.entries[newest.step].chain_hash != newest.chain_hash:
+        raise ExactringError(f"the backup of step {newest.step} is of another ledger")
+
+
+def _delete_files(directory: Path, pattern: str) -> None:
+    for path in list_files(directory, pattern).values():
+        path.unlink(missing_ok=True)
+
+
+async def _call_in_thread(call: Callable[[], Result]) -> Result:
+    return await asyncio.wait_for(
+        asyncio.wrap_future(start_daemon_call(call, "backup")), OPERATION_TIMEOUT_S
+    )
