@@ -144,7 +144,7 @@ def test_event_log_drops_a_line_that_a_crash_cut_short(tmp_path):
     ("hidden_sizes", "batch_size", "options", "expected_count"),
     [
         ((256, 128), 256, {}, 1),
-        ((2048,) * 6, 100, {}, 12),
+        ((2048,) * 6, 100, {}, 6),  # the worker and its checker
         ((2048,) * 6, 4096, {"worker_count": 5}, 2),
         ((2048,) * 6, 4096, {"worker_count": 64}, 1),
         ((2048,) * 6, 4096, {"thread_count": 3}, 3),
