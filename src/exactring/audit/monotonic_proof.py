@@ -51,7 +51,7 @@ def prove_constraints(job: Job, layout: Layout, masters: Iterable[Int32Array], n
     residuals = [*(layer.is_residual for layer in describe_hidden_layers(job, layout)), False]
     for weights, is_residual in zip(layers[::2], residuals, strict=True):
         # float32 selects the fast product. A sum of zeros and ones is 0 only without a one.
-        positive, negative = ((sign * weights.T > 0).astype(np.float32) for sign in (1, -1))
+        positive, negative = (mask.astype(np.float32) for mask in (weights.T > 0, weights.T < 0))
         rises = can_rise @ positive + can_fall @ negative > 0
         falls = can_fall @ positive + can_rise @ negative > 0
         can_rise, can_fall = (rises | can_rise, falls | can_fall) if is_residual else (rises, falls)

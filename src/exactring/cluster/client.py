@@ -24,6 +24,7 @@ from exactring.cluster.record import History
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, Status
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import ExactringError, InputError
+from exactring.transport.sockets import check_server_user
 
 REQUEST_TIMEOUT_S = 15.0
 FAILOVER_TIMEOUT_S = 15.0  # how long a request is repeated while the head is unknown
@@ -174,6 +175,9 @@ class CoordinatorClient:
         address = split_url(url).netloc
         try:
             with closing(self._create_connection(address)) as connection:
+                if self._tls is None:
+                    connection.connect()
+                    check_server_user(connection.sock)
                 connection.request(method, path, body)
                 response = connection.getresponse()
                 content = response.read()

@@ -22,7 +22,12 @@ from typing import NamedTuple
 from exactring.transport.connection import Connection
 from exactring.transport.idle_links import IdleLinks
 from exactring.transport.relays import RELAY_TABLE, encode_address, forward_bytes
-from exactring.transport.sockets import check_peer_user, choose_address_family, create_listener
+from exactring.transport.sockets import (
+    check_peer_user,
+    check_server_user,
+    choose_address_family,
+    create_listener,
+)
 
 _MAGIC = b"EXRING\x00\x02"  # ends with the format version
 _HELLO = struct.Struct("<8sB8sQI")  # magic, purpose, run digest, generation, link id
@@ -107,6 +112,8 @@ def _dial(
         register(connection)
         _configure_socket(connection.socket, timeout_s)
         connection.connect(first_hop)
+        if tls is None:
+            check_server_user(connection.socket)
         if relay:
             relay_hello = _HELLO.pack(_MAGIC, _RELAY, b"", 0, 0)
             _send_hello(connection, tls, relay[0], relay_hello)
@@ -126,7 +133,7 @@ def _send_hello(connection: Connection, tls: TlsContexts | None, host: str, hell
         connection.drop_tls()
 
 
-def _relay_connection(connection: Connection) -> None:
+def _relay_connection(connection: Connection, has_tls: bool) -> None:
     """Connect the dialer to the target that it names, and copy their bytes until one closes."""
     try:
         connection.socket.settimeout(_HANDSHAKE_TIMEOUT_S)
@@ -135,6 +142,8 @@ def _relay_connection(connection: Connection) -> None:
         if target is None:
             raise ConnectionRefusedError(f"{name!r} is not a relay target of this generation")
         with socket.create_connection(target, _HANDSHAKE_TIMEOUT_S) as stream:
+            if not has_tls:
+                check_server_user(stream)
             connection.send_frame(_DROP_TLS)
             connection.drop_tls()
             for end in (stream, connection.socket):
@@ -263,7 +272,7 @@ class Endpoint:
         if purpose == _REQUEST:
             self._serve_requests(connection)
         elif purpose == _RELAY:
-            _relay_connection(connection)
+            _relay_connection(connection, self.tls is not None)
         else:
             self._deliver_link(key, link_id, connection)
 

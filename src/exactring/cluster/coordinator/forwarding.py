@@ -3,6 +3,7 @@
 import aiohttp
 from aiohttp import hdrs, web
 
+from exactring.cluster.network.connector import UserCheckingConnector
 from exactring.cluster.network.credentials import load_client_context
 from exactring.cluster.settings import CoordinatorSettings
 
@@ -15,7 +16,7 @@ class Forwarder:
     def __init__(self, settings: CoordinatorSettings) -> None:
         credentials = settings.credentials
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(
+            connector=UserCheckingConnector(
                 ssl=load_client_context(credentials) if credentials else True
             ),
             timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),

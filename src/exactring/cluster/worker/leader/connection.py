@@ -18,6 +18,7 @@ from aiohttp import ClientWebSocketResponse as Socket
 
 from exactring.cluster import protocol
 from exactring.cluster.control.health.heartbeats import INTERVALS_PER_LEADER_TIMEOUT
+from exactring.cluster.network.connector import UserCheckingConnector
 from exactring.cluster.processes import INTERVAL_REPLAY_EXIT_CODE
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.decoding import DECODE_ERRORS
@@ -43,7 +44,7 @@ async def maintain_connection(
     open_session: Callable[[Send], Receive],
 ) -> NoReturn:
     """Stay connected to whichever coordinator leads. Training goes on between connections."""
-    async with aiohttp.ClientSession() as session:
+    async with aiohttp.ClientSession(connector=UserCheckingConnector()) as session:
         dialer = _Dialer(resources, session, lambda: create_hello().ring_size)
         url, socket = await dialer.connect()
         while True:
