@@ -82,6 +82,8 @@ def test_unconstrained_weights_are_not_proved():
     ("name", "row", "column", "value"),
     [
         ("hidden.0.weight", 0, 2, -1),
+        ("hidden.0.weight", 0, 2, -128),  # its negation is itself
+        ("output.weight", 0, 0, -32768),
         ("hidden.0.weight", 47, 8, 1),  # a free unit
         ("hidden.1.weight", 1, 0, 1),
         ("output.weight", 0, 0, -1),

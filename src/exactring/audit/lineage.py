@@ -3,8 +3,10 @@
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from msgspec import UNSET, UnsetType
 
+from exactring.datasets.bitmaps import open_bitmaps
 from exactring.datasets.stored_exclusions import StoredExclusions
 from exactring.datasets.stored_lineage import (
     LINEAGE_NAME,
@@ -14,8 +16,9 @@ from exactring.datasets.stored_lineage import (
 )
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import MismatchError
-from exactring.job.spec import Job, JobPaths
-from exactring.saved_state.bundle import Bundle
+from exactring.job.spec import MAX_INDEX, Index, Job, JobPaths
+from exactring.numerics.sampling.excluded_records import ExcludedRecords, collect_excluded_records
+from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
 
 
 class ParentBundle(msgspec.Struct, frozen=True, kw_only=True):
@@ -31,6 +34,18 @@ class Lineage(msgspec.Struct, frozen=True, kw_only=True):
     dataset: DatasetLineage | None = None
     parent: ParentBundle | None = None
     exclusions: StoredExclusions | UnsetType = UNSET  # by value, of the dataset and the job
+
+
+class RecordedFilter(msgspec.Struct, frozen=True):
+    column: str
+    value_count: int | None = None
+
+
+class ExclusionOptions(msgspec.Struct, frozen=True):
+    """The options of a DatasetLineage that `rebuild` checks instead of repeating."""
+
+    excluded_rows: list[tuple[Index, Index]] | str = ""  # earlier releases stored an array as text
+    excluded_filters: tuple[RecordedFilter, ...] = ()
 
 
 def collect_lineage(job: Job, paths: JobPaths, exclusions: StoredExclusions) -> bytes:
@@ -60,7 +75,48 @@ def decode_lineage(content: bytes, job: Job) -> Lineage:
     ):
         if actual not in (None, expected):
             raise MismatchError(f"{LINEAGE_NAME} has {name} {actual}, but the job has {expected}")
+    # Step 0 differs from its parent only if keys were added or erased, which takes another dataset.
+    has_parent_data = lineage.parent and lineage.parent.dataset_hash in (
+        None,
+        job.data.dataset_hash,
+    )
+    if parent_hash != job.model.warm_start_hash and (
+        has_parent_data or not (job.model.warm_start_hash and job.data.categorical_names)
+    ):
+        raise MismatchError(
+            f"the job names a parent with weights hash {parent_hash} and no other vocabularies, "
+            f"but its warm start has {job.model.warm_start_hash}"
+        )
+    if lineage.dataset is not None:
+        decode_exclusion_options(lineage.dataset)
     return lineage
+
+
+def decode_exclusion_options(lineage: DatasetLineage) -> ExclusionOptions:
+    try:  # not strictly, because earlier releases stored a NumPy integer as its text
+        return msgspec.convert(lineage.options, ExclusionOptions, strict=False)
+    except msgspec.ValidationError as error:
+        raise MismatchError(f"{LINEAGE_NAME} has invalid options: {error}") from error
+
+
+def read_excluded_records(bundle: Bundle, step: int = MAX_INDEX) -> ExcludedRecords:
+    """Return the records that step skips. Those of step 0 are the ones that `prepare` excluded."""
+    paths = JobPaths(bitmap_directory=bundle.directory / PREPROCESSING_NAME)
+    return collect_excluded_records(bundle.job, open_bitmaps(bundle.job, paths), step)
+
+
+def check_excluded_rows(bundle: Bundle, lineage: DatasetLineage | None) -> None:
+    """Raise MismatchError unless the dataset excludes each range of the recorded --exclude-rows."""
+    rows = decode_exclusion_options(lineage).excluded_rows if lineage else []
+    if not rows or isinstance(rows, str):
+        return
+    excluded = read_excluded_records(bundle, 0)
+    is_inside = all(start < stop <= excluded.record_count for start, stop in rows)
+    ranges = np.vstack([excluded.ranges, rows])
+    if not is_inside or excluded.included_count != (
+        ExcludedRecords(excluded.record_count, ranges, excluded.bitmaps).included_count
+    ):
+        raise MismatchError(f"{LINEAGE_NAME} has excluded_rows that the dataset does not exclude")
 
 
 def _redact_dataset(lineage: DatasetLineage) -> DatasetLineage:

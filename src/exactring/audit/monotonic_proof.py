@@ -17,7 +17,7 @@ from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.numerics.model.formats import describe_hidden_layers
 from exactring.numerics.model.level_tables import compute_level_inputs
-from exactring.numerics.optimizer.quantization import to_compute_bytes
+from exactring.numerics.optimizer.quantization import get_master_limit, to_compute_bytes
 
 
 def check_constrained_columns(job: Job, preprocessing: Preprocessing) -> None:
@@ -39,7 +39,7 @@ def prove_constraints(job: Job, layout: Layout, masters: Iterable[Int32Array], n
     masters has at least the dense chunks, in order. name describes them in the error.
     """
     assert job.model.monotonic
-    *layers, increments, offsets = _assemble_dense_tensors(layout, masters)
+    *layers, increments, offsets = _assemble_dense_tensors(layout, masters, name)
     changes = np.diff(compute_level_inputs(increments, offsets)[:, 1:].astype(np.int16), axis=1)
     # By constraint and value of the layer, when the column moves towards a higher risk.
     can_rise, can_fall = np.zeros((2, len(job.model.monotonic), layout.input_size), np.bool_)
@@ -61,7 +61,9 @@ def prove_constraints(job: Job, layout: Layout, masters: Iterable[Int32Array], n
         )
 
 
-def _assemble_dense_tensors(layout: Layout, masters: Iterable[Int32Array]) -> list[np.ndarray]:
+def _assemble_dense_tensors(
+    layout: Layout, masters: Iterable[Int32Array], name: str
+) -> list[np.ndarray]:
     """Return the compute values, which a prediction uses."""
     arrays = [
         np.empty((tensor.row_count, tensor.column_count), f"<i{tensor.compute_width}")
@@ -69,6 +71,13 @@ def _assemble_dense_tensors(layout: Layout, masters: Iterable[Int32Array]) -> li
     ]
     for index, master in enumerate(itertools.islice(masters, layout.dense_chunk_count)):
         chunk = layout.chunks[index]
+        tensor = layout.tensors[chunk.tensor_index]
+        # Beyond the limit, a sum of the forward pass could wrap around, which the proof ignores.
+        if max(int(master.max()), -int(master.min())) > (limit := get_master_limit(tensor)):
+            raise MismatchError(
+                f"the weights of {name} do not prove the constraints: {tensor.name} has a weight "
+                f"of magnitude above {limit}"
+            )
         values = to_compute_bytes(layout, index, master).view(arrays[chunk.tensor_index].dtype)
         arrays[chunk.tensor_index][chunk.slices] = values.reshape(chunk.row_count, -1)
     return arrays

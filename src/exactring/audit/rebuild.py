@@ -1,137 +1,197 @@
 """`rebuild`: a bundle's dataset from its source files."""
 
 import dataclasses
-from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
-from typing import get_args
+from typing import NamedTuple, get_args
 
 import msgspec
 
-from exactring.audit.lineage import decode_lineage
-from exactring.datasets.bitmaps import open_bitmaps
-from exactring.datasets.manifest import read_manifest
+from exactring.audit.lineage import (
+    check_excluded_rows,
+    decode_exclusion_options,
+    decode_lineage,
+    read_excluded_records,
+)
+from exactring.audit.lineage_checks import FalseLineageError, LineageChecker
+from exactring.audit.source_pairing import MAX_PAIRING_COUNT, PairedSource, Pairing, SourceMatcher
+from exactring.datasets.manifest import Manifest, read_manifest
 from exactring.datasets.stored_exclusions import read_bundle_exclusions
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, SourceRecord
+from exactring.datasets.stored_notation import StoredNotation, read_notation
 from exactring.errors import InputError, MismatchError
+from exactring.ingest.dataset_output import check_dataset_output
 from exactring.ingest.fitting.row_selection import ExcludedRowForm, OriginalDataset
-from exactring.ingest.lineage import LineageRecorder
 from exactring.ingest.options import Dialect, PrepareOptions
-from exactring.ingest.prepare import PrepareResult, prepare_dataset
-from exactring.ingest.tables.sources import Inputs, Source, list_sources
-from exactring.job.spec import JobPaths
-from exactring.numerics.sampling.excluded_records import collect_excluded_records
+from exactring.ingest.prepare import prepare_dataset
+from exactring.ingest.tables.sources import Inputs
+from exactring.object_store import parse_path
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
 
 # A lineage without these keys is from reader version 1, and each of its lines was a record.
 _UNVERSIONED_DIALECT = {"reader_version": 1, "footer_rows": 0}
 
 
+class RebuildResult(NamedTuple):
+    dataset_hash: str
+    manifest: Manifest
+    unmatched_sources: list[str]  # recorded files whose SHA-256 no input has
+    warnings: list[str]  # what the success does not prove
+
+
 def rebuild_dataset(
     bundle_directory: Path, inputs: Inputs, output_directory: Path, worker_count: int | None = None
-) -> PrepareResult:
+) -> RebuildResult:
     """Repeat the `prepare` of the bundle's lineage, on the files of inputs that have its hashes.
 
     A file in which excluded records were blanked or deleted has another hash. It stands in for the
-    original if the dataset hash, which proves all other records, comes out the same.
+    original if the dataset hash, which proves the encoding of all other records, is the same.
     """
     bundle = Bundle(bundle_directory)
+    lineage = _read_dataset_lineage(bundle)
+    check_dataset_output(parse_path(output_directory))  # its error must not count as a mismatch
+    builder = _DatasetBuilder(bundle, lineage, output_directory, worker_count)
+    is_editable = bundle.job.data.included_count < bundle.job.data.record_count
+    matcher, messages = SourceMatcher(lineage.sources, inputs, is_editable), []
+    for pairing in matcher.list_pairings():
+        edited = [item.record for item in pairing if not item.is_identical]
+        if edited and not (is_editable and any(item.source for item in pairing)):
+            messages.append(_describe_absent(lineage, edited))
+            continue
+        for form, notation in builder.list_readings(pairing):
+            try:
+                return builder.build_dataset(pairing, form, notation)
+            except (InputError, MismatchError) as error:
+                if isinstance(error, FalseLineageError) or isinstance(error.__cause__, OSError):
+                    raise
+                if isinstance(error, InputError) and (not edited or builder.checker.is_finished):
+                    raise
+                messages.append(_describe_failure(lineage, edited, error))
+    if not matcher.is_exhaustive:
+        raise InputError(
+            f"the inputs can stand for the source files in more than {MAX_PAIRING_COUNT} ways, "
+            f"and the first {MAX_PAIRING_COUNT} fail; name only the partitions of the dataset. "
+            f"The first: {messages[0]}"
+        )
+    raise MismatchError(messages[0])
+
+
+class _DatasetBuilder:
+    def __init__(
+        self, bundle: Bundle, lineage: DatasetLineage, directory: Path, worker_count: int | None
+    ) -> None:
+        self._bundle, self._lineage = bundle, lineage
+        self._directory, self._worker_count = directory, worker_count
+        self._options, self._dialect = _decode_options(bundle, lineage)
+        self._exclusions = read_bundle_exclusions(bundle.directory)
+        self._excluded = read_excluded_records(bundle, 0)
+        self._skipped = read_excluded_records(bundle)
+
+    def list_readings(
+        self, pairing: Pairing
+    ) -> Iterator[tuple[ExcludedRowForm, StoredNotation | None]]:
+        if all(item.is_identical for item in pairing):
+            yield "unchanged", None
+            return
+        forms = get_args(ExcludedRowForm) if all(item.source for item in pairing) else ("absent",)
+        yield from ((form, None) for form in forms)
+        notation = read_notation(self._bundle.directory / PREPROCESSING_NAME)
+        if notation.date_orders or notation.decimal_mark == ",":  # erased records may have shown it
+            yield from ((form, notation) for form in forms)
+
+    def build_dataset(
+        self, pairing: Pairing, form: ExcludedRowForm, notation: StoredNotation | None
+    ) -> RebuildResult:
+        lineage, options, dialect = self._lineage, self._options, self._dialect
+        if form == "blank":  # a last record with only its identifier looks like a note
+            dialect = dataclasses.replace(dialect, keeps_padded_notes=True)
+        columns = [item.column for item in decode_exclusion_options(lineage).excluded_filters]
+        checker = self.checker = LineageChecker(
+            pairing,
+            options,
+            self._exclusions,
+            columns,
+            self._excluded,
+            self._skipped,
+            form == "absent",
+        )
+        original = OriginalDataset(
+            lineage.dataset_hash, self._excluded, self._exclusions, checker, form, notation
+        )
+        sources = [item.source for item in pairing if item.source]
+        result = prepare_dataset(
+            sources, self._directory, options, dialect, self._worker_count, original
+        )
+        edited = [item for item in pairing if not item.is_identical]
+        warnings = list(map(_describe_substitute, edited)) + [
+            f"the exclusions on column {name!r} were not checked: {LINEAGE_NAME} has no values "
+            "that can be compared with its cells"
+            for name in sorted(checker.unchecked_columns)
+        ]
+        names = [item.record.name for item in edited]
+        return RebuildResult(result.dataset_hash, result.manifest, names, warnings)
+
+
+def _read_dataset_lineage(bundle: Bundle) -> DatasetLineage:
     lineage = decode_lineage(bundle.read_lineage(), bundle.job).dataset
     if lineage is None:
         raise InputError(
-            f"{bundle_directory} records no source files: its data is synthetic, or its dataset "
+            f"{bundle.directory} records no source files: its data is synthetic, or its dataset "
             f"had no {LINEAGE_NAME}; run `prepare` with the original options"
         )
-    options, dialect = _decode_options(bundle, lineage)
-    original = _describe_original(bundle, lineage)
-    is_editable = bundle.job.data.included_count < bundle.job.data.record_count
-    sources, edited = _match_sources(lineage, inputs, is_editable)
-    errors = []
-    for form in get_args(ExcludedRowForm)[: None if edited else 1]:
-        attempt = original._replace(row_form=form)
-        # A last record that keeps only its identifier looks like a note below the table.
-        reading = (
-            dataclasses.replace(dialect, keeps_padded_notes=True) if form == "blank" else dialect
-        )
-        try:
-            return prepare_dataset(
-                sources, output_directory, options, reading, worker_count, attempt
-            )
-        except (InputError, MismatchError) as error:
-            if isinstance(error, InputError) and not edited:
-                raise
-            errors.append(error)
-    if not edited:
-        raise MismatchError(
-            f"{errors[0]}; partitioned files must keep their NAME=VALUE directories"
-        )
-    raise MismatchError(
-        f"{_describe_absent(lineage, edited)}, and the other inputs differ in more than the "
-        f"excluded records: {errors[0]}"
-    )
-
-
-def _describe_original(bundle: Bundle, lineage: DatasetLineage) -> OriginalDataset:
-    job = msgspec.structs.replace(bundle.job, exclusions=())
-    bitmaps = open_bitmaps(job, JobPaths(bitmap_directory=bundle.directory / PREPROCESSING_NAME))
-    return OriginalDataset(
-        lineage.dataset_hash,
-        collect_excluded_records(job, bitmaps),
-        read_bundle_exclusions(bundle.directory),
-    )
-
-
-def _decode_options(bundle: Bundle, lineage: DatasetLineage) -> tuple[PrepareOptions, Dialect]:
-    """The bundle has no excluded value, but its manifest has the records that they selected."""
-    directory = bundle.directory / PREPROCESSING_NAME
-    fields: dict[str, object] = lineage.options | {
-        "excluded_filters": [],
-        "excluded_rows": [],
-        "lifted_exclusions": [],
-        # Features that the dataset reused are also the bundle's own, with their final keys.
-        "keep_vocabularies": lineage.options.get("preprocessing") is not None,
-    }
-    try:
-        options = msgspec.convert(fields, PrepareOptions, dec_hook=lambda _type, _path: directory)
-        dialect = msgspec.convert(_UNVERSIONED_DIALECT | lineage.dialect, Dialect)
-    except msgspec.ValidationError as error:
-        raise MismatchError(f"{LINEAGE_NAME} has invalid options: {error}") from error
-    format_version = read_manifest(directory, lineage.dataset_hash).format_version
-    return dataclasses.replace(options, format_version=format_version), dialect
-
-
-def _match_sources(
-    lineage: DatasetLineage, inputs: Inputs, is_editable: bool
-) -> tuple[list[Source], list[SourceRecord]]:
-    """Return a source for each of the lineage's, in its order, and the records of edited ones."""
     for record in lineage.sources:
         if record.sha256 is None:
             raise InputError(
                 f"the dataset was prepared from {record.name!r} in memory, which has no file hash; "
                 f"call api.prepare with the options of {LINEAGE_NAME}"
             )
-    candidates = list_sources(inputs, lambda _: None)
-    by_hash: defaultdict[str | None, list[Source]] = defaultdict(list)
-    expected_hashes, others = {record.sha256 for record in lineage.sources}, list[Source]()
-    with LineageRecorder(candidates) as recorder:
-        for source, record in zip(candidates, recorder.list_records(), strict=True):
-            (by_hash[record.sha256] if record.sha256 in expected_hashes else others).append(source)
-    edited = [record for record in lineage.sources if record.sha256 not in by_hash]
-    substitutes = _find_substitutes(edited, others if is_editable else [])
-    if len(substitutes) < len(edited):
-        raise MismatchError(_describe_absent(lineage, edited))
-    copies = (by_hash.get(record.sha256, substitutes) for record in lineage.sources)
-    # Equal files keep their order, because their partition directories may differ.
-    return [items.pop(0) if len(items) > 1 else items[0] for items in copies], edited
+    check_excluded_rows(bundle, lineage)
+    return lineage
 
 
-def _find_substitutes(edited: list[SourceRecord], others: list[Source]) -> list[Source]:
-    """Pair by file name, or else by order. The result is too short if neither works."""
-    by_name = defaultdict(list)
-    for source in others:
-        by_name[source.path.name].append(source)
-    matches = (by_name[record.name.rpartition("/")[2]] for record in edited)
-    substitutes = [sources.pop(0) for sources in matches if sources]
-    return others if len(substitutes) < len(edited) == len(others) else substitutes
+def _decode_options(bundle: Bundle, lineage: DatasetLineage) -> tuple[PrepareOptions, Dialect]:
+    """The bundle has no excluded value, but its manifest has the records that they selected."""
+    directory = bundle.directory / PREPROCESSING_NAME
+    manifest = read_manifest(directory, lineage.dataset_hash)
+    fields: dict[str, object] = lineage.options | {
+        "excluded_filters": [],
+        "excluded_rows": [],
+        "lifted_exclusions": [],
+        "format_version": manifest.format_version,
+        # Features that the dataset reused are also the bundle's own, with their final keys.
+        "keep_vocabularies": lineage.options.get("preprocessing") is not None,
+    }
+    # Earlier releases stored a NumPy number as its text, which is inexact for a float32.
+    if isinstance(fields.get("weight_scale"), str):
+        fields["weight_scale"] = manifest.preprocessing.rules.weight_scale or 1.0
+    try:
+        options = msgspec.convert(
+            fields, PrepareOptions, strict=False, dec_hook=lambda *_: directory
+        )
+        dialect = msgspec.convert(_UNVERSIONED_DIALECT | lineage.dialect, Dialect, strict=False)
+    except msgspec.ValidationError as error:
+        raise InputError(f"cannot repeat the options of {LINEAGE_NAME}: {error}") from error
+    if unknown := (fields.keys() - vars(options)) | (lineage.dialect.keys() - vars(dialect)):
+        raise InputError(f"{LINEAGE_NAME} has options that this release lacks: {sorted(unknown)}")
+    return options, dialect
+
+
+def _describe_substitute(item: PairedSource) -> str:
+    start = (
+        f"no input has SHA-256 {item.record.sha256} of {item.record.name!r}, so it is not proved"
+    )
+    if item.source is None:
+        return f"{start}; the dataset includes none of its records"
+    return f"{start}; {item.source.name} has other bytes, and gives the same encoded records"
+
+
+def _describe_failure(lineage: DatasetLineage, edited: list[SourceRecord], error: Exception) -> str:
+    if not edited:
+        return f"{error}; partitioned files must keep their NAME=VALUE directories"
+    return (
+        f"{_describe_absent(lineage, edited)}, and the other inputs differ in more than the "
+        f"excluded records: {error}"
+    )
 
 
 def _describe_absent(lineage: DatasetLineage, absent: list[SourceRecord]) -> str:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from exactring.audit.lineage import decode_lineage
+from exactring.audit.lineage import check_excluded_rows, decode_lineage
 from exactring.audit.selection_proof import check_selected_names, prove_selection
 from exactring.audit.signatures import check_signature
 from exactring.checkpoint.model_file import MODEL_FILE_NAME
@@ -24,13 +24,14 @@ from exactring.datasets.manifest import (
     read_manifest,
 )
 from exactring.datasets.regular_files import MAX_DOCUMENT_BYTES
-from exactring.errors import InputError, MismatchError
+from exactring.errors import InputError, MismatchError, OverflowRefusal
 from exactring.job.arrays import Int32Array
 from exactring.job.constraints import describe_constraints
 from exactring.job.job_file import summarize_synthetic
 from exactring.job.layout import Layout
 from exactring.job.spec import Direction, hash_job_settings
 from exactring.ledger.entry import LedgerEntry
+from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.saved_state.bundle import (
     EVENTS_NAME,
     MAX_EVENT_LOG_BYTES,
@@ -95,6 +96,11 @@ def check_bundle(
     steps = [checkpoint.step for checkpoint in summary.checkpoints]
     if steps != sorted(set(steps)) or steps[-1:] != [summary.step]:
         raise MismatchError(f"{SUMMARY_NAME} must list checkpoints in order up to {summary.step}")
+    if bundle.job.model.warm_start_hash is not None and steps[0] != 0:
+        raise MismatchError(
+            f"{bundle.directory} lacks the checkpoint of step 0, without which a warm-started "
+            "job cannot be replayed"
+        )
     retained_steps = {0, *steps}
     entries = {item.step: item for item in bundle.read_entries() if item.step in retained_steps}
     _check_job(bundle, entries[0])
@@ -105,8 +111,8 @@ def check_bundle(
         _prove_constraints(bundle, {s: read_checkpoint_masters(bundle, layout, s) for s in steps})
     if bundle.job.model.columns:
         _prove_selection(bundle, steps[-1])
-    decode_lineage(bundle.read_lineage(), bundle.job)
     _check_bitmaps(bundle)
+    check_excluded_rows(bundle, decode_lineage(bundle.read_lineage(), bundle.job).dataset)
     _check_other_files(bundle)
     return Verification(
         step=summary.step,
@@ -174,8 +180,8 @@ def _check_job(bundle: Bundle, first_entry: LedgerEntry) -> None:
             _check_preprocessing(bundle)
         elif job.data != summarize_synthetic(job.synthetic):
             raise InputError("its data summary is not that of its synthetic source")
-        Layout(job)  # refuses too many parameters
-    except InputError as error:
+        prove_bounds(job, Layout(job))  # no run starts without it, so neither could a replay
+    except (InputError, OverflowRefusal) as error:
         raise MismatchError(f"the job of {bundle.directory} is inconsistent: {error}") from error
 
 

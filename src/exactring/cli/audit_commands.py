@@ -1,5 +1,6 @@
 """The commands that read a saved run: export, verify, replay, evaluate, predict and others."""
 
+import sys
 from contextlib import nullcontext
 from pathlib import Path
 from types import SimpleNamespace
@@ -102,8 +103,14 @@ def run_rebuild(
     from exactring.audit.rebuild import rebuild_dataset
 
     result = rebuild_dataset(bundle, inputs, output_directory, worker_count)
-    summary = {"record_count": result.manifest.record_count, "dataset_hash": result.dataset_hash}
-    print_result(summary, as_json)
+    summary = {
+        "record_count": result.manifest.record_count,
+        "dataset_hash": result.dataset_hash,
+        "unmatched_sources": result.unmatched_sources,
+    }
+    for warning in result.warnings:
+        print(f"warning: {warning}", file=sys.stderr)
+    print_result(summary | {"warnings": result.warnings} if as_json else summary, as_json)
 
 
 def run_replay(

@@ -33,8 +33,7 @@ def stage_dataset(output: Path) -> Iterator[Path]:
     """
     target = output.resolve()
     try:
-        if not (target / MANIFEST_NAME).is_file() and _has_other_content(target):
-            raise InputError(f"--output {output} exists and is not a dataset")
+        check_dataset_output(output)
         with _lock_staging(target) as root:
             yield root
             staging = root / STAGED_DATASET_NAME
@@ -50,6 +49,15 @@ def stage_dataset(output: Path) -> Iterator[Path]:
                 staging.rename(target)
             sync_directory(target)
             sync_directory(target.parent)
+    except OSError as error:
+        raise InputError(f"cannot write --output {output}: {error}") from error
+
+
+def check_dataset_output(output: Path) -> None:
+    target = output.resolve()
+    try:
+        if not (target / MANIFEST_NAME).is_file() and _has_other_content(target):
+            raise InputError(f"--output {output} exists and is not a dataset")
     except OSError as error:
         raise InputError(f"cannot write --output {output}: {error}") from error
 

@@ -3,9 +3,10 @@
 import dataclasses
 import hashlib
 import json
+import numbers
 import os
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from importlib.metadata import version
 from typing import Self
@@ -62,7 +63,9 @@ class LineageRecorder:
             options=vars(options) | {"excluded_filters": filters, "lifted_exclusions": lifted},
             dialect=dataclasses.asdict(dialect),
         )
-        text = json.dumps(msgspec.to_builtins(lineage, enc_hook=str), indent=2, ensure_ascii=False)
+        text = json.dumps(
+            msgspec.to_builtins(lineage, enc_hook=_encode_option), indent=2, ensure_ascii=False
+        )
         return f"{text}\n".encode(errors="replace")  # a path in the options may not be UTF-8
 
     def _describe_source(self, source: Source) -> SourceRecord:
@@ -86,6 +89,17 @@ def hash_sources(inputs: Inputs) -> list[SourceRecord]:
     """Return the records of the files and tables of inputs, without partition values."""
     with LineageRecorder(list_sources(inputs, lambda _: None)) as recorder:
         return list(map(redact_source, recorder.list_records()))
+
+
+def _encode_option(value: object) -> object:
+    """Convert what API callers pass for a number or a list, so that `rebuild` can read it."""
+    if isinstance(value, np.generic):
+        return float(value) if isinstance(value, np.floating) else value.item()
+    if isinstance(value, numbers.Real):
+        return int(value) if isinstance(value, numbers.Integral) else float(value)
+    if isinstance(value, Mapping):
+        return dict(value)
+    return list(value) if isinstance(value, Iterable) and not isinstance(value, str) else str(value)
 
 
 def _describe_filter(column_filter: ColumnFilter) -> dict[str, object]:

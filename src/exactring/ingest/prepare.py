@@ -119,7 +119,7 @@ def prepare_dataset(
         )
         checkpoints = Checkpoints(root, [directory, root / _SPILL_NAME], fingerprint)
         names = None if stored is None else stored.preprocessing.list_feature_names()
-        notation = None if stored is None else stored.notation
+        notation = stored.notation if stored else original.notation if original else None
         data = PrepareInput(
             sources,
             options,

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from exactring.decoding import DECODE_ERRORS
 from exactring.files import open_output
+from exactring.transport.sockets import trust_server_user
 
 CLUSTER_FILE = "cluster.json"
 EVENTS_FILE = "events.jsonl"
@@ -42,7 +43,9 @@ def write_cluster_info(directory: Path, info: ClusterInfo) -> None:
 
 
 def read_cluster_info(directory: Path) -> ClusterInfo | None:
+    """The user has named directory, so from now on the listeners of its writer are trusted."""
     try:
+        trust_server_user((directory / CLUSTER_FILE).stat().st_uid)
         return msgspec.json.decode((directory / CLUSTER_FILE).read_bytes(), type=ClusterInfo)
     except (OSError, *DECODE_ERRORS):
         return None

@@ -4,7 +4,7 @@ import functools
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -19,6 +19,7 @@ from exactring.datasets.stored_exclusions import (
     encode_exclusions,
     merge_exclusions,
 )
+from exactring.datasets.stored_notation import StoredNotation
 from exactring.errors import InputError, MismatchError
 from exactring.files import write_durably
 from exactring.ingest.exclusions.carried_exclusions import (
@@ -44,13 +45,26 @@ class IncludedRows(NamedTuple):
     is_included: Mask  # for each record from chunk.first_index on
 
 
+class RowChecker(Protocol):
+    """Checks of `rebuild` that the dataset hash does not imply. They raise MismatchError."""
+
+    column_names: list[str]  # that the original's exclusions read
+
+    def check_rows(self, rows: IncludedRows, rules: ValueRules) -> None:
+        """Called in every pass, on any thread."""
+
+    def finish_checks(self) -> None: ...
+
+
 class OriginalDataset(NamedTuple):
     """The dataset that `rebuild` repeats. Its excluded records replace every exclusion option."""
 
     dataset_hash: str
     excluded_records: ExcludedRecords
     exclusions: StoredExclusions
+    checker: RowChecker
     row_form: ExcludedRowForm = "unchanged"
+    notation: StoredNotation | None = None  # decides what only erased records showed
 
 
 class RowSelector:
@@ -105,10 +119,17 @@ class RowSelector:
             self.exclusions = StoredExclusions()  # it repeats the files of the first release
         if original is not None:
             self.exclusions = original.exclusions
+            self.column_names = original.checker.column_names
         # If set, it receives the excluded rows of each chunk, on any thread.
         self.inspect_excluded: Callable[[Chunk], None] | None = None
 
     def select_rows(self, chunk: Chunk) -> IncludedRows:
+        rows = self._find_included_rows(chunk)
+        if self._original is not None:
+            self._original.checker.check_rows(rows, self._rules)
+        return rows
+
+    def _find_included_rows(self, chunk: Chunk) -> IncludedRows:
         if self._original is not None and self._original.row_form == "absent":
             return _restore_indices(chunk, self._original.excluded_records)
         is_included = self._match_rows(chunk)
@@ -144,6 +165,8 @@ class RowSelector:
                 f"the rows have dataset hash {dataset_hash}, but the bundle has "
                 f"{self._original.dataset_hash}"
             )
+        if self._original is not None:
+            self._original.checker.finish_checks()
         if self.exclusions != StoredExclusions():
             distinct = (
                 digest_tokens(matcher.name, "distinct", build_text_array(matcher.distinct_keys))

@@ -4,7 +4,7 @@ import itertools
 import os
 import re
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, Literal
 from urllib.parse import unquote
@@ -36,6 +36,11 @@ class Source:
     outer_partition_names: set[str] = field(default_factory=set)
     # The version of the file when it was listed: a pinned object, or a local file's identity.
     version: S3Path | tuple[int, int, int] | None = None
+    original_name: str | None = None  # of a renamed file; its suffix names the compression
+
+    @property
+    def suffix(self) -> str:
+        return Path(self.original_name or self.name).suffix.lower()
 
     @property
     def path(self) -> Path:
@@ -69,6 +74,25 @@ def list_sources(inputs: Inputs, warn: Warn) -> list[Source]:
     return sources
 
 
+def list_all_files(path: Path) -> list[Source]:
+    """Return the files at or below path whatever their suffix, for restore_name."""
+    try:
+        return _list_files(path, lambda _: None, accepts_any_suffix=True)
+    except OSError as error:
+        raise InputError(f"cannot read input: {error}") from error
+
+
+def restore_name(source: Source, original_name: str) -> Source:
+    """Return source in the format and compression that it had under original_name."""
+    is_parquet = _is_parquet(source.path, Path(original_name).name)
+    return replace(source, format="parquet" if is_parquet else "csv", original_name=original_name)
+
+
+def is_table_file(source: Source) -> bool:
+    """Return whether list_sources takes this file from a directory."""
+    return source.format == "parquet" or bool(_CSV_NAME.fullmatch(source.path.name))
+
+
 def _convert_to_table(item: object, number: int) -> pa.Table:
     try:
         return item if isinstance(item, pa.Table) else pa.table(item)
@@ -76,14 +100,14 @@ def _convert_to_table(item: object, number: int) -> pa.Table:
         raise InputError(f"input {number} is neither a path nor a table: {error}") from error
 
 
-def _list_files(path: Path, warn: Warn) -> list[Source]:
+def _list_files(path: Path, warn: Warn, accepts_any_suffix: bool = False) -> list[Source]:
     listings: dict[Path, list[Path]] = {}
     if is_directory := path.is_dir():
         listings = _list_objects(path) if isinstance(path, S3Path) else {}
         root, files = path, list(_walk_directory(path, (), listings))
     elif path.exists() and not path.is_file():
         raise InputError(f"{path} is not a regular file, and inputs are read more than once")
-    elif path.suffix.lower() in _UNSUPPORTED_SUFFIXES:
+    elif path.suffix.lower() in _UNSUPPORTED_SUFFIXES and not accepts_any_suffix:
         raise InputError(f"{path} has an unsupported format; save it as Parquet or CSV")
     else:
         root, files = path.parent, [path.pin_version() if isinstance(path, S3Path) else path]
@@ -93,8 +117,9 @@ def _list_files(path: Path, warn: Warn) -> list[Source]:
         if cause := commit_logs.explain_uncommitted_file(file, path):
             warn(f"{file} is skipped: {cause}")
             continue
-        is_parquet = _is_parquet(file)
-        if is_parquet or not is_directory or _CSV_NAME.fullmatch(file.name):
+        is_parquet = _is_parquet(file, file.name)
+        is_table = is_parquet or not is_directory or _CSV_NAME.fullmatch(file.name)
+        if is_table or (accepts_any_suffix and file.is_file()):
             inner = _parse_partition_values(file.parts[len(root.parts) : -1])
             source_format: Literal["csv", "parquet"] = "parquet" if is_parquet else "csv"
             partitions = outer | inner, outer.keys() - inner
@@ -149,10 +174,10 @@ def _build_natural_key(path: Path) -> tuple[list[str | int], str]:
     return [int(part) if index % 2 else part for index, part in enumerate(parts)], path.name
 
 
-def _is_parquet(path: Path) -> bool:
-    if _CSV_NAME.fullmatch(path.name):
+def _is_parquet(path: Path, name: str) -> bool:
+    if _CSV_NAME.fullmatch(name):
         return False
-    if _PARQUET_NAME.fullmatch(path.name):  # a named pipe would block the reader
+    if _PARQUET_NAME.fullmatch(name):  # a named pipe would block the reader
         return isinstance(path, S3Path) or not path.exists() or path.is_file()
     if not path.is_file():
         return False

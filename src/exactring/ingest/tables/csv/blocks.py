@@ -108,9 +108,8 @@ def list_record_spans(block: Block, separator: str, skips_blank: bool) -> Int64A
 
 
 @contextlib.contextmanager
-def open_as_utf8(path: Path, encoding: str) -> Iterator[pa.NativeFile]:
-    """Open path, decompressed according to its suffix and transcoded from encoding."""
-    suffix = path.suffix.lower()
+def open_as_utf8(path: Path, suffix: str, encoding: str) -> Iterator[pa.NativeFile]:
+    """Open path, decompressed according to suffix and transcoded from encoding."""
     with contextlib.ExitStack() as stack:
         # Arrow's own files are read without the GIL.
         is_native = not isinstance(path, S3Path) and suffix not in (".xz", ".zip")

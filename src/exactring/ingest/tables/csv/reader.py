@@ -45,7 +45,7 @@ _READ_ERRORS = (OSError, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.erro
 def split_csv_source(source: Source, request: ReadRequest) -> Iterator[Callable[[], Chunk]]:
     """Read source sequentially, and yield for each block a thread-safe function that parses it."""
     try:
-        with open_as_utf8(source.path, request.dialect.encoding) as stream:
+        with open_as_utf8(source.path, source.suffix, request.dialect.encoding) as stream:
             head = stream.read(HEAD_BYTES)
             if len(head) < HEAD_BYTES and not head.decode("utf-8", "replace").strip(SPACES):
                 return

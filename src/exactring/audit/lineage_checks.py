@@ -1,0 +1,93 @@
+"""The claims of a lineage that `rebuild` checks on the rows, since no dataset hash implies them."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from exactring.audit.source_pairing import Pairing
+from exactring.datasets.manifest import ValueRules
+from exactring.datasets.stored_exclusions import StoredExclusions
+from exactring.datasets.stored_lineage import LINEAGE_NAME
+from exactring.errors import InputError, MismatchError
+from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
+from exactring.ingest.options import PrepareOptions, normalize_name
+from exactring.numerics.sampling.excluded_records import ExcludedRecords
+from exactring.numerics.sampling.ranges import count_indices, merge_ranges
+
+
+class FalseLineageError(MismatchError):
+    """The rows have the dataset hash and contradict the lineage, so no other pairing can help."""
+
+
+class LineageChecker:
+    """A RowChecker for one attempt. Its findings count only if the dataset hash matches."""
+
+    def __init__(
+        self,
+        pairing: Pairing,
+        options: PrepareOptions,
+        exclusions: StoredExclusions,
+        filter_columns: list[str],
+        excluded: ExcludedRecords,
+        skipped: ExcludedRecords,
+        are_rows_deleted: bool,
+    ) -> None:
+        """excluded has the records that `prepare` excluded, and skipped also those of the job."""
+        self._pairing, self._options = pairing, options
+        self._excluded, self._skipped, self._are_rows_deleted = excluded, skipped, are_rows_deleted
+        self._items = [item for item in exclusions.items if item.kind != "unrecorded"]
+        self._stored_columns = sorted({item.column for item in self._items})
+        self.column_names = sorted({*self._stored_columns, *map(normalize_name, filter_columns)})
+        self.unchecked_columns = {*self.column_names} - {*self._stored_columns}
+        self.is_finished = False  # if so, a later error concerns the output and not the rows
+        self._selectors: dict[str, RowSelector] = {}
+        self._retained_records: set[tuple[int, str]] = set()  # with the column that excludes each
+        self._visited_ranges: set[tuple[int, int]] = set()
+        self._editable_names: set[str] = set()  # of the sources that had an excluded record
+        self._visited_names: set[str] = set()
+
+    def check_rows(self, rows: IncludedRows, rules: ValueRules) -> None:
+        chunk, start = rows.chunk, rows.chunk.first_index
+        self._visited_ranges.add((start, start + len(rows.is_included)))
+        self._visited_names.add(chunk.source_name)
+        # A chunk of a file whose first records were deleted starts after them.
+        is_restored = self._are_rows_deleted and start > 0
+        if self._excluded.build_mask(start - is_restored, start + len(rows.is_included)).any():
+            self._editable_names.add(chunk.source_name)
+        if not (self._items and chunk.row_count):
+            return
+        offsets = np.flatnonzero(rows.is_included)
+        is_trained = ~self._skipped.build_mask(start, start + len(rows.is_included))[offsets]
+        for column in self._stored_columns:
+            try:
+                selection = self._get_selector(column, rules).select_rows(
+                    replace(chunk, summaries={})
+                )
+            except InputError:  # a job compared a key column that is not of the exclusion's kind
+                self.unchecked_columns.add(column)
+                continue
+            for offset in offsets[is_trained & ~selection.is_included][:1].tolist():
+                self._retained_records.add((start + offset, column))
+
+    def finish_checks(self) -> None:
+        self.is_finished = True
+        for index, column in sorted(self._retained_records):
+            raise FalseLineageError(
+                f"{LINEAGE_NAME} has an exclusion on column {column!r} that selects record "
+                f"{index}, but neither the dataset nor the job excludes it"
+            )
+        if count_indices(merge_ranges(list(self._visited_ranges))) < self._excluded.record_count:
+            return  # a resumed command has not seen all rows
+        altered_names = self._visited_names - self._editable_names
+        for record, source, is_identical in self._pairing:
+            if source and not is_identical and source.name in altered_names:
+                raise MismatchError(
+                    f"{source.name} does not have SHA-256 {record.sha256}, although `prepare` "
+                    "excluded none of its records"
+                )
+
+    def _get_selector(self, column: str, rules: ValueRules) -> RowSelector:
+        if column not in self._selectors:
+            items = [item for item in self._items if item.column == column]
+            self._selectors[column] = RowSelector(self._options, rules, items)
+        return self._selectors[column]

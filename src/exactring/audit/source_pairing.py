@@ -1,0 +1,175 @@
+"""Which input file of `rebuild` stands for which source file of a lineage."""
+
+import itertools
+import os
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from exactring.datasets.stored_lineage import LINEAGE_NAME, SourceRecord, redact_source
+from exactring.errors import MismatchError
+from exactring.ingest.lineage import LineageRecorder
+from exactring.ingest.tables.sources import (
+    Inputs,
+    Source,
+    is_table_file,
+    list_all_files,
+    restore_name,
+)
+from exactring.object_store import parse_path
+
+# A lineage hides partition values, so several files may fit, and each choice costs a `prepare`.
+MAX_PAIRING_COUNT = 32
+
+
+class PairedSource(NamedTuple):
+    record: SourceRecord
+    source: Source | None  # None if the file was deleted
+    is_identical: bool  # whether source has the recorded SHA-256
+
+
+Pairing = list[PairedSource]  # in the order of the lineage
+_Choice = dict[int, int]  # by the index of a record, that of a file
+
+
+class SourceMatcher:
+    def __init__(self, records: Sequence[SourceRecord], inputs: Inputs, is_editable: bool) -> None:
+        """is_editable says whether the dataset has excluded records, which may have been erased."""
+        paths = list(map(parse_path, [inputs] if isinstance(inputs, str | os.PathLike) else inputs))
+        files = {item.name: item for path in paths for item in list_all_files(path)}
+        named, byte_counts = set(map(str, paths)), {record.byte_count for record in records}
+        tables = {name for name, item in files.items() if name in named or is_table_file(item)}
+        self._records = records
+        self._files = [
+            item
+            for name, item in files.items()
+            if name in tables or _read_size(item) in byte_counts
+        ]
+        with LineageRecorder(self._files) as recorder:
+            self._actual = list(map(redact_source, recorder.list_records()))
+        expected_hashes = {record.sha256 for record in records}
+        self._substitutes = [
+            index
+            for index, item in enumerate(self._actual)
+            if is_editable
+            and item.sha256 not in expected_hashes
+            and self._files[index].name in tables
+        ]
+        # By the indices of the files that fit equally well, those of the records that they fit.
+        self._groups: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)
+        self._group_records()
+        self.is_exhaustive = True  # False once list_pairings has stopped at MAX_PAIRING_COUNT
+
+    def list_pairings(self) -> Iterator[Pairing]:
+        """Yield at least one pairing, the likeliest first."""
+        limit = MAX_PAIRING_COUNT + 1
+        choices = [itertools.islice(self._list_choices(*x), limit) for x in self._groups.items()]
+        for count, parts in enumerate(itertools.product(*choices), start=1):
+            if count == limit:
+                self.is_exhaustive = False
+                return
+            chosen = {record: file for part in parts for record, file in part.items()}
+            absent = [index for index in range(len(self._records)) if index not in chosen]
+            unused = sorted({*self._substitutes} - {*chosen.values()})
+            if absent and len(absent) == len(unused):  # edited and renamed: paired by order
+                yield self._build_pairing(chosen | dict(zip(absent, unused, strict=True)))
+            yield self._build_pairing(chosen)
+
+    def _group_records(self) -> None:
+        by_hash: defaultdict[str | None, list[int]] = defaultdict(list)
+        by_key: defaultdict[object, list[int]] = defaultdict(list)
+        for index, item in enumerate(self._actual):
+            by_hash[item.sha256].append(index)
+        for index in self._substitutes:
+            for key in _list_location_keys(self._actual[index]):
+                by_key[key].append(index)
+        matches = []
+        for index, record in enumerate(self._records):
+            keys, copies = _list_location_keys(record), by_hash[record.sha256]
+            if own := [i for i in copies if _list_location_keys(self._actual[i])[1] == keys[1]]:
+                copies = own
+            elif by_key[keys[0]]:  # its own file was edited; another partition has the old bytes
+                copies = []
+            if copies:
+                self._groups[self._find_closest(record, copies)].append(index)
+            else:
+                matches.append((index, keys))
+        # A file that fits a record by a more specific key is not offered to the other records.
+        claimed: set[int] = set()
+        for level in range(3):
+            found = {
+                index: [i for i in by_key[keys[level]] if i not in claimed]
+                for index, keys in matches
+                if keys[level]
+            }
+            for index, candidates in found.items():
+                record = self._records[index]
+                if candidates := [
+                    i for i in candidates if _may_share_partition(record, self._actual[i])
+                ]:
+                    self._groups[closest := self._find_closest(record, candidates)].append(index)
+                    claimed.update(closest)
+            grouped = set(itertools.chain(*self._groups.values()))
+            matches = [match for match in matches if match[0] not in grouped]
+
+    def _find_closest(self, record: SourceRecord, candidates: list[int]) -> tuple[int, ...]:
+        """Return the candidates whose paths end with the most parts of the recorded one."""
+        name = redact_source(record).name
+        lengths = [_count_common_parts(name, self._actual[index].name) for index in candidates]
+        longest = max(lengths)
+        return tuple(i for i, length in zip(candidates, lengths, strict=True) if length == longest)
+
+    def _list_choices(self, files: tuple[int, ...], records: list[int]) -> Iterator[_Choice]:
+        """The files keep the order of the inputs, or else that of their paths."""
+        by_path = tuple(sorted(files, key=lambda index: self._files[index].name))
+        for order in dict.fromkeys((files, by_path)):
+            if len(order) >= len(records):
+                for chosen in itertools.combinations(order, len(records)):
+                    yield dict(zip(records, chosen, strict=True))
+            elif self._actual[order[0]].sha256 == self._records[records[0]].sha256:  # named twice
+                yield dict(itertools.zip_longest(records, order, fillvalue=order[-1]))
+            else:  # the other files were deleted
+                for chosen in itertools.combinations(records, len(order)):
+                    yield dict(zip(chosen, order, strict=True))
+
+    def _build_pairing(self, choice: _Choice) -> Pairing:
+        return [self._pair_source(item, choice.get(i)) for i, item in enumerate(self._records)]
+
+    def _pair_source(self, record: SourceRecord, file_index: int | None) -> PairedSource:
+        if file_index is None:
+            return PairedSource(record, None, False)
+        source, actual = self._files[file_index], self._actual[file_index]
+        if actual.sha256 != record.sha256:
+            return PairedSource(record, source, False)
+        if actual.byte_count != record.byte_count:
+            raise MismatchError(
+                f"{source.name} has {actual.byte_count} bytes, but {LINEAGE_NAME} has "
+                f"{record.byte_count} for its hash"
+            )
+        return PairedSource(record, restore_name(source, record.name), True)
+
+
+def _read_size(source: Source) -> int:
+    return source.version[1] if isinstance(source.version, tuple) else source.path.stat().st_size
+
+
+def _count_common_parts(left: str, right: str) -> int:
+    pairs = zip(reversed(left.split("/")), reversed(right.split("/")), strict=False)
+    return len(list(itertools.takewhile(lambda pair: pair[0] == pair[1], pairs)))
+
+
+def _list_location_keys(record: SourceRecord) -> tuple[object, ...]:
+    """Return what an edited copy of the file may have kept, the most specific first."""
+    partitions, name = _list_partitions(record), Path(record.name).name
+    return (partitions, name), partitions, name
+
+
+def _list_partitions(record: SourceRecord) -> tuple[str, ...]:
+    return tuple(part for part in redact_source(record).name.split("/")[:-1] if "=" in part)
+
+
+def _may_share_partition(expected: SourceRecord, actual: SourceRecord) -> bool:
+    """The files may have been moved to or from a directory such as team=risk."""
+    pairs = zip(_list_partitions(expected)[::-1], _list_partitions(actual)[::-1], strict=False)
+    return all(a == b for a, b in pairs if a.partition("=")[0] == b.partition("=")[0])

@@ -1,0 +1,227 @@
+"""`rebuild` accepts every honest bundle, and checks or names each claim of a lineage."""
+
+import gzip
+import itertools
+import json
+import shutil
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet
+import pytest
+
+from exactring import api
+from exactring.audit.rebuild import rebuild_dataset
+from exactring.audit.verify import verify_bundle
+from exactring.errors import InputError, MismatchError
+from exactring.ingest.options import ColumnFilter
+from exactring.saved_state.checksums import write_checksums
+from tests.support.bundles import train_and_export
+from tests.support.commands import run_command
+
+JOB = 'steps = 1\nglobal_batch_size = 16\ndata.path = "dataset"\nmodel.hidden_sizes = [4]\n'
+JOB_EXCLUSION = '[[data.exclusions]]\ncolumn = "id"\nvalues = ["L150"]\n'
+SERVICERS = "Acme", "Birch", "Cedar"
+ROW_COUNT = 40
+
+
+def build_rows(number):
+    generator = np.random.default_rng(number)
+    return pa.table(
+        {
+            "id": [f"L{number * ROW_COUNT + index}" for index in range(ROW_COUNT)],
+            "income": generator.integers(100, 900, ROW_COUNT),
+            "note": ["none"] * ROW_COUNT,
+            "default": generator.integers(0, 2, ROW_COUNT),
+        }
+    )
+
+
+def write_rows(path, rows):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pyarrow.csv.write_csv(rows, path)
+    return path
+
+
+def build_bundle(directory, inputs, job_text=JOB, dialect=None, **fields):
+    options = api.PrepareOptions(**{"label": "default", "ignore": ["note"]} | fields)
+    api.prepare(inputs, directory / "dataset", label=options, dialect=dialect)
+    (directory / "job.toml").write_text(job_text)
+    return train_and_export(directory / "job.toml", directory).bundle
+
+
+def edit_lineage(bundle, edit_document):
+    document = json.loads((bundle / "lineage.json").read_text())
+    edit_document(document)
+    (bundle / "lineage.json").write_text(json.dumps(document))
+    write_checksums(bundle)
+
+
+def get_partition(sources, month, servicer):
+    return sources / f"month=2024-0{month}" / f"servicer={servicer}" / "part.csv"
+
+
+def delete_record(path, key):
+    lines = path.read_text().splitlines(keepends=True)
+    path.write_text("".join(line for line in lines if f'"{key}"' not in line))
+    assert len(path.read_text().splitlines()) == len(lines) - 1
+
+
+@pytest.fixture(scope="module")
+def partitioned_run(tmp_path_factory):
+    """Months 2 and 3 of three, without servicer Birch and one loan of month 3 at Cedar."""
+    directory = tmp_path_factory.mktemp("partitioned")
+    for number, location in enumerate(itertools.product((1, 2, 3), SERVICERS)):
+        write_rows(get_partition(directory / "loans", *location), build_rows(number))
+    inputs = [directory / "loans" / f"month=2024-0{month}" for month in (2, 3)]
+    filters = [
+        ColumnFilter(column="servicer", values=["Birch"]),
+        ColumnFilter(column="id", values=["L325", "L-absent"]),
+    ]
+    build_bundle(directory, inputs, JOB + JOB_EXCLUSION, keys=["id"], excluded_filters=filters)
+    return directory
+
+
+@pytest.fixture
+def sources(partitioned_run, tmp_path):
+    return shutil.copytree(partitioned_run / "loans", tmp_path / "loans")
+
+
+@pytest.fixture
+def partitioned_bundle(partitioned_run, tmp_path):
+    return shutil.copytree(partitioned_run / "bundle", tmp_path / "bundle")
+
+
+def test_unchanged_files_prove_all_claims(partitioned_bundle, sources, tmp_path):
+    shutil.copy(get_partition(sources, 2, "Acme"), get_partition(sources, 1, "Acme"))
+    (other := get_partition(sources, 3, "Able")).parent.mkdir()
+    shutil.copy(get_partition(sources, 3, "Cedar"), other)
+    result = rebuild_dataset(partitioned_bundle, sources, tmp_path / "rebuilt")
+    assert (result.unmatched_sources, result.warnings) == ([], [])
+
+
+@pytest.mark.parametrize("keeps_headers", [False, True])
+def test_deleted_records_and_partitions_are_accepted_and_named(
+    partitioned_bundle, sources, tmp_path, keeps_headers
+):
+    for month in (2, 3):
+        path = write_rows(get_partition(sources, month, "Birch"), build_rows(0).slice(0, 0))
+        if not keeps_headers:
+            shutil.rmtree(path.parent)
+    delete_record(get_partition(sources, 3, "Cedar"), "L325")
+    result = run_command(
+        "rebuild", partitioned_bundle, sources, "--output", tmp_path / "a", "--json"
+    )
+    assert len(json.loads(result.stdout)["unmatched_sources"]) == 3
+    assert result.stderr.count("no input has SHA-256") == 3
+    with pytest.raises(InputError, match="loans"):  # an occupied output is not a mismatch
+        rebuild_dataset(partitioned_bundle, sources, sources)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_file_without_excluded_records_must_have_its_hash(
+    partitioned_bundle, sources, tmp_path, is_deleted
+):
+    shutil.rmtree(sources / "month=2024-01")
+    path = get_partition(sources, 2, "Cedar")
+    path.write_text(path.read_text().replace("none", "altered"))  # the dataset omits this column
+    if is_deleted:
+        path.unlink()
+    with pytest.raises(MismatchError, match="1 of 6 source files are absent or altered"):
+        rebuild_dataset(partitioned_bundle, sources, tmp_path / "rebuilt")
+    assert not (tmp_path / "rebuilt").exists()
+
+
+@pytest.mark.parametrize(
+    "claim",
+    [
+        ColumnFilter(column="id", values=["L130"]),
+        ColumnFilter(column="servicer", values=["Acme"]),
+        ColumnFilter(column="income", minimum="800"),
+    ],
+)
+def test_an_erasure_that_never_happened_is_refused(partitioned_bundle, sources, tmp_path, claim):
+    options = api.PrepareOptions(label="default", keys=["id"], excluded_filters=[claim])
+    api.prepare(sources, tmp_path / "erased", label=options)
+    exclusions = json.loads((tmp_path / "erased" / "exclusions.json").read_text())
+    edit_lineage(partitioned_bundle, lambda lineage: lineage.update(exclusions=exclusions))
+    with pytest.raises(MismatchError, match=f"column '{claim.column}' that selects record"):
+        rebuild_dataset(partitioned_bundle, sources, tmp_path / "rebuilt")
+    assert not (tmp_path / "rebuilt").exists()
+
+
+@pytest.mark.parametrize("rows", [[0, 5], [39, 80], [230, 241]])
+def test_claimed_rows_must_be_excluded(partitioned_bundle, sources, tmp_path, rows):
+    def claim_rows(rows):
+        edit_lineage(
+            partitioned_bundle, lambda x: x["dataset"]["options"].update(excluded_rows=[rows])
+        )
+
+    claim_rows([40, 80])  # those of servicer Birch
+    verify_bundle(partitioned_bundle)
+    claim_rows(rows)
+    with pytest.raises(MismatchError, match="excluded_rows"):
+        verify_bundle(partitioned_bundle)
+    with pytest.raises(MismatchError, match="excluded_rows"):
+        rebuild_dataset(partitioned_bundle, sources, tmp_path / "rebuilt")
+
+
+def test_an_exclusion_without_stored_values_is_named(partitioned_bundle, sources, tmp_path):
+    claim = {"column": "note", "value_count": 7}
+    edit_lineage(
+        partitioned_bundle, lambda x: x["dataset"]["options"]["excluded_filters"].append(claim)
+    )
+    (warning,) = rebuild_dataset(partitioned_bundle, sources, tmp_path / "rebuilt").warnings
+    assert "column 'note' were not checked" in warning
+
+
+def test_an_exclusion_by_a_frame_index_rebuilds(tmp_path):
+    metadata = {"pandas": json.dumps({"index_columns": ["id"], "columns": []})}
+    source = tmp_path / "loans.parquet"
+    pyarrow.parquet.write_table(build_rows(0).replace_schema_metadata(metadata), source)
+    filters, dialect = [ColumnFilter(column="id", values=["L7"])], api.Dialect(reader_version=3)
+    bundle = build_bundle(tmp_path, source, dialect=dialect, excluded_filters=filters)
+    result = rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+    assert result.dataset_hash == verify_bundle(bundle).dataset_hash
+
+
+def test_numpy_options_rebuild_also_as_earlier_releases_stored_them(tmp_path):
+    source = write_rows(tmp_path / "loans.csv", build_rows(0))
+    numbers = {"weight_scale": np.float32(0.002), "min_category_count": np.int64(1)}
+    dialect = api.Dialect(header_rows=np.int64(1))
+    rows = [(np.int64(3), np.int64(5))]
+    bundle = build_bundle(
+        tmp_path, source, dialect=dialect, weight="income", excluded_rows=rows, **numbers
+    )
+    expected = verify_bundle(bundle).dataset_hash
+    assert rebuild_dataset(bundle, source, tmp_path / "first").dataset_hash == expected
+    texts = {name: str(value) for name, value in numbers.items()} | {"excluded_rows": [["3", "5"]]}
+    edit_lineage(bundle, lambda lineage: lineage["dataset"]["options"].update(texts))
+    assert rebuild_dataset(bundle, source, tmp_path / "second").dataset_hash == expected
+
+
+def test_a_source_is_found_under_any_name(tmp_path):
+    content = write_rows(tmp_path / "plain.csv", build_rows(0)).read_bytes()
+    (archive := tmp_path / "archive").mkdir()
+    (source := archive / "loans.csv.gz").write_bytes(gzip.compress(content))
+    (extra := archive / "notes.json").write_text("{}")
+    bundle = build_bundle(tmp_path, source, keys=["id"])
+    expected = verify_bundle(bundle).dataset_hash
+    for name in ("loans.csv.gz.2027-01", "loans.txt", "loans.parquet", "loans.json"):
+        source = source.rename(archive / name)
+        for index, inputs in enumerate(([extra, source], archive)):
+            output_directory = tmp_path / f"{name}-{index}"
+            assert rebuild_dataset(bundle, inputs, output_directory).dataset_hash == expected
+
+
+def test_the_date_order_outlasts_the_only_record_that_showed_it(tmp_path):
+    dates = [f"{1 + index % 12:02d}/{1 + index % 7:02d}/2021" for index in range(ROW_COUNT)]
+    rows = build_rows(0).append_column("opened", pa.array(["25/03/2021", *dates[1:]]))
+    source = write_rows(tmp_path / "loans.csv", rows)
+    bundle = build_bundle(
+        tmp_path, source, dialect=api.Dialect(reader_version=3), keys=["id"], excluded_rows=[(0, 1)]
+    )
+    delete_record(source, "L0")
+    result = rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+    assert result.dataset_hash == verify_bundle(bundle).dataset_hash
