@@ -1,3 +1,6 @@
+import errno
+from pathlib import Path
+
 import pytest
 
 from exactring.checkpoint.chunk_file import ChunkState
@@ -51,3 +54,36 @@ def test_deletion_keeps_retained_and_newer_steps(tmp_path):
         write_step(store, step)
     store.delete_steps(3, {1})
     assert [step for step in range(5) if store.list_chunks(step, MANIFEST)] == [1, 3, 4]
+
+
+def fail_chunk_reads(monkeypatch):
+    open_path = Path.open
+
+    def open_or_fail(path, *arguments, **options):
+        if path.suffix == ".chunks":
+            raise OSError(errno.EIO, "Input/output error")
+        return open_path(path, *arguments, **options)
+
+    monkeypatch.setattr(Path, "open", open_or_fail)
+
+
+@pytest.mark.parametrize("is_index_cached", [True, False])
+def test_copies_are_unlisted_only_while_their_reads_fail(tmp_path, is_index_cached):
+    store = CheckpointStore(tmp_path)
+    write_step(store)
+    if is_index_cached:
+        assert store.list_chunks(5, MANIFEST) == [0, 1, 2]
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        fail_chunk_reads(monkeypatch)
+        assert list(store.read_chunks(5, KEYS)) == [None] * 3
+        assert store.list_chunks(5, MANIFEST) == []
+    assert store.list_chunks(5, MANIFEST) == [0, 1, 2]
+    assert list(store.read_chunks(5, KEYS)) == STATES
+    assert [path.suffix for path in tmp_path.glob("*/*")] == [".chunks"]
+
+
+def test_intact_copy_that_an_earlier_release_marked_as_damaged_is_used(tmp_path):
+    store = CheckpointStore(tmp_path)
+    write_step(store).with_suffix(".1.damaged").touch()
+    assert list(CheckpointStore(tmp_path, is_read_only=True).read_chunks(5, KEYS)) == STATES
+    assert store.list_chunks(5, MANIFEST) == [0, 1, 2]

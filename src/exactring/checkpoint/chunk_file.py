@@ -53,17 +53,17 @@ def encode_chunk_index(rows: list[tuple[int, int, bytes]]) -> bytes:
 
 
 def read_chunk_index(path: Path) -> list[ChunkLocation]:
-    """Return the chunks in path; none if the file is gone or its index is damaged."""
-    try:
-        with path.open("rb") as file:
-            trailer_offset = file.seek(-_TRAILER.size, os.SEEK_END)
-            row_count, index_hash, magic = _TRAILER.unpack(file.read(_TRAILER.size))
-            if magic != MAGIC or row_count > _MAX_ROW_COUNT:
-                return []
-            file.seek(trailer_offset - row_count * _INDEX_ROW.size)
-            index = file.read(row_count * _INDEX_ROW.size)
-    except (OSError, struct.error):
-        return []
+    """Return the chunks in path; none if its index is damaged. A failed read raises OSError."""
+    with path.open("rb") as file:
+        trailer_offset = file.seek(0, os.SEEK_END) - _TRAILER.size
+        file.seek(max(0, trailer_offset))
+        if len(trailer := file.read(_TRAILER.size)) < _TRAILER.size:
+            return []
+        row_count, index_hash, magic = _TRAILER.unpack(trailer)
+        if magic != MAGIC or row_count > min(_MAX_ROW_COUNT, trailer_offset // _INDEX_ROW.size):
+            return []
+        file.seek(trailer_offset - row_count * _INDEX_ROW.size)
+        index = file.read(row_count * _INDEX_ROW.size)
     if hashlib.sha256(index).digest() != index_hash:
         return []
     locations, offset = [], 0
@@ -76,11 +76,8 @@ def read_chunk_index(path: Path) -> list[ChunkLocation]:
 
 
 def read_chunk(location: ChunkLocation) -> bytes | None:
-    """Return the chunk's state, or None if it is unreadable or does not match its hash."""
-    try:
-        with location.path.open("rb", buffering=0) as file:
-            file.seek(location.offset)
-            content = file.read(location.byte_count)
-    except OSError:
-        return None
+    """Return the chunk's state; None if it differs from its hash. A failed read raises OSError."""
+    with location.path.open("rb") as file:
+        file.seek(location.offset)
+        content = file.read(location.byte_count)
     return content if hash_chunk_state(content) == location.state_hash else None

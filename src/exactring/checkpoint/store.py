@@ -2,6 +2,9 @@
 
 Chunks are addressed by step, index and state hash, so files of an abandoned save or of an older
 job revision are never mistaken for the expected ones.
+
+A copy whose read failed, or gave another hash, gets a marker file. Each listing reads the marked
+copies again, so a copy is left out only for as long as the fault lasts.
 """
 
 import contextlib
@@ -21,11 +24,14 @@ from exactring.checkpoint.chunk_file import (
 from exactring.checkpoint.manifest import hash_manifest, split_hashes
 from exactring.files import create_directory, write_durably
 
+_DAMAGED, _UNREADABLE = _MARKER_SUFFIXES = ".damaged", ".unreadable"
+
 
 class CheckpointStore:
     def __init__(self, directory: Path, *, is_read_only: bool = False) -> None:
         self.directory = directory
         self._is_read_only = is_read_only
+        self.failed_read_count = 0  # only its changes matter, so a lost increment is harmless
 
     def write_chunks(self, step: int, chunks: Iterable[ChunkState], name: str = "") -> None:
         """Write chunks durably as one new file, whose name is random unless given."""
@@ -123,33 +129,77 @@ class CheckpointStore:
         return self.directory / f"step-{step:09d}"
 
     def locate_chunks(self, step: int) -> dict[tuple[int, bytes], list[ChunkLocation]]:
-        markers = {path.name for path in self._list_files(step, "*.damaged")}
+        paths = self._list_files(step, "*")
+        marked_stems = {path.stem for path in paths if path.suffix in _MARKER_SUFFIXES}
         locations: dict[tuple[int, bytes], list[ChunkLocation]] = {}
-        for path in self._list_files(step, "*.chunks"):
-            for location in _read_cached_index(path):
-                if not markers or _get_damage_marker(location).name not in markers:
+        for path in (path for path in paths if path.suffix == ".chunks"):
+            for location in self._read_index(path):
+                is_marked = marked_stems and _get_marker(location, _DAMAGED).stem in marked_stems
+                if not is_marked or self._recheck_copy(location):
                     key = location.chunk_index, location.state_hash
                     locations.setdefault(key, []).append(location)
         return locations
 
+    def list_held_chunks(self) -> dict[int, list[ChunkLocation] | None]:
+        """Return each step's copies, unreadable ones included; None if an index is unreadable."""
+        held: dict[int, list[ChunkLocation] | None] = {}
+        with contextlib.suppress(FileNotFoundError):
+            next(self.directory.iterdir(), None)  # it raises the errors that glob ignores
+        for step in self._list_steps():
+            try:
+                paths = set(self._get_step_directory(step).iterdir())
+                has_markers = any(path.suffix == _DAMAGED for path in paths)
+                held[step] = [
+                    location
+                    for path in paths
+                    if path.suffix == ".chunks"
+                    for location in _read_cached_index(path)
+                    if not (has_markers and _get_marker(location, _DAMAGED) in paths)
+                    or self._recheck_copy(location)
+                ]
+            except FileNotFoundError:  # the step is being deleted
+                continue
+            except OSError:
+                held[step] = None
+        return held
+
+    def _read_index(self, path: Path) -> list[ChunkLocation]:
+        try:
+            return _read_cached_index(path)
+        except OSError as error:
+            self.failed_read_count += not isinstance(error, FileNotFoundError)
+            return []
+
     def _read_copy(self, location: ChunkLocation) -> bytes | None:
-        content = read_chunk(location)
+        try:
+            content, suffix = read_chunk(location), _DAMAGED
+        except FileNotFoundError:
+            return None
+        except OSError:
+            content, suffix = None, _UNREADABLE
+            self.failed_read_count += 1
         if content is None and not self._is_read_only:
-            # The marker keeps the copy out of later listings; the file's other chunks stay usable.
             with contextlib.suppress(OSError):
-                _get_damage_marker(location).touch()
+                _get_marker(location, suffix).touch()
         return content
 
+    def _recheck_copy(self, location: ChunkLocation) -> bool:
+        """Return whether a marked copy is intact, and then delete its markers."""
+        if self._read_copy(location) is None:
+            return False
+        for suffix in () if self._is_read_only else _MARKER_SUFFIXES:
+            with contextlib.suppress(OSError):
+                _get_marker(location, suffix).unlink()
+        return True
 
-def _get_damage_marker(location: ChunkLocation) -> Path:
-    return location.path.with_suffix(f".{location.chunk_index}.damaged")
+
+def _get_marker(location: ChunkLocation, suffix: str) -> Path:
+    return location.path.with_suffix(f".{location.chunk_index}{suffix}")
 
 
 def _read_cached_index(path: Path) -> list[ChunkLocation]:
-    try:
-        return _read_index_version(path, path.stat().st_ctime_ns)
-    except OSError:
-        return []
+    """An index that seemed damaged is read again, because that read may have been faulty."""
+    return _read_index_version(path, path.stat().st_ctime_ns) or read_chunk_index(path)
 
 
 @functools.lru_cache(maxsize=4096)
