@@ -15,8 +15,8 @@ DEFAULT_MIN_CATEGORY_COUNT = 2
 DEFAULT_MAX_CATEGORIES = 1 << 24
 MAX_CATEGORIES = 1 << 26
 MAX_FOOTER_ROWS = 100
-READER_VERSIONS = (1, 2, 3)
-DEFAULT_READER_VERSION = 3
+READER_VERSIONS = (1, 2, 3, 4)
+DEFAULT_READER_VERSION = 4
 
 
 @functools.lru_cache(maxsize=1 << 13)  # each call of Model.predict asks for every column
