@@ -4,9 +4,11 @@ Every function may be called from any thread and without a main guard. Failures 
 subclasses of exactring.errors.ExactringError.
 """
 
+import dataclasses
+import decimal
 import os
-from collections.abc import Callable, Sequence
-from contextlib import nullcontext
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -54,8 +56,25 @@ __all__ = [
 ]
 
 PathName = str | os.PathLike[str]
+_DECIMAL_CONTEXT = decimal.Context(
+    prec=28,
+    rounding=decimal.ROUND_HALF_EVEN,
+    Emin=-999_999,
+    Emax=999_999,
+    capitals=1,
+    clamp=0,
+    traps=[decimal.InvalidOperation, decimal.DivisionByZero, decimal.Overflow],
+)
 
 
+@contextmanager
+def _use_default_decimal_context() -> Iterator[None]:
+    """Keep the caller's precision, rounding and traps from changing a job or its hash."""
+    with decimal.localcontext(_DECIMAL_CONTEXT):
+        yield
+
+
+@_use_default_decimal_context()
 def prepare(
     inputs: Inputs,
     output_directory: PathName,
@@ -72,6 +91,7 @@ def prepare(
     return prepare_dataset(inputs, output_directory, options, dialect, workers)
 
 
+@_use_default_decimal_context()
 def init(
     dataset: PathName,
     output_path: PathName,
@@ -96,6 +116,7 @@ def init(
     return write_job_file(parse_path(dataset), parse_path(output_path), trials, None, *settings)
 
 
+@_use_default_decimal_context()
 def train(
     job: PathName,
     run_directory: PathName,
@@ -113,10 +134,9 @@ def train(
     on_status is called a few times a second. An exception from it, or KeyboardInterrupt, ends the
     cluster; calling train again resumes from the saved step.
     """
-    directory = parse_path(run_directory)
-    run = load_run_settings(
-        parse_path(job), options or RunOptions(), directory, dataset=_to_path(dataset)
-    )
+    directory, options = parse_path(run_directory), options or RunOptions()
+    options = dataclasses.replace(options, backup_path=_to_path(options.backup_path))
+    run = load_run_settings(parse_path(job), options, directory, dataset=_to_path(dataset))
     settings = LocalClusterSettings(
         run=run,
         run_directory=directory,
@@ -130,6 +150,7 @@ def train(
     return status
 
 
+@_use_default_decimal_context()
 def export(
     run: PathName,
     output_directory: PathName,
@@ -148,6 +169,7 @@ def export(
     )
 
 
+@_use_default_decimal_context()
 def replay(
     bundle: PathName,
     run_directory: PathName,
@@ -183,6 +205,7 @@ def replay(
     return result
 
 
+@_use_default_decimal_context()
 def load_model(
     run: PathName,
     *,
@@ -198,6 +221,7 @@ def load_model(
     return Model(open_saved_run(os.fspath(run), _to_path(credentials), step), threads)
 
 
+@_use_default_decimal_context()
 def evaluate(
     run: PathName,
     inputs: Inputs,
@@ -228,6 +252,7 @@ def evaluate(
         ).metrics
 
 
+@_use_default_decimal_context()
 def predict(
     run: PathName,
     inputs: Inputs,

@@ -40,7 +40,7 @@ def list_excluded(result):
     return [index for bounds in result.manifest.excluded_ranges for index in range(*bounds)]
 
 
-@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("format_version", [1, 3])
 def test_same_rows_give_the_same_dataset_without_repeating_an_option(preparer, format_version):
     table = build_table(1)
     first = preparer.prepare_inputs(

@@ -69,6 +69,6 @@ def test_period_is_read_or_refused_with_its_format(preparer, days, template):
     ],
 )
 def test_code_or_number_that_resembles_a_period_is_read_as_before(preparer, cells, is_numeric):
-    result = preparer.prepare_inputs(table := build_table(cells * 2))
+    result = preparer.prepare_inputs(table := build_table(cells * 2), format_version=2)
     assert result.dataset_hash == preparer.prepare_inputs(table, Dialect(reader_version=2))[0]
     assert len(result.manifest.preprocessing.numeric_columns) == is_numeric

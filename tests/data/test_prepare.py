@@ -15,6 +15,7 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from exactring.datasets.manifest import list_preprocessing_files, read_manifest
 from exactring.errors import InputError
@@ -265,11 +266,16 @@ def test_stored_preprocessing_is_reused_unchanged(preparer):
 
 
 @pytest.mark.parametrize("format_version", [1, 2])
-def test_stored_preprocessing_keeps_its_format(preparer, format_version):
+def test_stored_preprocessing_keeps_its_encoding(preparer, format_version):
     table = pa.table(build_loan_columns())
     first = preparer.prepare_inputs(table, format_version=format_version)
     directory = preparer.output
-    assert preparer.prepare_inputs(table, preprocessing=directory).manifest == first.manifest
+    expected = replace(first.manifest, format_version={1: 1, 2: 3}[format_version])
+    assert preparer.prepare_inputs(table, preprocessing=directory).manifest == expected
+    repeated = preparer.prepare_inputs(
+        table, preprocessing=directory, format_version=format_version
+    )
+    assert repeated.manifest == first.manifest
     with pytest.raises(InputError, match=f"which has format {format_version}"):
         preparer.prepare_inputs(table, preprocessing=directory, format_version=3 - format_version)
 
@@ -277,11 +283,11 @@ def test_stored_preprocessing_keeps_its_format(preparer, format_version):
 def test_unknown_format_version_is_refused(preparer):
     preparer.prepare_inputs(pa.table(build_loan_columns()))
     path = preparer.output / "manifest.json"
-    path.write_text(path.read_text().replace('"format_version":2', '"format_version":3'))
-    with pytest.raises(InputError, match="has format_version 3"):
+    path.write_text(path.read_text().replace('"format_version":3', '"format_version":4'))
+    with pytest.raises(InputError, match="has format_version 4"):
         read_manifest(preparer.output)
-    with pytest.raises(InputError, match="--format-version 3"):
-        PrepareOptions(label="default", format_version=3)
+    with pytest.raises(InputError, match="--format-version 4"):
+        PrepareOptions(label="default", format_version=4)
 
 
 def test_existing_output_is_never_lost(preparer, tmp_path):

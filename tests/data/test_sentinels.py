@@ -50,7 +50,7 @@ def test_isolated_code_is_refused_with_the_options_that_make_it_missing(preparer
     assert sorted(declared) == sorted(f"X={code}" for code in codes)
     result = preparer.prepare_inputs(table, missing_values=declared)
     assert result.manifest.index_hash == clean.manifest.index_hash
-    released = preparer.prepare_inputs(table, dialect=Dialect(reader_version=2))
+    released = preparer.prepare_inputs(table, dialect=Dialect(reader_version=2), format_version=3)
     assert preparer.prepare_inputs(table, numeric=["x"]).dataset_hash == released.dataset_hash
     assert preparer.prepare_inputs(table, preprocessing=preparer.output)[0] == released[0]
 

@@ -52,7 +52,8 @@ def test_model_of_reader_version_2_keeps_its_guarded_keys(preparer):
     table = pa.table({"key": ["'1", "'2"] * 10, "default": [0, 1] * 10})
     first = preparer.prepare_inputs(table, dialect=Dialect(reader_version=2))
     assert len(first.manifest.preprocessing.categorical_columns) == 1
-    assert preparer.prepare_inputs(table, preprocessing=preparer.output)[0] == first.dataset_hash
+    later = preparer.prepare_inputs(table, preprocessing=preparer.output, format_version=2)
+    assert later.dataset_hash == first.dataset_hash
     assert_batches_equal(preparer.encode_inputs(table), preparer.read_records())
 
 

@@ -20,6 +20,7 @@ from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusio
 from exactring.errors import InputError, MismatchError
 from exactring.files import create_directory, write_durably
 from exactring.ingest.job_loading import collect_value_exclusions, load_job
+from exactring.ingest.training_counts import count_training_records
 from exactring.job.job_file import parse_job_file
 from exactring.job.spec import Job, JobPaths, hash_job, hash_job_settings, hash_json
 from exactring.object_store import RequestRefusedError, S3Path, StoreUnavailableError, parse_path
@@ -43,7 +44,7 @@ def load_job_or_bundle(path: Path, dataset: Path | None = None) -> tuple[Job, Jo
 
 def _load_job_file(path: Path, dataset: Path | None) -> tuple[Job, JobPaths, StoredExclusions]:
     distinct: list[StoredExclusion] = []
-    job, paths = load_job(path, read_warm_start, distinct.append)
+    job, paths = load_job(path, read_warm_start, distinct.append, dataset)
     exclusions = collect_value_exclusions(path, paths.dataset, distinct)
     if dataset is not None:
         paths = msgspec.structs.replace(paths, dataset=dataset.resolve())
@@ -81,6 +82,11 @@ def load_run_settings(
     if bundle.job.data.dataset_hash is not None:
         manifest = read_manifest(bundle.directory / PREPROCESSING_NAME)
         _check_dataset(manifest, paths.dataset, from_step)
+        counts = count_training_records(job, paths, manifest.format_version)
+        if counts != job.training_counts:
+            raise MismatchError(
+                f"the job has training_counts = {job.training_counts}, but its data has {counts}"
+            )
     settings = RunSettings(
         job=job,
         paths=paths,

@@ -149,7 +149,7 @@ def run_prepare(
     allow_unknown: AllowUnknownOption = None,
     format_version: Annotated[
         int | None,
-        _declare_option("--format-version", "N", "Default: 2. Use 1 to rebuild an old dataset."),
+        _declare_option("--format-version", "N", "Default: 3. 1 or 2 repeat an old dataset."),
     ] = None,
     reader_version: Annotated[
         int, _declare_option("--reader-version", "N", "Use 1 or 2 to repeat a misreading.")
@@ -214,10 +214,11 @@ def run_samples(
         raise InputError("pass exactly one of --step and --record")
     from exactring.datasets.bitmaps import open_bitmaps
     from exactring.ingest.job_loading import load_job
-    from exactring.job.spec import WarmStart
+    from exactring.job.spec import NUMERICS_VERSIONS, WarmStart
     from exactring.numerics.sampling.schedule import Schedule
 
-    job, paths = load_job(job_path, lambda _: WarmStart("", 1))  # no effect on the samples
+    # The bundle has no effect on the samples, and the newest version accepts every job key.
+    job, paths = load_job(job_path, lambda _: WarmStart("", NUMERICS_VERSIONS[-1]))
     schedule = Schedule(job, open_bitmaps(job, paths))
     if record is not None:
         sys.stdout.writelines(f"{found}\n" for found in schedule.find_record_steps(record))

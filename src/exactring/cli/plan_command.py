@@ -63,10 +63,14 @@ def run_plan(
     from exactring.job.layout import Layout
     from exactring.job.spec import hash_job
     from exactring.numerics.model.checks.bounds import prove_bounds
+    from exactring.numerics.optimizer.coefficients import check_min_codes
+    from exactring.saved_state.bundle import is_bundle
 
     job, _ = load_job_or_bundle(job_path)
     layout = Layout(job)
     headroom_bits = prove_bounds(job, layout)
+    if not is_bundle(job_path):
+        check_min_codes(job, layout)
     hardware = Hardware(
         worker_count=worker_count,
         machine_count=machine_count or choose_machine_count(worker_count),

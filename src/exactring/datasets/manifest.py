@@ -22,8 +22,8 @@ from exactring.job.spec import (
     count_included_records,
 )
 
-DATASET_FORMAT_VERSIONS = (1, 2)
-DEFAULT_FORMAT_VERSION = 2
+DATASET_FORMAT_VERSIONS = (1, 2, 3)
+DEFAULT_FORMAT_VERSION = 3
 MANIFEST_NAME = "manifest.json"
 RECORDS_NAME = "records.bin"
 INDEX_NAME = "index.bin"

@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from exactring.datasets.bitmaps import open_bitmaps
-from exactring.datasets.manifest import read_data_summary, read_manifest
+from exactring.datasets.manifest import MANIFEST_NAME, read_data_summary, read_manifest
 from exactring.datasets.stored_exclusions import (
     StoredExclusion,
     StoredExclusions,
@@ -18,6 +18,7 @@ from exactring.datasets.stored_exclusions import (
 )
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, normalize_name
+from exactring.ingest.training_counts import count_training_records
 from exactring.job.job_file import (
     ExclusionSection,
     JobFile,
@@ -36,21 +37,25 @@ def load_job(
     job_path: Path,
     read_warm_start: Callable[[Path], WarmStart] | None = None,
     keep_distinct: _KeepDistinct = lambda _: None,
+    moved_dataset: Path | None = None,
 ) -> tuple[Job, JobPaths]:
     """Read the job file. read_warm_start describes the bundle in a directory.
 
-    keep_distinct receives the included keys that resemble excluded ones.
+    keep_distinct receives the included keys that resemble excluded ones. moved_dataset is read
+    if data.path no longer has a dataset.
     """
     (job_file, paths), numeric_indices = parse_job_file(job_path), None
+    if moved_dataset and paths.dataset and not (paths.dataset / MANIFEST_NAME).exists():
+        paths = replace(paths, dataset=moved_dataset.resolve())
     if paths.dataset is not None:
         data = read_data_summary(paths.dataset)
         manifest = read_manifest(paths.dataset)
-        default_version = manifest.format_version
+        format_version = manifest.format_version
         numeric_indices = manifest.preprocessing.index_numeric_columns()
     else:
         assert job_file.data.synthetic is not None
-        data, default_version = summarize_synthetic(job_file.data.synthetic), 1
-    warm_start_hash = None
+        data, format_version = summarize_synthetic(job_file.data.synthetic), 1
+    warm_start_hash, default_version = None, min(format_version, 2)
     if paths.warm_start is not None:
         if read_warm_start is None:
             raise ValueError(f"{job_path} sets model.warm_start: pass read_warm_start")
@@ -71,6 +76,8 @@ def load_job(
         [(x.records.packed_ranges or b"", x.reason) for x in job.exclusions if x.records]
     )
     _check_records_remain(job, paths)
+    if counts := count_training_records(job, paths, format_version):
+        job = resolve_job(job_file, data, exclusions, warm_start_hash, numeric_indices, counts)
     return job, paths
 
 

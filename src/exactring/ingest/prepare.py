@@ -1,5 +1,6 @@
 """From raw tables to an immutable dataset whose hash depends only on rows and options."""
 
+import dataclasses
 import os
 from pathlib import Path
 from typing import NamedTuple
@@ -96,7 +97,9 @@ def prepare_dataset(
     )
     if stored is not None:
         options = stored.adopt_options(options, _build_value_rules(options, DEFAULT_FORMAT_VERSION))
-    format_version = options.format_version or DEFAULT_FORMAT_VERSION
+    default_version = DEFAULT_FORMAT_VERSION if dialect.reader_version > 3 else 2
+    format_version = options.format_version or default_version
+    options = dataclasses.replace(options, format_version=format_version)
     rules = _build_value_rules(options, format_version)
     if stored is not None:
         stored_rules = get_reading_rules(stored.preprocessing, format_version, stored.notation)

@@ -31,6 +31,7 @@ from exactring.job.spec import (
     OptimizerSpec,
     Spec,
     SyntheticSpec,
+    TrainingCounts,
     check_numerics_version,
 )
 from exactring.object_store import join_path
@@ -156,6 +157,7 @@ def resolve_job(
     exclusions: Iterable[Exclusion],
     warm_start_hash: str | None = None,
     numeric_indices: Mapping[str, int] | None = None,
+    training_counts: TrainingCounts | msgspec.UnsetType = msgspec.UNSET,
 ) -> Job:
     """Return the canonical job, so that equal settings have equal hashes however written.
 
@@ -172,7 +174,8 @@ def resolve_job(
         synthetic = msgspec.structs.replace(synthetic, default_rate=_check_default_rate(synthetic))
         numeric_indices = index_synthetic_columns(data.numeric_column_count)
     default_block_size = max(1, job_file.global_batch_size // READS_PER_STEP)
-    epoch_count = Fraction(job_file.steps * job_file.global_batch_size, max(1, data.record_count))
+    epoch_size = (training_counts or data).record_count
+    epoch_count = Fraction(job_file.steps * job_file.global_batch_size, max(1, epoch_size))
     return Job(
         numerics_version=cast(Literal[1, 2], version),
         seed=job_file.seed,
@@ -184,6 +187,7 @@ def resolve_job(
         model=_resolve_model(job_file.model, version, data, warm_start_hash, numeric_indices or {}),
         optimizer=_resolve_optimizer(job_file, version, epoch_count),
         exclusions=_resolve_exclusions(exclusions, data.record_count),
+        training_counts=training_counts,
     )
 
 
@@ -202,6 +206,7 @@ def describe_job_file(job: Job) -> dict[str, Any]:
         model.pop(name, None)
     table["data"] = {name: table.pop(name) for name in ("synthetic", "block_size")}
     del table["exclusions"]
+    table.pop("training_counts", None)
     return table
 
 

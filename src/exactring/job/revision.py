@@ -20,7 +20,9 @@ def list_changed_settings(stored: Job, edited: Job) -> list[str]:
 
 def find_revision_problem(stored: Job, edited: Job, saved_step: int) -> str | None:
     """Return why edited cannot replace stored after saved_step, or None if it can."""
-    if changes := list_changed_settings(stored, edited):
+    changes = list_changed_settings(stored, edited)
+    # An exclusion at step 1 also changes training_counts, and the defaults that follow from them.
+    if changes and (stored.training_counts == edited.training_counts or stored.data != edited.data):
         return "; ".join(changes)
     from exactring.job.record_sets import find_absent_exclusion  # loads NumPy
 
@@ -31,7 +33,7 @@ def find_revision_problem(stored: Job, edited: Job, saved_step: int) -> str | No
             f"new exclusion start = {exclusion.start}, stop = {exclusion.stop} has from_step = "
             f"{exclusion.from_step}, which is not past the saved step {saved_step}"
         )
-    return None
+    return "; ".join(changes) or None
 
 
 def _flatten_settings(table: dict[str, Any], prefix: str = "") -> dict[str, Any]:

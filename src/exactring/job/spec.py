@@ -103,6 +103,18 @@ class DataSummary(Spec, frozen=True, kw_only=True):
         )
 
 
+class TrainingCounts(Spec, frozen=True, kw_only=True):
+    """The totals of DataSummary over the records that step 1 does not skip."""
+
+    record_count: Count
+    positive_count: Index
+    weight_sums: tuple[Index, Index] | UnsetType = UNSET
+
+    def __post_init__(self) -> None:
+        if self.positive_count > self.record_count:
+            raise ValueError(f"positive_count = {self.positive_count} exceeds record_count")
+
+
 class Exclusion(Spec, frozen=True, kw_only=True):
     """Global indices start (inclusive) to stop (exclusive) are skipped from from_step on."""
 
@@ -178,6 +190,21 @@ class Job(Spec, frozen=True, kw_only=True):
     model: ModelSpec
     optimizer: OptimizerSpec
     exclusions: tuple[Exclusion, ...] = ()  # sorted by (from_step, start, stop, reason)
+    # Set if the dataset has format 3, and it or the job excludes any record at step 1.
+    training_counts: TrainingCounts | UnsetType = UNSET
+
+    def get_training_counts(self) -> TrainingCounts:
+        """Return the totals that set the sampling threshold and the epsilons."""
+        data = self.data
+        return self.training_counts or TrainingCounts(
+            record_count=data.included_count,
+            positive_count=data.positive_count,
+            weight_sums=data.weight_sums,
+        )
+
+    def get_epoch_size(self) -> int:
+        """Return the record count of the prior and the rates. Before format 3, that is all."""
+        return (self.training_counts or self.data).record_count
 
     def list_bitmap_hashes(self) -> list[str]:
         hashes = {self.data.bitmap_hash, *(item.bitmap_hash for item in self.exclusions)}

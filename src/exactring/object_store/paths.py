@@ -15,6 +15,7 @@ from exactring.object_store.operations import ObjectName, ObjectVersion
 from exactring.object_store.reader import ObjectReader
 
 _SCHEME = "s3:"
+_URL_SCHEME_PATTERN = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*:")
 
 
 def parse_path(name: str | os.PathLike[str]) -> Path:
@@ -22,11 +23,17 @@ def parse_path(name: str | os.PathLike[str]) -> Path:
     if isinstance(name, S3Path):
         return name
     path = Path(name)
-    if path.parts[:1] != (_SCHEME,):
-        return path
-    if len(path.parts) == 1:
-        raise InputError(f"{name} names no bucket; write s3://BUCKET/PATH")
-    return S3Path(path)
+    scheme, *parts = path.parts or ("",)
+    if scheme.lower() == _SCHEME:
+        if not parts:
+            raise InputError(f"{name} names no bucket; write s3://BUCKET/PATH")
+        return S3Path(_SCHEME, *parts)
+    if parts and _URL_SCHEME_PATTERN.fullmatch(scheme):
+        raise InputError(
+            f"{name} has the unsupported URL scheme {scheme}//; write s3://BUCKET/PATH for an "
+            "object store, or an absolute path for a local directory of that name"
+        )
+    return path
 
 
 def join_path(directory: Path, name: str) -> Path:

@@ -200,5 +200,7 @@ def _resolve_again(job: Job) -> Job:
     job_file, model = msgspec.convert(describe_job_file(job), JobFile), job.model
     indices = index_constraints(model.monotonic or ())  # `verify` checks them against the manifest
     indices |= {item.column: item.index for item in model.columns or ()}
-    job = resolve_job(job_file, job.data, job.exclusions, model.warm_start_hash, indices)
+    job = resolve_job(
+        job_file, job.data, job.exclusions, model.warm_start_hash, indices, job.training_counts
+    )
     return replace(job, model=replace(job.model, parent_weights_hash=model.parent_weights_hash))

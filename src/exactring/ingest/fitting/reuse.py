@@ -78,12 +78,13 @@ class StoredFeatures:
     def adopt_options(self, options: PrepareOptions, rules: ValueRules) -> PrepareOptions:
         """Refuse options that contradict the stored features, and default the others to theirs."""
         stored, format_version = self.preprocessing, self._manifest.format_version
-        if options.format_version not in (None, format_version):
+        if options.format_version and (options.format_version == 1) != (format_version == 1):
             raise InputError(
                 f"--format-version {options.format_version} contradicts --preprocessing "
                 f"{self._directory}, which has format {format_version}"
             )
-        options = replace(options, format_version=format_version)
+        if format_version == 1:  # the later formats encode records alike
+            options = replace(options, format_version=1)
         # A later dataset may have another --weight-scale.
         expected = copy_date_rules(self.notation.date_rules or stored.rules, stored.rules)
         expected = msgspec.structs.replace(expected, weight_scale=msgspec.UNSET)

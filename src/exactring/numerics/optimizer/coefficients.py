@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from exactring.errors import OverflowRefusal
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import MASTER_FRACTION, Layout, Tensor
 from exactring.job.spec import Job
@@ -27,6 +28,7 @@ _MAX_GRADIENT_LEFT_SHIFT = 5
 _MULTIPLIER_BITS = 14
 _MAX_SHIFT = 31
 _CODES_PER_BIT = 2048
+_MAX_CODE = 0xFFFF
 _INVERSE_ROOT_2 = 46_341  # 16 fraction bits
 _GOLDEN_RATIO = 0x9E3779B9  # 32 fraction bits
 
@@ -81,6 +83,21 @@ class CoefficientTables:
             step_row = multiplier, multiplier * _INVERSE_ROOT_2 >> 16, shift, dither
             rows.append((*decay, *step_row))
         return np.hstack([self._fixed_columns, np.array(rows)[self._group_indices]])
+
+
+def check_min_codes(job: Job, layout: Layout) -> None:
+    """Raise OverflowRefusal if an epsilon exceeds the range of the stored second moment.
+
+    Only a new run is checked: the stored run of such a job has wrapped codes, and keeps them.
+    """
+    for tensor in layout.tensors:
+        if (code := _compute_min_code(job, tensor)) > _MAX_CODE:
+            is_input = tensor.kind == "weight"
+            raise OverflowRefusal(
+                f"the second moment of {tensor.name} needs the code {code}, above its limit "
+                f"{_MAX_CODE}; reduce {'optimizer.input_epsilon or ' * is_input}the sample "
+                "weights, or raise global_batch_size"
+            )
 
 
 def get_total_limit(job: Job, tensor: Tensor) -> int:

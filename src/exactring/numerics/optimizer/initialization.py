@@ -6,7 +6,7 @@ import numpy as np
 
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import MASTER_FRACTION, Layout, Tensor
-from exactring.job.spec import DataSummary, Job
+from exactring.job.spec import Job
 from exactring.kernels.jit import compile_kernel
 from exactring.kernels.random import Stream, derive_key, draw_bits
 from exactring.numerics.optimizer.monotonic import constrain_initial_weights
@@ -29,7 +29,7 @@ def initialize_master(job: Job, layout: Layout, chunk_index: int) -> Int32Array:
         _draw_uniform(master, key, first_index, tensor.column_count, bound)
     elif tensor.layer_index == layout.layer_count - 1:
         limit = get_master_limit(tensor)
-        master[:] = max(-limit, min(_compute_prior_logit(job.data), limit))
+        master[:] = max(-limit, min(_compute_prior_logit(job), limit))
     if tensor.ignored_input_count:
         master[:, layout.is_input_ignored[chunk.slices[1]]] = 0
     if job.model.monotonic and tensor.kind == "weight":
@@ -48,11 +48,12 @@ def _get_uniform_bound(job: Job, tensor: Tensor) -> int:
     return math.isqrt(3 * variance // tensor.fan_in)
 
 
-def _compute_prior_logit(data: DataSummary) -> int:
+def _compute_prior_logit(job: Job) -> int:
     """Return ln((positive_count + 1) / (negative_count + 1)), to within 0.003."""
+    positive_count = job.get_training_counts().positive_count
     positive_log, negative_log = (
         int((count + 1) ** (1 << _LOG_FRACTION)).bit_length()
-        for count in (data.positive_count, data.record_count - data.positive_count)
+        for count in (positive_count, job.get_epoch_size() - positive_count)
     )
     return (positive_log - negative_log) * _LN_2
 

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from exactring.job.arrays import UNIT_SAMPLE_WEIGHT
 from exactring.job.layout import Tensor
-from exactring.job.spec import DataSummary, Job
+from exactring.job.spec import Job
 
 _FULL_RATE_FAN_IN = 256
 _INCREMENT_STEP_SCALE = 2
@@ -41,16 +41,14 @@ def choose_tensor_rates(job: Job, tensor: Tensor) -> TensorRates:
         scale = min(one, Fraction(_FULL_RATE_FAN_IN, tensor.fan_in))
         scale *= one if tensor.layer_index else input_scale  # the first layer's inputs are signed
         epsilon = 0 if tensor.layer_index else Fraction(job.optimizer.input_epsilon or 0)
-        epsilon_bits = (
-            math.floor(epsilon * (1 << 64)).bit_length() - 65 + _get_weight_bits(job.data)
-        )
+        epsilon_bits = math.floor(epsilon * (1 << 64)).bit_length() - 65 + _get_weight_bits(job)
         return TensorRates(scale, scale * weight_decay, epsilon_bits if epsilon else None)
     if tensor.kind == "embedding":
         # Adam alone moves a key with one sample as fast as a key with a thousand. Below epsilon,
         # a step is proportional to the key's total, so a rare key stays near its column's mean.
         assert job.optimizer.embedding_learning_rate
         scale = Fraction(job.optimizer.embedding_learning_rate) / rate
-        return TensorRates(scale, weight_decay, _get_weight_bits(job.data))
+        return TensorRates(scale, weight_decay, _get_weight_bits(job))
     return _choose_offset_rates(job)
 
 
@@ -61,17 +59,18 @@ def _choose_offset_rates(job: Job) -> TensorRates:
     no effect, that mean is noise: from the finite dataset, or from the steps that the decay keeps.
     Epsilon keeps a level with a few records of one class from looking significant.
     """
-    dataset_variance = Fraction(job.global_batch_size, job.data.record_count)
+    dataset_variance = Fraction(job.global_batch_size, job.get_epoch_size())
     variance = min(max(dataset_variance, Fraction(job.optimizer.learning_rate) / 2), Fraction(1))
     deviation = math.isqrt(math.floor(variance * 4**_DEVIATION_FRACTION))
     step_scale = Fraction(1 << _DEVIATION_FRACTION, _DEVIATIONS_PER_UNIT_OFFSET * deviation)
-    epsilon_bits = deviation.bit_length() - _DEVIATION_FRACTION - 1 + _get_weight_bits(job.data)
+    epsilon_bits = deviation.bit_length() - _DEVIATION_FRACTION - 1 + _get_weight_bits(job)
     return TensorRates(step_scale, Fraction(1), epsilon_bits)
 
 
-def _get_weight_bits(data: DataSummary) -> int:
+def _get_weight_bits(job: Job) -> int:
     """Return log2 of the mean sample weight, rounded down; 0 if it is not known."""
-    if not data.weight_sums:
+    counts = job.get_training_counts()
+    if not counts.weight_sums:
         return 0
-    mean_weight = sum(data.weight_sums) // data.included_count
+    mean_weight = sum(counts.weight_sums) // counts.record_count
     return mean_weight.bit_length() - UNIT_SAMPLE_WEIGHT.bit_length()

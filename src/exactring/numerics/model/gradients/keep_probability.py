@@ -25,10 +25,10 @@ def compute_threshold(job: Job) -> int:
 
     It is never above the largest error of the job, so a shifted error is not either.
     """
-    data = job.data
-    rare_count = min(data.positive_count, job.data.included_count - data.positive_count)
+    counts = job.get_training_counts()
+    rare_count = min(counts.positive_count, counts.record_count - counts.positive_count)
     scaled_count = _BASE_UNIT_THRESHOLD**4 * job.global_batch_size * rare_count
-    unit_threshold = math.isqrt(math.isqrt(scaled_count // job.data.included_count))
+    unit_threshold = math.isqrt(math.isqrt(scaled_count // counts.record_count))
     return (
         min(unit_threshold, _MAX_UNIT_THRESHOLD) * _get_reference_weight(job) // UNIT_SAMPLE_WEIGHT
     )
@@ -38,9 +38,10 @@ def estimate_backward_share(job: Job) -> float:
     """Return about the share of samples that run backward, the same on every machine."""
     if not job.optimizer.backward_sampling:
         return 1.0
-    rate = job.data.positive_count / job.data.included_count
-    rate, record_count = min(rate, 1 - rate), job.data.included_count
-    weight_sums = job.data.weight_sums
+    counts = job.get_training_counts()
+    rate = counts.positive_count / counts.record_count
+    rate, record_count = min(rate, 1 - rate), counts.record_count
+    weight_sums = counts.weight_sums
     mean_weight = sum(weight_sums) / record_count if weight_sums else UNIT_SAMPLE_WEIGHT
     mean_error = rate * (1 << ERROR_FRACTION) * mean_weight / UNIT_SAMPLE_WEIGHT
     return min(1.0, rate + mean_error / max(compute_threshold(job), 1))
@@ -48,12 +49,12 @@ def estimate_backward_share(job: Job) -> float:
 
 def _get_reference_weight(job: Job) -> int:
     """Return the lower of the two classes' mean sample weights, rounded down."""
-    data = job.data
-    if not data.has_weights:
+    data = job.get_training_counts()
+    if not job.data.has_weights:
         return UNIT_SAMPLE_WEIGHT
     if not data.weight_sums:  # a format 1 dataset does not record them
         return 1
-    counts = job.data.included_count - data.positive_count, data.positive_count
+    counts = data.record_count - data.positive_count, data.positive_count
     return min(
         total // max(count, 1) for total, count in zip(data.weight_sums, counts, strict=True)
     )

@@ -1,0 +1,56 @@
+"""Counting the labels and sample weights of the records that a job does not exclude at step 1."""
+
+from collections.abc import Iterator
+
+import numpy as np
+from msgspec import UNSET, UnsetType
+
+from exactring.datasets.bitmaps import open_bitmaps
+from exactring.job.arrays import Int64Array
+from exactring.job.spec import Job, JobPaths, TrainingCounts
+from exactring.numerics.sampling.excluded_records import ExcludedRecords, collect_excluded_records
+
+_RECORDS_PER_READ = 1 << 16
+
+
+def count_training_records(
+    job: Job, paths: JobPaths, format_version: int
+) -> TrainingCounts | UnsetType:
+    """Return job.training_counts for a dataset of format_version. Some record must be included.
+
+    It reads the records that the job excludes, or the others if those are fewer.
+    """
+    if format_version < 3:
+        return UNSET
+    data, bitmaps = job.data, open_bitmaps(job, paths)
+    before, after = (collect_excluded_records(job, bitmaps, step) for step in (0, 1))
+    if after.included_count == data.record_count:
+        return UNSET
+    totals = np.array([data.positive_count, *(data.weight_sums or (0, 0))], np.int64)
+    if after.included_count < data.included_count:
+        from exactring.datasets.source import open_source  # loads Numba
+
+        reads_included = 2 * after.included_count < data.included_count
+        source, read_totals = open_source(job, paths.dataset), np.zeros(3, np.int64)
+        for indices in _iterate_indices(before, after, reads_included):
+            _, _, labels, weights = source.read_batch(indices)
+            weight_sums = (weights[labels == label].sum(dtype=np.int64) for label in (0, 1))
+            read_totals += [np.count_nonzero(labels), *weight_sums]
+        totals = read_totals if reads_included else totals - read_totals
+    positive_count, negative_sum, positive_sum = totals.tolist()
+    return TrainingCounts(
+        record_count=after.included_count,
+        positive_count=positive_count,
+        weight_sums=(negative_sum, positive_sum) if data.weight_sums else UNSET,
+    )
+
+
+def _iterate_indices(
+    before: ExcludedRecords, after: ExcludedRecords, reads_included: bool
+) -> Iterator[Int64Array]:
+    for start in range(0, after.record_count, _RECORDS_PER_READ):
+        stop = min(start + _RECORDS_PER_READ, after.record_count)
+        mask = after.build_mask(start, stop)
+        mask = ~mask if reads_included else mask & ~before.build_mask(start, stop)
+        if mask.any():
+            yield start + np.flatnonzero(mask)
