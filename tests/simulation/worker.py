@@ -277,13 +277,18 @@ class Worker(Process):
             available = self._list_available(fetch, self.plan.step)
             self.chunks |= available
             if len(available) < len(fetch.chunk_indices):
-                self.report_failure("fetch")
+                self.report_failure("origin" if fetch.source == "origin" else "fetch")
                 return
         assert self.chunks.issuperset(self.list_held_chunks())
         self.is_loaded = True
 
     def _list_available(self, fetch, step):
         source = self._world.ports[fetch.address[1]] if fetch.address else self
+        if fetch.source == "origin" and self._world.is_store_down:
+            return set()
+        if fetch.origin_path == "backup":
+            assert fetch.state_hashes == self._world.hash_chunks(step, fetch.chunk_indices)
+            return set(fetch.chunk_indices)
         if fetch.source in ("initial", "origin"):
             assert step == self._world.scenario.origin_step
             assert (fetch.source == "initial") == (step == 0)

@@ -70,6 +70,7 @@ class World:
         self.meter = None  # a LeaderMeter
         self.cut_links, self.full_disks, self.stalls = set(), set(), {}
         self.create_heartbeat = None  # from a machine name; replaces the workers' own heartbeats
+        self.is_store_down = False  # no chunk of a bundle or backup can be read
         self.is_ring_stalled = False  # no step is made, although all links work
         self.link_delays_s = {}  # by (sender's host, receiver's host)
         self.wrong_holders = set()  # the names of machines that report a wrong hash for each chunk

@@ -169,6 +169,7 @@ class Fetch(Struct, frozen=True):
     address: tuple[str, int] | None  # None for this worker's own machine
     chunk_indices: list[int]
     state_hashes: bytes = b""  # from the manifest, for "disk" and "origin"
+    origin_path: str = ""  # for "origin": the checkpoints directory of a bundle or backup
 
 
 class Detour(Struct, frozen=True, array_like=True):
@@ -186,7 +187,6 @@ class Plan(Struct, frozen=True, kw_only=True):
     dataset_path: str | None
     warm_start_path: str | None
     row_maps: tuple[RowMap, ...] = ()  # as in JobPaths; only at step 0
-    origin_path: str | None
     members: list[Member]
     holders: bytes  # little-endian int32 ranks, (chunk count, replica count), owner first
     replica_count: int
@@ -294,7 +294,6 @@ class CopyChunks(Message, frozen=True):
     """Repair a checkpoint by copying chunks to this machine's disk. Answered by ChunksCopied."""
 
     fetches: list[tuple[int, Fetch]]  # by step
-    origin_path: str | None = None  # as in Plan
 
 
 class UploadChunks(Message, frozen=True):
@@ -458,7 +457,7 @@ class Saved(Message, frozen=True, kw_only=True):
 # "error" is a verdict on the job, its data or a step. "machine" is an unexpected exception.
 # "check" is a failed checksum or recomputation, and "state" a hash that differs from the ledger's.
 FailureCause = Literal[
-    "link", "silent_link", "fetch", "state", "check", "error", "machine", "overflow"
+    "link", "silent_link", "fetch", "origin", "state", "check", "error", "machine", "overflow"
 ]
 
 

@@ -56,6 +56,7 @@ class Origin:
     checkpoint_directory: Path  # every worker can read it, with open_checkpoints
     # The manifests of its earlier archives by step. A resumed run copies them to its machines.
     archives: dict[int, bytes] = field(default_factory=dict)
+    lost_archives: tuple[CheckpointId, ...] = ()  # damaged there, so the run recomputes them
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 from functools import cached_property
 
+from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoints
 from exactring.cluster.control.events import Action, Log, Send, Term
 from exactring.cluster.protocol import CoordinatorMessage, PlanContent
 from exactring.cluster.record import Failure
@@ -39,6 +40,10 @@ class Context:
     @cached_property
     def archives(self) -> ArchiveSchedule:
         return build_archive_schedule(self.run)
+
+    @cached_property
+    def external_checkpoints(self) -> ExternalCheckpoints:
+        return ExternalCheckpoints(self.run)
 
     def send(self, connection_id: int, message: CoordinatorMessage) -> None:
         self.actions.append(Send(connection_id, message))

@@ -13,6 +13,7 @@ from exactring.cluster.control.commit.history_copies import HistoryCopies
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.commit.reads import ReadConfirmer
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoints
 from exactring.cluster.control.copies.repair import Repair
 from exactring.cluster.control.events import Action, Event, Term
 from exactring.cluster.control.health.findings import Finding
@@ -61,6 +62,10 @@ class Leader:
     @property
     def published(self) -> History | None:
         return self._state.published
+
+    @property
+    def external_checkpoints(self) -> ExternalCheckpoints:
+        return self._context.external_checkpoints
 
     def handle(self, event: Event, now_s: float) -> list[Action]:
         context = self._context
@@ -196,7 +201,8 @@ class Leader:
             return
         latest = self._state.publisher.latest
         entries = latest.entries if latest else []
-        if latest and latest.record.step < state.published.step <= latest.record.head_step:
+        is_ahead = latest and latest.record.step < state.published.step <= latest.record.head_step
+        if is_ahead and state.published.step >= len(self._context.run.expected_ledger):
             reason = "its ledger is ahead of the one being recomputed"
             self._roster.report_finding(Finding(machine.id, "unusable", reason))
         elif state.published.step >= len(entries):
@@ -345,6 +351,8 @@ class Leader:
         publisher = self._state.publisher
         if publisher is None or publisher.published is None or self._context.failure:
             return True
+        if self._state.recovery and self._state.recovery.has_unchecked_archives:
+            return False
         return publisher.is_idle and self._repair.is_idle and self._history_copies.is_idle
 
     def _send_done(self) -> None:

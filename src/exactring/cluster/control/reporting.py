@@ -4,6 +4,7 @@ from collections import deque
 from itertools import pairwise
 
 from exactring.cluster.control.commit.discovery import describe_missing_quorum
+from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.roster import Roster
 from exactring.cluster.control.status_warnings import add_warnings
 from exactring.cluster.control.term_state import TermState
@@ -88,7 +89,14 @@ def list_checkpoint_holders(term: TermState, step: int | None) -> CheckpointHold
         for name, machine in sorted(term.roster.machines.items())
         if (chunks := machine.listing.list_chunks(checkpoint, manifest))
     ]
-    is_recomputable = step == record.step and _can_recompute_head(term)
+    # A reader can recompute any archive itself, except step 0 of a warm start.
+    needs_run = step == record.step or (step == 0 and term.context.run.paths.warm_start is not None)
+    has_failed = term.recovery is not None and step in term.recovery.lost_archives.failed_steps
+    external = term.context.external_checkpoints.find_copy(checkpoint, term.context.now_s)
+    is_restorable = external is not None and len(term.roster.list_usable()) >= MIN_HOLDER_COUNT
+    is_recomputable = (is_restorable and checkpoint in record.archives) or (
+        needs_run and not has_failed and _can_recompute_head(term)
+    )
     chunk_count = term.context.layout.chunk_count
     return CheckpointHolders(step, manifest_hash, chunk_count, holders, is_recomputable)
 
@@ -115,6 +123,8 @@ def describe_state(term: TermState) -> tuple[State, str | None]:
         return "stopped", "a stop was requested" if term.stop else "until_step was reached"
     if recovery.generation and recovery.health.wait_reason:
         return "paused", recovery.health.wait_reason
+    if (step := recovery.lost_archives.target_step) is not None:
+        return "recovering", f"the archive of step {step} is lost; recomputing it"
     if (step := recovery.get_recomputed_step()) is not None and publisher.latest:
         return "recovering", (
             "every copy of some chunks of the saved step is unavailable; recomputing them, "

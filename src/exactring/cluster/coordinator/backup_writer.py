@@ -12,6 +12,7 @@ from exactring.background import start_daemon_call
 from exactring.cluster import protocol
 from exactring.cluster.backup.shards import ShardIndex, find_missing_shards, list_files
 from exactring.cluster.backup.store import BackupStore
+from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoint
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.checkpoint_upload import CheckpointUpload, SendToWorker
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
@@ -42,6 +43,7 @@ class BackupWriter:
         self._connection_ids: dict[tuple[str, int], int] = {}  # by worker address
         self._upload: CheckpointUpload | None = None
         self._failed_machines: set[str] = set()  # in the previous upload
+        self._damaged: set[CheckpointId] = set()  # the archives that have failed a check by content
 
     @property
     def has_workers(self) -> bool:
@@ -58,6 +60,12 @@ class BackupWriter:
             self._connection_ids = {key: value for key, value in items if value != connection_id}
             if self._upload:
                 self._upload.record_failure(connection_id, "it disconnected")
+
+    async def list_checkpoints(self) -> None:
+        """Tell the leader from which checkpoints of the backup it can restore lost chunks."""
+        listing = await _call_in_thread(lambda: _list_checkpoints(self._store))
+        intact = (item for item in listing if item.id not in self._damaged)
+        self._leader.external_checkpoints.set_backup_listing(intact)
 
     async def write_backup(self) -> CommitRecord:
         """Return a published record whose step and archives the backup has, checked by content."""
@@ -112,16 +120,18 @@ class BackupWriter:
 
     async def _upload_archives(self, history: History) -> int:
         """Return the uploaded bytes. A lost archive holds up no other, and is reported last."""
-        byte_count, problems = 0, []
+        byte_count, problems = 0, {}
         for archive in reversed(history.record.archives):
             if not await self._has_checkpoint(archive):
                 try:
                     byte_count += await self._upload_checkpoint(history, archive)
                 except ExactringError as error:
                     self._event_log.append("archive_backup_failed", {"reason": str(error)})
-                    problems.append(str(error))
+                    problems[archive] = str(error)
+        self._damaged = set(problems)
         if problems:
-            raise ExactringError(f"the backup lacks {len(problems)} archives: {problems[0]}")
+            cause = next(iter(problems.values()))
+            raise ExactringError(f"the backup lacks {len(problems)} archives: {cause}")
         return byte_count
 
     async def _has_checkpoint(self, checkpoint: CheckpointId) -> bool:
@@ -172,6 +182,17 @@ class BackupWriter:
     def _get_history(self) -> History:
         assert self._leader.published is not None
         return self._leader.published
+
+
+def _list_checkpoints(store: BackupStore) -> list[ExternalCheckpoint]:
+    """Return those that have all their files. Workers check each chunk that they load."""
+    records, shards = [item.record for item in store.read_manifests()], store.checkpoints
+    chain_hashes = {record.checkpoints[-1]: record.chain_hash for record in records}
+    return [
+        ExternalCheckpoint(item, manifest, str(shards.directory), chain_hashes.get(item))
+        for item in {item for record in records for item in record.checkpoints}
+        if (manifest := shards.read_manifest(item))
+    ]
 
 
 def _check_head(history: History, newest: CommitRecord | None) -> None:

@@ -87,6 +87,7 @@ class BackupScheduler:
         self._stored_content: object = None  # of the last attempt, if it succeeded
         self._final_content: object = None  # for which the last backup succeeded or timed out
         self._final_deadline_s = math.inf
+        self._has_attempted = asyncio.Event()
 
     @property
     def has_final_backup_ended(self) -> bool:
@@ -128,8 +129,23 @@ class BackupScheduler:
             self._writer.observe_message(connection_id, message)
 
     async def run_backups(self) -> None:
-        if self._writer:
-            await asyncio.gather(self._write_backups(self._writer), self._poll_deferred_messages())
+        if writer := self._writer:
+            await asyncio.gather(
+                self._list_backups(writer),
+                self._write_backups(writer),
+                self._poll_deferred_messages(),
+            )
+
+    async def _list_backups(self, writer: BackupWriter) -> None:
+        """List the backup at the start of the term, and after each attempt to write it."""
+        while True:
+            self._has_attempted.clear()
+            try:
+                await writer.list_checkpoints()
+            except (OSError, ExactringError):
+                await asyncio.sleep(self._options.failure_timeout_s)
+            else:
+                await self._has_attempted.wait()
 
     async def _poll_deferred_messages(self) -> None:
         while True:
@@ -199,6 +215,8 @@ class BackupScheduler:
             self._problem, self._stored_content = str(error) or repr(error), None
             self._event_log.append("backup_failed", {"reason": self._problem})
             return False
+        finally:
+            self._has_attempted.set()
         self._step, self._problem, self._final_deadline_s = record.step, None, math.inf
         self._stored_content = describe_content(record)
         return True

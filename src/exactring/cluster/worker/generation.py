@@ -22,7 +22,11 @@ from exactring.cluster.worker.leader.reporter import Reporter
 from exactring.cluster.worker.pages.page_exchange import Peers
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.resources import Resources, Send
-from exactring.cluster.worker.state.loading import ChunkLoader, ChunksUnavailableError
+from exactring.cluster.worker.state.loading import (
+    ChunkLoader,
+    ChunksUnavailableError,
+    OriginUnavailableError,
+)
 from exactring.cluster.worker.state.prefetch import Prefetch
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.cluster.worker.state.saving import SaveFlags, Saver
@@ -208,6 +212,8 @@ class WorkerGeneration:
                 cause = "link"
             case ChunksUnavailableError():
                 cause = "fetch"
+            case OriginUnavailableError():
+                cause = "origin"
             case MismatchError():
                 cause = "state"
             case ChecksumError():

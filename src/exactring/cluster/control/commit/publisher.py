@@ -1,5 +1,6 @@
 """Writing commit records to the voters, and publishing those that all of them have stored."""
 
+import functools
 from typing import Any
 
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ from exactring.cluster.record import (
     CheckpointId,
     CommitRecord,
     History,
+    LostHead,
     Membership,
     find_first_missing_step,
 )
@@ -54,6 +56,7 @@ class Publisher:
         if head.history:
             context.retired_disk_ids.update(head.history.record.retired_disk_ids)
             self._revise_job(head.history)
+            self._withhold_steps_before_origin()
 
     @property
     def is_caught_up(self) -> bool:
@@ -100,7 +103,8 @@ class Publisher:
                 self._context.fail(MismatchError.exit_code, message)
                 return
             lost_head = None
-        archives = {*record.archives, checkpoint} if is_archive else record.archives
+        archives = {item.step: item for item in (*self._origin_archives, *record.archives)}
+        archives |= {step: checkpoint} if is_archive else {}
         record = replace(
             record,
             machine_count=len(self._roster.list_usable()),
@@ -109,9 +113,10 @@ class Publisher:
             data_cursor=head.data_cursor,
             chain_hash=head.chain_hash,
             recent_saves=(*older, checkpoint, *newer),
-            archives=tuple(sorted(archives, key=lambda item: item.step)),
+            archives=tuple(archives[key] for key in sorted(archives) if key <= head.step),
         )
-        manifests = {**latest.manifests, checkpoint.manifest_hash: manifest}
+        manifests = {key.manifest_hash: item for key, item in self._origin_archives.items() if item}
+        manifests |= {**latest.manifests, checkpoint.manifest_hash: manifest}
         retained = manifests.keys() & {item.manifest_hash for item in record.checkpoints}
         manifests = {manifest_hash: manifests[manifest_hash] for manifest_hash in sorted(retained)}
         self.latest = History(record, latest.job, entries[: head.step + 1], manifests)
@@ -233,8 +238,7 @@ class Publisher:
         return not any(find_missing_writers(m, stored_on, retired) for m in record.predecessors)
 
     def _create_history(self, checkpoint: CheckpointId, entry: LedgerEntry) -> History:
-        job, origin = self._context.run.job, self._context.run.origin
-        earlier = sorted(origin.archives.items()) if origin else []
+        job = self._context.run.job
         record = CommitRecord(
             run_id=self.run_id,
             epoch=0,
@@ -247,9 +251,23 @@ class Publisher:
             data_cursor=entry.data_cursor,
             chain_hash=entry.chain_hash,
             recent_saves=(checkpoint,),
-            archives=tuple(CheckpointId(step, hash_manifest(item)) for step, item in earlier),
         )
-        return History(record, job, [], {hash_manifest(item): item for _, item in earlier})
+        return History(record, job, [], {})
+
+    @functools.cached_property
+    def _origin_archives(self) -> dict[CheckpointId, bytes | None]:
+        """With their manifests, where the origin has them."""
+        if (origin := self._context.run.origin) is None:
+            return {}
+        intact = {CheckpointId(s, hash_manifest(item)): item for s, item in origin.archives.items()}
+        return {**dict.fromkeys(origin.lost_archives), **intact}
+
+    def _withhold_steps_before_origin(self) -> None:
+        """An outdated disk of the run that the origin continues must not move readers back."""
+        run, latest = self._context.run, self.latest
+        if latest and run.origin and latest.record.head_step < run.origin.step:
+            entry = run.expected_ledger[run.origin.step]
+            self.amend(lost_head=LostHead(entry.step, entry.chain_hash))
 
     def _revise_job(self, stored: History) -> None:
         """Adopt added exclusions. The stored revision wins over a file of an earlier one."""

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from exactring.checkpoint.manifest import HASH_SIZE, split_hashes
+from exactring.checkpoint.manifest import HASH_SIZE, hash_manifest, split_hashes
 from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import encode_listing
 from exactring.cluster.control.commit.known_ledger import KnownLedger
@@ -232,7 +232,7 @@ class SaveCollector:
 
 def _contradicts_checkpoint(history: History, step: int, manifest: bytes) -> bool:
     return any(
-        history.manifests.get(checkpoint.manifest_hash, manifest) != manifest
+        checkpoint.manifest_hash != hash_manifest(manifest)
         for checkpoint in history.record.checkpoints
         if checkpoint.step == step
     )

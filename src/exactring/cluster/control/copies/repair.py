@@ -125,11 +125,10 @@ class Repair:
                 for machine, fetch in (item for item in copies if item[0] not in busy):
                     fetches.setdefault(machine, []).append((checkpoint.step, fetch))
                     chunk_counts[machine] += len(fetch.chunk_indices)
-        origin_path = str(context.run.origin.checkpoint_directory) if context.run.origin else None
         for machine, machine_fetches in fetches.items():
             worker = machine.choose_worker()
             self._copying.add(worker)
-            context.send(worker.connection_id, protocol.CopyChunks(machine_fetches, origin_path))
+            context.send(worker.connection_id, protocol.CopyChunks(machine_fetches))
         if fetches:
             context.log("repair_started", machine_count=len(fetches))
         if not is_partial or fetches == self._fetches:
@@ -161,11 +160,11 @@ class Repair:
             spare_machines={machine.id.name for machine in spare_machines},
             other_chunks=set().union(*(on_disk.get(name, ()) for name in leaving)),
         )
-        planner, origin = FetchPlanner(manifest), self._context.run.origin
-        if origin and origin.archives.get(checkpoint.step) == manifest:
+        planner = FetchPlanner(manifest)
+        if external := context.external_checkpoints.find_copy(checkpoint, context.now_s):
             # One machine reads each chunk that none has; the next round makes its replicas.
             absent = set(range(self._context.layout.chunk_count)).difference(*on_disk.values())
-            planner.add_source(Source("origin"), absent)
+            planner.add_source(Source("origin", path=external.directory), absent)
             for chunk in sorted(absent):
                 missing.setdefault(machines[chunk % len(machines)].id.name, []).append(chunk)
         for machine in machines if missing else ():

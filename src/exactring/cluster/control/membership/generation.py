@@ -208,7 +208,6 @@ class Generation:
             dataset_path=str(run.paths.dataset) if run.paths.dataset else None,
             warm_start_path=str(run.paths.warm_start) if run.paths.warm_start else None,
             row_maps=run.paths.row_maps if step == 0 else (),
-            origin_path=str(run.origin.checkpoint_directory) if run.origin else None,
             members=self.members,
             holders=holders.astype("<i4").tobytes(),
             replica_count=holders.shape[1],

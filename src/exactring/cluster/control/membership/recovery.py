@@ -9,10 +9,16 @@ from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.commit.saves import StateDivergedError
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.archives import choose_archive_schedule
+from exactring.cluster.control.copies.external_checkpoints import (
+    MAX_ORIGIN_RETRY_DELAY,
+    ExternalCheckpoint,
+)
+from exactring.cluster.control.copies.lost_archives import LostArchives
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.health.broken_links import BrokenLinks
 from exactring.cluster.control.health.failed_checks import FailedChecks
 from exactring.cluster.control.health.failure_policy import FailurePolicy, find_shortage
+from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.health.health_monitor import STOP_TIMEOUT_FACTOR, HealthMonitor
 from exactring.cluster.control.health.losses import LossDetector
 from exactring.cluster.control.membership.admission import Admission
@@ -23,7 +29,7 @@ from exactring.cluster.control.membership.survey import Survey
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.protocol import GenerationFailed, MemoryState
 from exactring.cluster.record import Failure, MachineId
-from exactring.errors import MismatchError
+from exactring.errors import InputError, MismatchError
 from exactring.job.spec import hash_job
 
 # Each generation that trains without publishing leaves a save that only a publication deletes.
@@ -58,6 +64,10 @@ class Recovery:
         self._abandoned_save_count = 0
         self._are_listings_outdated = False  # a generation may have changed the machines' disks
         self._may_adopt = publisher.latest is not None
+        self.lost_archives = LostArchives(context, roster)
+        self.has_unchecked_archives = False  # the job is complete, and awaits the disks' listings
+        self._external: ExternalCheckpoint | None = None  # from which the last generation started
+        self._external_problem: str | None = None  # why the last load of one failed
 
     @property
     def is_paused_for_long(self) -> bool:
@@ -114,6 +124,7 @@ class Recovery:
             self.send_surveys()
             if not (self._survey.is_loading_entries or self._timers.is_backing_off):
                 self._start_generation(usable, workers)
+        self._advance_archive_recomputation(usable)
 
     def record_disconnection(self, worker: Worker, silence_s: float = 0.0) -> None:
         """worker is lost, after silence_s. Its peers may have ended the generation already."""
@@ -190,12 +201,35 @@ class Recovery:
             return False
         self._head_checked_at_s = context.now_s
         can_recompute = self.can_recompute(usable)
-        return can_recompute and self._choose_point(usable, []).step < latest.record.step
+        return can_recompute and self._find_newest_disk_step(usable) < latest.record.step
+
+    def _advance_archive_recomputation(self, usable: list[Machine]) -> None:
+        """Recompute the lost archives one by one, once that no longer delays the training."""
+        archives, latest = self.lost_archives, self._publisher.latest
+        if archives.target_step is not None:
+            is_saving = self.generation is not None and self.generation.saves.is_saving
+            has_returned = not is_saving and archives.has_target(latest)
+            if self.is_complete or has_returned or not self.can_recompute(usable):
+                self._end_archive_recomputation()
+        is_settled = self._timers.have_machines_stopped_returning
+        is_due = self.is_complete and self._publisher.is_caught_up and self.can_recompute(usable)
+        if is_due and latest and archives.choose_target(latest, is_settled):
+            self.end_generation("chunks of an archive were lost")
+            self.is_complete = False
+        self.has_unchecked_archives = is_due and not archives.is_checked
+
+    def _end_archive_recomputation(self) -> None:
+        self.end_generation("the recomputation of an archive has ended")
+        self.send_surveys()
+        self.lost_archives.clear_target()
+        self.is_complete = True
 
     def _get_stop_step(self) -> int:
         """Return the first step at which a requested stop may end the training."""
         latest = self._publisher.latest
-        return latest.record.step if latest and not self.is_stop_urgent else 0
+        if latest is None or self.is_stop_urgent:
+            return 0
+        return min(latest.record.step, self._get_last_step())
 
     def _adopt_generation(self, usable: list[Machine], workers: list[Worker]) -> None:
         """Let an earlier leader's generation train on, if exactly its workers are here."""
@@ -235,7 +269,14 @@ class Recovery:
             if rank is not None and rank < len(generation.workers):
                 peer = generation.workers[rank]
                 self._broken_links.record_silence(worker, peer, has_failed=rank == failed_rank)
-        if message.cause == "machine":
+        if message.cause == "origin":
+            self._receive_external_failure(worker, message)
+        elif message.cause in ("error", "state") and self._is_recomputing_archive(generation):
+            # The job itself is complete, and does not fail.
+            if generation.plan and generation.plan.last_step == self.lost_archives.target_step:
+                self.lost_archives.record_failure(message.failure.message)
+                self._end_archive_recomputation()
+        elif message.cause == "machine":
             self._failure_policy.record_machine_error(worker, message.failure, message.generation)
         elif message.cause == "error":
             self._failure_policy.record_error(worker, message.failure, message.generation)
@@ -245,6 +286,23 @@ class Recovery:
             self._recompute_unsaved_steps(min(message.overflow_step, self._context.run.job.steps))
         # The message itself may name an unsaved step, which no reader may see.
         self.end_generation(f"{_describe_worker(worker)} reported a failure: {message.cause}")
+
+    def _is_recomputing_archive(self, generation: Generation) -> bool:
+        plan = generation.plan
+        return plan is not None and plan.last_step in self.lost_archives.attempted_steps
+
+    def _receive_external_failure(self, worker: Worker, message: GenerationFailed) -> None:
+        """Avoid the checkpoint for a while. Only a replay fails, if its own bundle is damaged."""
+        context, failure, external = self._context, message.failure, self._external
+        if context.run.replay_id and failure.exit_code == InputError.exit_code:
+            self._failure_policy.record_error(worker, failure, message.generation)
+        elif external:
+            context.external_checkpoints.record_failure(external, context.now_s)
+            reason = f"it cannot load step {external.id.step}: {failure.message}"
+            self._external, self._external_problem = None, f"{_describe_worker(worker)}: {reason}"
+            context.log("restore_failed", reason=self._external_problem)
+            if self._publisher.latest is None:  # the other machines may be able to read it
+                self._roster.report_finding(Finding(worker.hello.machine, "broken_links", reason))
 
     def _receive_failed_check(
         self, worker: Worker, message: GenerationFailed, generation: Generation
@@ -299,6 +357,10 @@ class Recovery:
             self.end_generation(
                 f"{_describe_worker(lost)} was {'lost' if is_lost else 'quarantined'}"
             )
+        elif (step := self.get_recomputed_step()) is not None and any(
+            step < later_step <= self._get_last_step() for later_step in self._list_external()
+        ):
+            self.end_generation("a backup has a later step than the recomputation")
         elif self.is_stop_requested:
             recomputed_step = self.get_recomputed_step()
             if recomputed_step is None or recomputed_step >= self._get_stop_step():
@@ -402,6 +464,8 @@ class Recovery:
         return self._timers.is_settled(worker_count, self.has_started)
 
     def _get_last_step(self) -> int:
+        if self.lost_archives.target_step is not None:
+            return self.lost_archives.target_step
         run, latest = self._context.run, self._publisher.latest
         until_step = run.job.steps if run.options.until_step is None else run.options.until_step
         return max(min(until_step, run.job.steps), latest.record.step if latest else 0)
@@ -411,20 +475,39 @@ class Recovery:
         latest = self._publisher.latest
         if latest is None or latest.record.step < self._get_last_step():
             return False
-        point = self._choose_point(usable, [])
+        step = self._find_newest_disk_step(usable)
         is_listed = all(machine.is_current for machine in usable)
-        return is_listed and self._publisher.is_caught_up and point.step == latest.record.step
+        return is_listed and self._publisher.is_caught_up and step == latest.record.step
 
     def _choose_point(
         self, usable: list[Machine], memories: list[MemoryState | None]
     ) -> RestorePoint:
+        latest, external = self._publisher.latest, self._list_external()
+        max_step = self.lost_archives.target_step
+        return choose_restore_point(
+            self._context, memories, usable, latest, external=external, max_step=max_step
+        )
+
+    def _find_newest_disk_step(self, usable: list[Machine]) -> int:
+        point = choose_restore_point(self._context, [], usable, self._publisher.latest, external={})
+        return -1 if point.external else point.step
+
+    def _list_external(self) -> dict[int, ExternalCheckpoint]:
         context, latest = self._context, self._publisher.latest
-        chunk_count = context.layout.chunk_count
-        return choose_restore_point(chunk_count, memories, usable, latest, context.run.origin)
+        return context.external_checkpoints.list_available(
+            latest, self._ledger.entries, context.now_s
+        )
 
     def _is_ready(self, point: RestorePoint, usable: list[Machine]) -> bool:
         """Wait for disk listings if they matter, and for missing disks before recomputing."""
         context, latest = self._context, self._publisher.latest
+        external = context.external_checkpoints
+        if point.external and not external.is_available(
+            point.external, context.now_s, MAX_ORIGIN_RETRY_DELAY
+        ):
+            self.pause_reason = self._external_problem
+            self.is_complete = self.is_stop_requested and self._publisher.is_idle
+            return False
         if latest is None:
             return True
         if point.step >= latest.record.step:
@@ -439,13 +522,16 @@ class Recovery:
         if self.is_stop_urgent:
             self.is_complete = True
             return False
+        if self.lost_archives.target_step is not None:
+            return True
         is_overdue = self._timers.poll_missing_chunk_timeout()
         self.recovery_reason = "chunks of the saved step are unavailable; recomputing them"
         is_recomputing = any(point.in_memory)
         are_all_machines_connected = (
             self._publisher.has_all_machines and not self.list_absent_machines()
         )
-        return is_recomputing or are_all_machines_connected or is_overdue
+        has_all_sources = are_all_machines_connected and external.is_backup_listed
+        return is_recomputing or has_all_sources or is_overdue
 
     def _expects_later_step(self, point: RestorePoint, memories: list[MemoryState | None]) -> bool:
         """Part of a step past point is in memory, and the holders of the rest may reconnect."""
@@ -471,7 +557,7 @@ class Recovery:
         first_save = self._choose_first_save(generation, point, last_step, bool(prepared_chunks))
         generation.detours = self._broken_links.plan_detours(generation.members)
         generation.start(point, last_step, first_save, prepared_chunks)
-        self.generation, self.has_started = generation, True
+        self.generation, self.has_started, self._external = generation, True, point.external
         self._survey.trusts_memory = True
         self._timers.reset_missing_chunk_timeout()
         self._context.log(

@@ -2,15 +2,16 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from typing import Literal
 
 from exactring.checkpoint.manifest import HASH_SIZE
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoint
 from exactring.cluster.control.roster import Machine
 from exactring.cluster.protocol import Fetch, MemoryState
 from exactring.cluster.record import CheckpointId, History
-from exactring.cluster.settings import Origin
 
 MemoryAction = Literal["keep", "commit", "discard"]
 SourceKind = Literal["memory", "disk", "origin", "initial"]
@@ -21,6 +22,7 @@ class Source:
     kind: SourceKind
     machine: str = ""
     address: tuple[str, int] | None = None
+    path: str = ""  # of an "origin", which is a bundle or a backup
 
 
 @dataclass
@@ -32,6 +34,7 @@ class RestorePoint:
     on_disk: dict[str, list[int]] = field(default_factory=dict)  # by machine name
     manifest: bytes = b""
     fallback: Source | None = None  # has every chunk
+    external: ExternalCheckpoint | None = None  # the fallback, unless that is the initial state
 
     def count_memory_copies(self, chunk_count: int) -> int:
         """Return the copies in memory of the chunk, among chunk_count, that has the fewest."""
@@ -42,27 +45,46 @@ class RestorePoint:
 
 
 def choose_restore_point(
-    chunk_count: int,
+    context: Context,
     memories: Sequence[MemoryState | None],
     machines: Sequence[Machine],
     history: History | None,
-    origin: Origin | None,
+    *,
+    external: Mapping[int, ExternalCheckpoint],
+    max_step: int | None = None,
 ) -> RestorePoint:
-    """Return the newest step whose chunks are all in memory, on disk or at the run's origin."""
+    """Return the newest step up to max_step whose chunks are in memory, on disk or in external."""
     checkpoints = {item.step: item for item in history.record.checkpoints} if history else {}
-    first_step = origin.step if origin else 0
-    steps = {first_step, *checkpoints, *(memory.step for memory in memories if memory)}
-    for step in sorted(steps, reverse=True):
+
+    def describe_step(step: int) -> RestorePoint:
         point = _describe_memory(step, memories)
         if history and step in checkpoints and checkpoints[step].manifest_hash in history.manifests:
             point.manifest = history.manifests[checkpoints[step].manifest_hash]
             point.on_disk = list_disk_chunks(machines, checkpoints[step], point.manifest)
-        if step == first_step:
-            point.fallback = Source("origin" if origin else "initial")
-            point.manifest = origin.manifest if origin else point.manifest
-        if point.fallback or point.count_chunks() == chunk_count:
+        return point
+
+    run, origin = context.run, context.external_checkpoints.origin
+    is_warm_start = run.job.model.warm_start_hash is not None
+    steps = {*checkpoints, *external, *(memory.step for memory in memories if memory)}
+    first_step = origin.id.step if origin and history is None else 0
+    for step in sorted(steps, reverse=True):
+        if step < first_step or (max_step is not None and step > max_step):
+            continue
+        if step == 0 and not is_warm_start:  # computing the initial weights is cheapest
+            break
+        point = describe_step(step)
+        if point.count_chunks() == context.layout.chunk_count:
             return point
-    raise AssertionError("the first step is always available")
+        if step in external:
+            return _add_external_source(point, external[step])
+    if origin and max_step is None and (history is None or is_warm_start or run.replay_id):
+        return _add_external_source(describe_step(origin.id.step), origin)
+    return replace(describe_step(0), fallback=Source("initial"))
+
+
+def _add_external_source(point: RestorePoint, external: ExternalCheckpoint) -> RestorePoint:
+    fallback = Source("origin", path=external.directory)
+    return replace(point, manifest=external.manifest, fallback=fallback, external=external)
 
 
 def count_fewest_copies(chunk_sets: Iterable[Iterable[int]], chunk_count: int) -> int:
@@ -122,7 +144,8 @@ class FetchPlanner:
 
     def _choose_source(self, machine: str, chunk: int) -> Source:
         sources = self.list_sources(chunk)
-        if self._fallback and not any(source.machine == machine for source in sources):
+        is_remote = not any(source.machine == machine for source in sources)
+        if self._fallback and (not sources or (is_remote and self._fallback.kind == "initial")):
             return self._fallback
         return min(
             sources,
@@ -134,4 +157,5 @@ class FetchPlanner:
         if source.kind in ("disk", "origin"):
             hashes = b"".join(self._manifest[c * HASH_SIZE : (c + 1) * HASH_SIZE] for c in chunks)
         is_local_disk = source.kind == "disk" and source.machine == machine
-        return Fetch(source.kind, None if is_local_disk else source.address, chunks, hashes)
+        address = None if is_local_disk else source.address
+        return Fetch(source.kind, address, chunks, hashes, source.path)

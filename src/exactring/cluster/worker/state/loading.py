@@ -11,8 +11,7 @@ from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.model_file import group_by_band
 from exactring.checkpoint.parent_model import ParentModel
-from exactring.checkpoint.store import CheckpointStore
-from exactring.cluster.backup.shards import ShardStore, open_checkpoints
+from exactring.cluster.backup.shards import open_checkpoints
 from exactring.cluster.network.chunk_transfer import (
     DiskRequest,
     MemoryRequest,
@@ -33,6 +32,16 @@ from exactring.transport.errors import LinkError, is_resource_error
 
 class ChunksUnavailableError(Exception):
     """A source has no intact copy. It has marked the damage, so the next plan avoids it."""
+
+
+class OriginUnavailableError(ExactringError):
+    """A read of a bundle's or backup's chunk failed."""
+
+
+class OriginDamagedError(OriginUnavailableError):
+    """A bundle's or backup's chunk is missing or altered, as this machine sees it."""
+
+    exit_code = InputError.exit_code
 
 
 class ChunkLoader:
@@ -80,7 +89,7 @@ class ChunkLoader:
                     held_state.load_chunk(chunk, state)
                     loaded_chunks.add(chunk)
                 elif fetch.source == "origin":
-                    raise InputError(f"{self._plan.origin_path} has no intact chunk {chunk}")
+                    raise OriginDamagedError(f"{fetch.origin_path} has no intact chunk {chunk}")
             if not loaded_chunks.issuperset(fetch.chunk_indices):
                 raise ChunksUnavailableError("a source has no intact copy of some chunks")
 
@@ -114,11 +123,10 @@ class ChunkLoader:
         resources, plan = self._resources, self._plan
         if fetch.address is not None:
             return self._request_states(fetch, fetch.address)
-        store: CheckpointStore | ShardStore = resources.history.checkpoints
         if fetch.source == "origin":
-            assert plan.origin_path is not None
-            store = open_checkpoints(parse_path(plan.origin_path))
-        return resources.watchdog.watch_items(store.read_chunks(plan.step, _pair_hashes(fetch)))
+            return resources.watchdog.watch_items(_read_origin(plan.step, fetch))
+        states = resources.history.checkpoints.read_chunks(plan.step, _pair_hashes(fetch))
+        return resources.watchdog.watch_items(states)
 
     def _request_states(self, fetch: Fetch, address: tuple[str, int]) -> Iterator[bytes | None]:
         plan = self._plan
@@ -148,17 +156,14 @@ def copy_chunks(resources: Resources, request: CopyChunks) -> None:
     """Copy what can be copied. The coordinator sees what is still missing, and asks again."""
     for step, fetch in request.fetches:
         with contextlib.suppress(OSError, ExactringError):
-            copies = _fetch_copies(resources, step, fetch, request.origin_path)
+            copies = _fetch_copies(resources, step, fetch)
             resources.history.checkpoints.write_chunks(step, copies)
 
 
-def _fetch_copies(
-    resources: Resources, step: int, fetch: Fetch, origin_path: str | None
-) -> Iterator[ChunkState]:
+def _fetch_copies(resources: Resources, step: int, fetch: Fetch) -> Iterator[ChunkState]:
     expected = _pair_hashes(fetch)
     if fetch.address is None:
-        assert origin_path is not None
-        states = open_checkpoints(parse_path(origin_path)).read_chunks(step, expected)
+        states = _read_origin(step, fetch)
     else:
         states = fetch_disk_chunks(
             fetch.address, resources.tls, step, expected, resources.failure_timeout_s
@@ -166,6 +171,14 @@ def _fetch_copies(
     for (chunk, state_hash), state in zip(expected, states, strict=True):
         if state is not None:
             yield ChunkState(chunk, state_hash, state)
+
+
+def _read_origin(step: int, fetch: Fetch) -> Iterator[bytes | None]:
+    try:
+        store = open_checkpoints(parse_path(fetch.origin_path))
+        yield from store.read_chunks(step, _pair_hashes(fetch))
+    except (OSError, ExactringError) as error:
+        raise OriginUnavailableError(f"cannot read {fetch.origin_path}: {error}") from error
 
 
 def _pair_hashes(fetch: Fetch) -> list[tuple[int, bytes]]:
