@@ -57,11 +57,24 @@ def test_a_damaged_copy_is_replaced_by_another_holder(loan_run, run_directory, t
     assert read_reproducible_files(tmp_path / "new") == read_reproducible_files(loan_run.bundle)
 
 
-def test_a_lost_archive_is_reported_and_left_out(run_directory, tmp_path, caplog):
+@pytest.mark.parametrize("digits", ["8", "4", "48"])
+def test_a_lost_archive_is_reported_and_recomputed(
+    loan_run, run_directory, tmp_path, caplog, digits
+):
+    for path in run_directory.glob(f"machines/*/checkpoints/step-00000000[{digits}]/*.chunks"):
+        path.unlink()
+    assert export_bundle(run_directory, tmp_path / "new").checkpoint_steps == [4, 8, 12]
+    assert f"archive of step {digits[0]}" in caplog.text
+    assert read_reproducible_files(tmp_path / "new") == read_reproducible_files(loan_run.bundle)
+
+
+def test_an_archive_that_cannot_be_recomputed_is_an_error(run_directory, tmp_path):
     for path in run_directory.glob("machines/*/checkpoints/step-000000008/*.chunks"):
         path.unlink()
-    assert export_bundle(run_directory, tmp_path / "new").checkpoint_steps == [4, 12]
-    assert "archive of step 8" in caplog.text
+    next(run_directory.glob("coordinator/preprocessing/*.path")).write_text(str(tmp_path / "moved"))
+    result = run_command("export", run_directory, "--output", tmp_path / "new", exit_code=5)
+    assert "step 8 is lost" in result.stderr
+    assert verify_bundle(tmp_path / "new").checkpoint_steps == [4, 12]
 
 
 def test_a_lost_head_leaves_no_partial_bundle(run_directory, tmp_path):

@@ -1,25 +1,25 @@
 """Writing a run's audit bundle."""
 
 import importlib.metadata
-import logging
 import platform
 import shutil
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
 import exactring
+from exactring.audit.archive_export import export_archives
 from exactring.audit.signatures import SigningKey, encode_public_key, load_signing_key, sign_file
 from exactring.audit.verify import Verification, check_bundle, verify_bundle
 from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.model_file import write_model_file
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.record import CheckpointId, History
+from exactring.cluster.run_reader import RunReader, open_run
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, SIGNATURE_SUFFIX, SIGNER_NAME
 from exactring.datasets.regular_files import open_regular_file
 from exactring.datasets.stored_lineage import LINEAGE_NAME
-from exactring.errors import InputError
+from exactring.errors import IncompleteCopyError, InputError
 from exactring.files import create_directory, replace_durably, write_durably
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_job, hash_json
@@ -35,7 +35,6 @@ from exactring.saved_state.bundle import (
     BundleSummary,
 )
 from exactring.saved_state.checksums import hash_file, write_checksums
-from exactring.saved_state.chunk_reader import ChunkUnavailableError
 from exactring.saved_state.outputs import write_bundle_directory
 from exactring.saved_state.sources import (
     BundleSource,
@@ -47,9 +46,7 @@ from exactring.saved_state.sources import (
 from exactring.saved_state.weights import extract_master
 from exactring.version import read_version
 
-COPY_THREAD_COUNT = 4
 _RECORDED_PACKAGES = ("llvmlite", "msgspec", "numba", "numpy", "pyarrow")
-_logger = logging.getLogger(__name__)
 
 
 def export_bundle(
@@ -63,6 +60,7 @@ def export_bundle(
     signing_key, source = load_signing_key(signing_key_path), open_saved_run(run, credentials, step)
     if isinstance(source, BundleSource) and source.step != source.bundle.summary.step:
         raise InputError(f"--step {step}: a bundle is copied whole; export that step from the run")
+    problems: list[str] = []
     with write_bundle_directory(output_directory) as directory:
         if isinstance(source, BundleSource):
             original = check_bundle(source.bundle)
@@ -71,15 +69,21 @@ def export_bundle(
             if signing_key is None:
                 return copy
         else:
-            _write_bundle(source, directory)
+            problems = _write_bundle(source, open_run(run, credentials), directory)
         _seal_bundle(directory, signing_key)
         verification = check_bundle(bundle := Bundle(directory))
+    if problems:
+        raise IncompleteCopyError(
+            f"{output_directory} is a valid bundle, but lacks {len(problems)} archives: "
+            f"{problems[0]}"
+        )
     if isinstance(source, ClusterSource):
         source.report_export(bundle.summary.run_id, verification.checkpoint_steps)
     return verification
 
 
-def _write_bundle(source: ClusterSource, directory: Path) -> None:
+def _write_bundle(source: ClusterSource, reader: RunReader, directory: Path) -> list[str]:
+    """Return, for each archive that the bundle lacks, the cause."""
     store = CheckpointStore(directory / CHECKPOINTS_NAME)
 
     def copy_head(history: History) -> History:
@@ -90,7 +94,8 @@ def _write_bundle(source: ClusterSource, directory: Path) -> None:
     # The head comes first, because it is the only part that a live run deletes.
     history = source.read_newest(copy_head)
     job, head = history.job, history.record.checkpoints[-1]
-    checkpoints = (*_copy_archives(source, history, store), head)
+    archives, problems = export_archives(source, reader, history, store)
+    checkpoints = (*archives, head)
     _write_model(history, store, directory)
     dataset_path = None
     if job.data.dataset_hash is not None:
@@ -104,6 +109,7 @@ def _write_bundle(source: ClusterSource, directory: Path) -> None:
     write_durably(directory / EVENTS_NAME, source.read_events())
     summary = _summarize_history(history, checkpoints, dataset_path)
     write_durably(directory / SUMMARY_NAME, _encode_document(summary))
+    return problems
 
 
 def _seal_bundle(directory: Path, signing_key: SigningKey | None) -> None:
@@ -112,28 +118,6 @@ def _seal_bundle(directory: Path, signing_key: SigningKey | None) -> None:
     write_checksums(directory)
     if signing_key is not None:
         sign_file(directory / CHECKSUMS_NAME, signing_key)
-
-
-def _copy_archives(
-    source: ClusterSource, history: History, store: CheckpointStore
-) -> list[CheckpointId]:
-    """Copy the archives before the head. A lost one is left out: a replay can recompute it."""
-
-    def copy_archive(archive: CheckpointId) -> CheckpointId | None:
-        try:
-            source.copy_checkpoint(history, archive, store)
-        except ChunkUnavailableError as error:
-            if archive.step == 0 and history.job.model.warm_start_hash is not None:
-                raise
-            _logger.warning(f"the bundle lacks the archive of step {archive.step}: {error}")
-            return None
-        return archive
-
-    archives = [item for item in history.record.archives if item.step < history.record.step]
-    with ThreadPoolExecutor(COPY_THREAD_COUNT) as executor:
-        copied = list(filter(None, executor.map(copy_archive, archives)))
-    store.delete_steps(history.record.step, {item.step for item in copied})
-    return copied
 
 
 def _write_model(history: History, store: CheckpointStore, directory: Path) -> None:

@@ -6,15 +6,15 @@ from pathlib import Path
 
 import msgspec
 
+from exactring.audit.backup_settings import find_backup_settings
+from exactring.audit.dataset_check import check_dataset
 from exactring.audit.lineage import collect_lineage
 from exactring.audit.verify import verify_bundle
 from exactring.audit.warm_start import read_warm_start, resolve_warm_start
-from exactring.cluster.backup.shards import is_backup
 from exactring.cluster.disk.resolved_job import restore_run_settings
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY
-from exactring.cluster.run_reader import BackupReader
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
-from exactring.datasets.manifest import Manifest, hash_manifest, read_manifest
+from exactring.datasets.manifest import read_manifest
 from exactring.datasets.remote_dataset import read_records_version
 from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions
 from exactring.errors import InputError, MismatchError
@@ -22,7 +22,7 @@ from exactring.files import create_directory, write_durably
 from exactring.ingest.job_loading import collect_value_exclusions, load_job
 from exactring.ingest.training_counts import count_training_records
 from exactring.job.job_file import parse_job_file
-from exactring.job.spec import Job, JobPaths, hash_job, hash_job_settings, hash_json
+from exactring.job.spec import Job, JobPaths, hash_json
 from exactring.object_store import RequestRefusedError, S3Path, StoreUnavailableError, parse_path
 from exactring.object_store.client import PROBE_LIMITS
 from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
@@ -67,8 +67,10 @@ def load_run_settings(
     """
     if replay_from_step is None and (run_directory / REPLAY_MARKER_NAME).exists():
         raise InputError(f"{run_directory} holds a replay; train in another --run-dir")
-    if replay_from_step is None and is_backup(path):
-        return _load_backup_settings(path.resolve(), options, run_directory, dataset)
+    if replay_from_step is None:
+        directories = _list_coordinator_directories(run_directory)
+        if resumed := find_backup_settings(path, options, directories, dataset):
+            return resumed
     if replay_from_step is None and not is_bundle(path):
         return _load_job_file_settings(path, options, run_directory, dataset)
 
@@ -81,7 +83,7 @@ def load_run_settings(
         options = _limit_to_ledger(options, bundle, from_step)
     if bundle.job.data.dataset_hash is not None:
         manifest = read_manifest(bundle.directory / PREPROCESSING_NAME)
-        _check_dataset(manifest, paths.dataset, from_step)
+        check_dataset(manifest, paths.dataset, from_step)
         counts = count_training_records(job, paths, manifest.format_version)
         if counts != job.training_counts:
             raise MismatchError(
@@ -137,34 +139,6 @@ def _is_store_down(dataset: S3Path) -> bool:
     return False
 
 
-def _load_backup_settings(
-    path: Path, options: RunOptions, run_directory: Path, dataset: Path | None
-) -> RunSettings:
-    reader = BackupReader(path)
-    history = reader.read_history()
-    job, head = history.job, history.record.checkpoints[-1]
-    dataset = dataset and dataset.resolve()
-    bitmaps = {item: reader.read_preprocessing_file(item) for item in job.list_bitmap_hashes()}
-    if (dataset_hash := job.data.dataset_hash) is not None:
-        recorded_path = reader.read_dataset_path(dataset_hash)
-        dataset = dataset or (parse_path(recorded_path) if recorded_path else None)
-        manifest = msgspec.json.decode(reader.read_preprocessing_file(dataset_hash), type=Manifest)
-        _check_dataset(manifest, dataset, head.step)
-    checkpoints = (c for c in history.record.checkpoints if c.manifest_hash in history.manifests)
-    manifests = {c.step: history.manifests[c.manifest_hash] for c in checkpoints}
-    origin = Origin(head.step, manifests.pop(head.step), path / CHECKPOINTS_NAME, manifests)
-    if options.backup_path is None:
-        _logger.warning("the resumed run has no backups; pass --backup %s to continue them", path)
-    return RunSettings(
-        job=job,
-        paths=JobPaths(dataset, bitmaps=bitmaps),
-        options=options,
-        expected_ledger=tuple(history.entries),
-        lineage=reader.read_lineage(hash_job(job)) or reader.read_lineage(hash_job_settings(job)),
-        origin=origin if head.step or job.model.warm_start_hash else None,
-    )
-
-
 def format_replay_id(chain_hash: str, from_step: int) -> str:
     """Name the replay, from from_step, of the ledger that ends with chain_hash."""
     return f"{chain_hash} {from_step}"
@@ -186,22 +160,6 @@ def _find_origin(bundle: Bundle, step: int, keeps_archives: bool) -> Origin | No
     earlier = bundle.summary.checkpoints[:-1] if keeps_archives else ()
     archives = {item.step: bundle.read_manifest(item.step) for item in earlier}
     return Origin(step, bundle.read_manifest(step), bundle.directory / CHECKPOINTS_NAME, archives)
-
-
-def _check_dataset(expected: Manifest, dataset: Path | None, from_step: int) -> None:
-    expected_hash = hash_manifest(expected)
-    command = f"`prepare --format-version {expected.format_version}`"
-    if dataset is None or not dataset.is_dir():
-        raise InputError(
-            f"the job needs dataset {expected_hash}, which is not at {dataset}: "
-            f"run {command} on the raw files and pass --data DATASET"
-        )
-    if (actual_hash := hash_manifest(read_manifest(dataset))) != expected_hash:
-        raise MismatchError(
-            f"step {from_step} does not match the ledger: the data differs; {dataset} has "
-            f"dataset hash {actual_hash}, expected {expected_hash}, which {command} "
-            "computes from the original rows and options"
-        )
 
 
 def _mark_replay_directory(run_directory: Path, bundle: Bundle, from_step: int) -> None:

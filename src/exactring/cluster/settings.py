@@ -83,8 +83,10 @@ class RunSettings:
     replay_id: str | None = None  # keeps a replay from adopting the run that it should check
     intervals: IntervalSettings | None = None  # None: one ring computes all steps in order
     lineage: bytes = b""  # opaque: the coordinator stores it for `export`
-    job_file_hash: str | None = None  # of the job file and its paths, if the dataset is in S3
+    job_file_hash: str | None = None  # of a backup's path, or of a job file with a dataset in S3
     is_restored: bool = False  # from the run directory, because the object store is down
+    # If it is restored instead of read from a backup: the step that the machines' run must have.
+    required_step: int | None = None
 
     def hash_settings(self) -> str:
         """Return what a coordinator without a history recognizes its run's directories by."""

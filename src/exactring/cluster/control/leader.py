@@ -56,6 +56,7 @@ class Leader:
         if term.mirror and (changes := list_changed_settings(term.mirror.job, run.job)):
             message = f"the job differs from that of the run: {'; '.join(changes)}"
             context.fail(InputError.exit_code, message)
+        self.needs_backup = False  # the machines lack its step, and it was unreadable at the start
         # As of the last pass: the state is final, and no record, repair or copy is under way.
         self.is_done = context.failure is not None
 
@@ -280,6 +281,11 @@ class Leader:
     def _assume_head(self) -> None:
         context, head, run_id = self._context, self._discovery.head, self._discovery.run_id
         if head is None or run_id is None:
+            return
+        required_step = context.run.required_step
+        head_step = head.history.record.head_step if head.history else -1
+        if required_step is not None and head_step < required_step:
+            self.needs_backup = True
             return
         publisher = Publisher(context, self._roster, head, run_id)
         if context.failure:

@@ -67,6 +67,9 @@ class Candidate:
 
     async def _poll(self) -> None:
         store, problem = self._storage.store, None
+        if self._driver is not None and self._driver.leader.needs_backup:
+            step = self._settings.run.required_step
+            raise ExactringError(f"the backup cannot be read, and no machine has its step {step}")
         if self._driver is not None and self._driver.has_ended:
             self._write_problem = self.write_problem
             self._count_crashes(self._driver)

@@ -31,6 +31,7 @@ from exactring.cluster.disk.preprocessing_files import (
     find_preprocessing_file,
     find_sidecar,
 )
+from exactring.cluster.disk.resolved_job import RESOLVED_JOB_KIND
 from exactring.cluster.protocol import WORKER_PATH
 from exactring.cluster.record import History
 from exactring.cluster.settings import CoordinatorSettings
@@ -44,7 +45,9 @@ JSON_LINES_TYPE = "application/x-ndjson"
 ENTRIES_PER_WRITE = 500  # about 5 ms of encoding, after which heartbeats get their turn
 STOP_WAIT_S = 3.0  # below a follower's read timeout; the client repeats the request
 MAX_STEP_DIGITS = 19
-_SIDECAR_PATH = "/v1/{kind:" + "|".join(SIDECAR_NAMES) + "}/{hash:[0-9a-f]{64}}"
+_SIDECAR_PATH = (
+    "/v1/{kind:" + "|".join([*SIDECAR_NAMES, RESOLVED_JOB_KIND]) + "}/{hash:[0-9a-f]{64}}"
+)
 
 LeaderHandler = Callable[[web.Request, LeaderDriver], Awaitable[web.StreamResponse]]
 

@@ -12,17 +12,20 @@ from exactring.cluster.disk.preprocessing_files import (
 )
 from exactring.cluster.settings import RunOptions, RunSettings
 from exactring.decoding import DECODE_ERRORS
-from exactring.files import write_durably
-from exactring.job.spec import Job, JobPaths, RowMap, hash_job
+from exactring.files import create_directory, write_durably
+from exactring.job.spec import Job, JobPaths, RowMap, hash_job, hash_job_settings
 from exactring.object_store import parse_path
+
+RESOLVED_JOB_KIND = "job"
 
 
 class _ResolvedJob(msgspec.Struct, frozen=True):
     job: Job
     job_hash: str
-    dataset: str
+    dataset: str | None
     warm_start: str | None
     row_maps: tuple[RowMap, ...]
+    resumed_step: int | None = None  # of the backup that the job came from
 
 
 def store_job_inputs(run: RunSettings, run_directory: Path) -> None:
@@ -30,13 +33,30 @@ def store_job_inputs(run: RunSettings, run_directory: Path) -> None:
     if run.is_restored:
         return
     copy_preprocessing_files(run, run_directory)
-    if run.job_file_hash is not None:
-        paths = run.paths
-        warm_start = str(paths.warm_start) if paths.warm_start else None
-        job = _ResolvedJob(
-            run.job, hash_job(run.job), str(paths.dataset), warm_start, paths.row_maps
-        )
-        write_durably(_get_path(run_directory, run.job_file_hash), msgspec.json.encode(job))
+    paths = run.paths
+    warm_start = str(paths.warm_start) if paths.warm_start else None
+    job = _ResolvedJob(
+        run.job,
+        hash_job(run.job),
+        str(paths.dataset) if paths.dataset else None,
+        warm_start,
+        paths.row_maps,
+        run.expected_ledger[-1].step if run.expected_ledger else None,
+    )
+    for name in filter(None, (run.job_file_hash, warm_start and hash_job_settings(run.job))):
+        create_directory(run_directory / PREPROCESSING_DIRECTORY)
+        write_durably(_get_path(run_directory, name), msgspec.json.encode(job))
+
+
+def decode_parent_paths(content: bytes) -> JobPaths:
+    """Decode the file that store_job_inputs names by a warm start's hash_job_settings."""
+    try:
+        stored = msgspec.json.decode(content, type=_ResolvedJob)
+    except DECODE_ERRORS:
+        return JobPaths()
+    return JobPaths(
+        None, parse_path(stored.warm_start) if stored.warm_start else None, stored.row_maps
+    )
 
 
 def restore_run_settings(
@@ -53,14 +73,16 @@ def restore_run_settings(
     if hash_job(stored.job) != stored.job_hash or bitmaps.keys() != set(hashes):
         return None
     warm_start = parse_path(stored.warm_start) if stored.warm_start else None
+    dataset = parse_path(stored.dataset) if stored.dataset else None
     return RunSettings(
         job=stored.job,
-        paths=JobPaths(parse_path(stored.dataset), warm_start, stored.row_maps, bitmaps),
+        paths=JobPaths(dataset, warm_start, stored.row_maps, bitmaps),
         options=options,
         lineage=find_lineage(run_directory, stored.job_hash),
         is_restored=True,
+        required_step=stored.resumed_step,
     )
 
 
 def _get_path(run_directory: Path, job_file_hash: str) -> Path:
-    return run_directory / PREPROCESSING_DIRECTORY / f"{job_file_hash}.job"
+    return run_directory / PREPROCESSING_DIRECTORY / f"{job_file_hash}.{RESOLVED_JOB_KIND}"

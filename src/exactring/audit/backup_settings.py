@@ -1,0 +1,104 @@
+"""The settings of a run that resumes a backup, or that restarts while that backup is unreadable."""
+
+import dataclasses
+import logging
+from pathlib import Path
+
+import msgspec
+
+from exactring.audit.dataset_check import check_dataset
+from exactring.background import start_daemon_call
+from exactring.cluster.backup.shards import is_backup
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.resolved_job import restore_run_settings
+from exactring.cluster.record import History
+from exactring.cluster.run_reader import BackupReader
+from exactring.cluster.settings import Origin, RunOptions, RunSettings
+from exactring.datasets.manifest import Manifest
+from exactring.errors import ExactringError
+from exactring.job.spec import hash_job, hash_job_settings, hash_json
+from exactring.object_store import StoreUnavailableError
+from exactring.saved_state.bundle import is_bundle
+from exactring.saved_state.job_paths import read_job_paths
+
+PROBE_TIMEOUT_S = 5.0
+_logger = logging.getLogger(__name__)
+
+
+def find_backup_settings(
+    path: Path, options: RunOptions, coordinator_directories: list[Path], dataset: Path | None
+) -> RunSettings | None:
+    """Return None unless path is a backup, or was one at the last start in these directories."""
+    dataset = dataset and dataset.resolve()
+    source_hash = hash_json(["backup", str(path.absolute()), str(dataset)])
+    stored = (restore_run_settings(item, source_hash, options) for item in coordinator_directories)
+    previous = next(filter(None, stored), None)
+    has_run = any(HistoryStore(item).read_published_record() for item in coordinator_directories)
+    if previous is None and not is_backup(path):
+        return None
+    try:
+        if previous and not start_daemon_call(lambda: _probe_backup(path), "backup").result(
+            PROBE_TIMEOUT_S
+        ):
+            return None
+        settings, manifest = _read_settings(path.resolve(), options, dataset, has_run)
+    except (OSError, ExactringError) as error:
+        is_outage = isinstance(error, OSError | StoreUnavailableError)
+        if previous and (has_run or is_outage):
+            _logger.warning("cannot read %s: %r; continuing the run of the last start", path, error)
+            return previous
+        if isinstance(error, OSError):
+            raise ExactringError(f"cannot read the backup {path}: {error}") from error
+        raise
+    if manifest:
+        check_dataset(manifest, settings.paths.dataset, len(settings.expected_ledger) - 1)
+    if options.backup_path is None:
+        _logger.warning("the resumed run has no backups; pass --backup %s to continue them", path)
+    return dataclasses.replace(settings, job_file_hash=source_hash)
+
+
+def _probe_backup(path: Path) -> bool:
+    """Return False if a job file or bundle has replaced the backup; raise if path is gone."""
+    if is_backup(path):
+        return True
+    if path.is_file() or is_bundle(path):
+        return False
+    raise FileNotFoundError(f"{path} has no backup")
+
+
+def _read_settings(
+    path: Path, options: RunOptions, dataset: Path | None, has_run: bool
+) -> tuple[RunSettings, Manifest | None]:
+    reader = BackupReader(path)
+    history = reader.read_history()
+    job, manifest = history.job, None
+    bitmaps = {item: reader.read_preprocessing_file(item) for item in job.list_bitmap_hashes()}
+    if (dataset_hash := job.data.dataset_hash) is not None:
+        manifest = msgspec.json.decode(reader.read_preprocessing_file(dataset_hash), type=Manifest)
+    paths = read_job_paths(reader, job)
+    has_origin = history.record.step or job.model.warm_start_hash
+    settings = RunSettings(
+        job=job,
+        paths=msgspec.structs.replace(paths, dataset=dataset or paths.dataset, bitmaps=bitmaps),
+        options=options,
+        expected_ledger=tuple(history.entries),
+        lineage=reader.read_lineage(hash_job(job)) or reader.read_lineage(hash_job_settings(job)),
+        origin=_build_origin(reader, history, has_run) if has_origin else None,
+    )
+    return settings, manifest
+
+
+def _build_origin(reader: BackupReader, history: History, has_run: bool) -> Origin:
+    """Only the first start hashes the archives. Later ones have them on the machines."""
+    store, (*archives, head) = reader.store.checkpoints, history.record.checkpoints
+    manifests = {
+        item.step: history.manifests[item.manifest_hash]
+        for item in archives
+        if item.manifest_hash in history.manifests and (has_run or store.has_intact_chunks(item))
+    }
+    lost = tuple(item for item in archives if item.step not in manifests)
+    for item in lost:
+        _logger.warning("the backup's archive of step %d is missing or damaged", item.step)
+    return Origin(
+        head.step, history.manifests[head.manifest_hash], store.directory, manifests, lost
+    )
