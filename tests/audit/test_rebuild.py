@@ -186,6 +186,21 @@ def test_an_exclusion_by_a_frame_index_rebuilds(tmp_path):
     assert result.dataset_hash == verify_bundle(bundle).dataset_hash
 
 
+@pytest.mark.parametrize(
+    ("categorical", "expected"), [([], ["income"]), (["id"], ["income", "id"])]
+)
+def test_an_exclusion_does_not_make_a_frame_index_a_feature(tmp_path, categorical, expected):
+    metadata = {"pandas": json.dumps({"index_columns": ["id"], "columns": []})}
+    filters = [ColumnFilter(column="id", values=["L7"])]
+    options = api.PrepareOptions(
+        label="default", ignore=["note"], categorical=categorical, excluded_filters=filters
+    )
+    rows = build_rows(0).replace_schema_metadata(metadata)
+    manifest = api.prepare(rows, tmp_path / "dataset", label=options).manifest
+    assert manifest.preprocessing.list_feature_names() == expected
+    assert manifest.excluded_ranges == ((7, 8),)
+
+
 def test_numpy_options_rebuild_also_as_earlier_releases_stored_them(tmp_path):
     source = write_rows(tmp_path / "loans.csv", build_rows(0))
     numbers = {"weight_scale": np.float32(0.002), "min_category_count": np.int64(1)}

@@ -55,6 +55,7 @@ class PrepareInput:
         self.reader_version, self.weight_rounding = dialect.reader_version, WeightRounding()
         self.seen_labels: set[str] = set()
         self.negative_labels: Sequence[str] | None = None  # if set, other labels are refused
+        self._index_names: set[str] = set()
         self._request = ReadRequest(
             required_columns=[
                 *options.list_named_columns(),
@@ -66,12 +67,18 @@ class PrepareInput:
             dialect=dialect,
             warn=warn,
             keeps_blank_rows=selector.keeps_blank_rows,
+            report_index=self._index_names.add,
         )
         if self.format_version == 1:
             sources = _remove_outer_partitions(sources, self._request.required_columns)
         self.reader = TableReader(sources, self._request, pool, stored_notation)
         self.notations = self.reader.notations
         self._first_file: tuple[str, dict[str, str]] | None = None  # its name and its columns
+
+    def list_unused_indices(self) -> set[str]:
+        """Return the row indices that are read for an exclusion. Version 3 made them features."""
+        declared = map(normalize_name, (*self.options.numeric, *self.options.categorical))
+        return self._index_names - {*declared} if self.reader_version > 3 else set()
 
     def set_kinds(self, feature_kinds: dict[str, ColumnKind]) -> None:
         weight: dict[str, ColumnKind] = {} if self.weight is None else {self.weight: "number"}

@@ -174,6 +174,7 @@ class Schema:
         _check_option_names(data, first)
         self.spellings, row_count = first.spellings, 0
         names = {*first.table.column_names} - {data.label, data.weight, *data.ignored_names}
+        names -= data.list_unused_indices()
         if self._stored_kinds is not None:
             names = {*map(normalize_name, data.options.numeric)}
         names |= {*map(normalize_name, data.options.keys)}

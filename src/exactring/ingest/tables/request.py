@@ -2,7 +2,7 @@
 
 import difflib
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from exactring.errors import InputError
@@ -28,6 +28,8 @@ class ReadRequest:
     number_columns: frozenset[str] = frozenset()
     converts_periods: bool = True  # else a pandas Period is its ordinal number
     keeps_blank_rows: bool = False  # else a CSV row of bare separators is no record
+    # Called with the normalized name of each required column that is a row index.
+    report_index: Callable[[str], None] = lambda _: None
 
     def select_columns(
         self, source: Source, header: Sequence[str], index_names: Sequence[str] = ()
@@ -46,7 +48,10 @@ class ReadRequest:
         positions: dict[str, int] = {}
         for position, spelling in enumerate(header):
             name = normalize_name(spelling)
-            if (is_index_name(name) or spelling in index_names) and name not in required:
+            is_index = is_index_name(name) or spelling in index_names
+            if is_index and name in required:
+                self.report_index(name)
+            elif is_index:
                 if name and not is_index_name(name):
                     spellings[name] = spelling.strip()
                 if self._is_requested(name):
