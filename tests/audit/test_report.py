@@ -1,5 +1,6 @@
 import json
 import re
+import shutil
 from datetime import date
 from html.parser import HTMLParser
 
@@ -18,7 +19,7 @@ from exactring.ingest.distributions.histograms import ColumnHistograms
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.checksums import hash_file
 from tests.audit.conftest import build_loans
-from tests.support.bundles import edit_summary, forge_ledger, train_and_export
+from tests.support.bundles import edit_summary, forge_ledger, remove_checkpoint, train_and_export
 
 
 class Page(HTMLParser):
@@ -135,10 +136,15 @@ def test_the_verdict_counts_the_replayed_intervals(bundle, tmp_path):
     replay_bundle(bundle, second, from_step=8)
     assert "only 4 of 12" in write_report(bundle, output, replay_directories=[second, second])
     assert "all 12 steps" in write_report(bundle, output, replay_directories=[first, second])
-    # One replay from start to end keeps no checkpoint of step 8; intervals compare each one.
+    # A replay on a ring keeps no checkpoint of step 8, but it has compared it.
     replay_bundle(bundle, tmp_path / "short", until_step=9, parallel_interval_count=1)
     replay_bundle(bundle, tmp_path / "short", until_step=10)
     directories = [tmp_path / "short", second]
+    assert "all 12 steps" in write_report(bundle, output, replay_directories=directories)
+    sparse = shutil.copytree(bundle, tmp_path / "sparse")
+    remove_checkpoint(sparse, 8)
+    replay_bundle(sparse, tmp_path / "sparse-replay", until_step=10, parallel_interval_count=2)
+    directories = [tmp_path / "sparse-replay", second]
     assert "do not join" in write_report(bundle, output, replay_directories=directories)
 
     replay_bundle(bundle, tmp_path / "intervals", until_step=10, parallel_interval_count=3)

@@ -1,6 +1,7 @@
 """Building bundles, and forging them so that their checksums and hash chain stay consistent."""
 
 import json
+import shutil
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -77,3 +78,9 @@ def forge_checkpoint(bundle, step, byte_index):
         if checkpoint["step"] == step:
             checkpoint["manifest_hash"] = hash_manifest(manifest)
     edit_summary(bundle, checkpoints=checkpoints)
+
+
+def remove_checkpoint(bundle, step):
+    kept = [item for item in Bundle(bundle).summary.checkpoints if item.step != step]
+    shutil.rmtree(bundle / "checkpoints" / f"step-{step:09d}")
+    edit_summary(bundle, checkpoints=msgspec.to_builtins(kept))

@@ -16,22 +16,27 @@ from exactring.cluster.launch.local_cluster import (
     check_counts,
 )
 from exactring.cluster.run_checks import check_range
-from exactring.cluster.settings import CoordinatorSettings, IntervalSettings, RunSettings
+from exactring.cluster.settings import (
+    CoordinatorSettings,
+    IntervalSettings,
+    ReplayedBundle,
+    RunSettings,
+)
 from exactring.errors import InputError
 from exactring.object_store import S3Path
 from exactring.resources import count_available_cores, read_available_memory_bytes
-from exactring.saved_state.bundle import CHECKPOINTS_NAME, Bundle
 
 
 def plan_local_intervals(
-    settings: LocalClusterSettings, bundle_directory: Path, requested_count: int | None
+    settings: LocalClusterSettings, requested_count: int | None
 ) -> LocalClusterSettings:
     """Return the settings of a replay on this host with requested_count intervals at once.
 
     None chooses as many as have a thread and fit in memory. They share the workers' threads.
     """
     check_counts(settings)
-    run, bundle = settings.run, Bundle(bundle_directory.resolve())
+    run, bundle = settings.run, settings.run.replayed_bundle
+    assert bundle is not None
     interval_count, thread_count = _count_intervals(run, bundle), count_available_cores()
     if settings.thread_count is not None:
         thread_count = max(settings.worker_count, requested_count or 1) * settings.thread_count
@@ -55,13 +60,14 @@ def plan_local_intervals(
 
 
 def plan_cluster_intervals(
-    settings: CoordinatorSettings, bundle_directory: Path, requested_count: int | None
+    settings: CoordinatorSettings, requested_count: int | None
 ) -> CoordinatorSettings:
     """Return the settings of a coordinator that replays with requested_count intervals at once.
 
     None chooses all intervals, unless one ring over all machines is likely to be faster.
     """
-    run, bundle = settings.run, Bundle(bundle_directory.resolve())
+    run, bundle = settings.run, settings.run.replayed_bundle
+    assert bundle is not None
     count = _count_intervals(run, bundle)
     if requested_count is None:
         is_preferred = (
@@ -82,9 +88,9 @@ def plan_cluster_intervals(
     return replace(settings, run=_add_intervals(run, bundle, max(1, count), is_one_host=False))
 
 
-def _count_intervals(run: RunSettings, bundle: Bundle) -> int:
+def _count_intervals(run: RunSettings, bundle: ReplayedBundle) -> int:
     first_step, until_step = run.origin.step if run.origin else 0, run.options.until_step or 0
-    inner_count = sum(first_step < item.step < until_step for item in bundle.summary.checkpoints)
+    inner_count = sum(first_step < item.step < until_step for item in bundle.checkpoints)
     return inner_count + (first_step < until_step)
 
 
@@ -111,10 +117,12 @@ def _uses_intervals(run_directory: Path, requested_count: int | None, is_preferr
     return False
 
 
-def _add_intervals(run: RunSettings, bundle: Bundle, count: int, is_one_host: bool) -> RunSettings:
+def _add_intervals(
+    run: RunSettings, bundle: ReplayedBundle, count: int, is_one_host: bool
+) -> RunSettings:
     intervals = IntervalSettings(
-        checkpoints=bundle.summary.checkpoints,
-        checkpoint_directory=bundle.directory / CHECKPOINTS_NAME,
+        checkpoints=bundle.checkpoints,
+        checkpoint_directory=bundle.checkpoint_directory,
         max_parallel_count=count,
         is_one_host=is_one_host,
     )

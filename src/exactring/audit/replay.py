@@ -6,8 +6,10 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from exactring.audit.parallel_intervals import plan_local_intervals
+from exactring.audit.replay_directory import format_replay_id
 from exactring.audit.run_settings import load_run_settings
 from exactring.audit.signatures import (
     SigningKey,
@@ -24,13 +26,11 @@ from exactring.cluster.record import CheckpointId
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION, RunOptions, RunSettings
 from exactring.cluster.status import State, Status
-from exactring.datasets.bundle_files import CHECKSUMS_NAME
+from exactring.datasets.regular_files import read_regular_file
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError, build_error
 from exactring.files import write_durably
 from exactring.ledger.comparison import describe_differing_moments
-from exactring.saved_state.bundle import Bundle, BundleSummary
-from exactring.saved_state.checksums import hash_file
 
 RESULT_NAME = "replay-result.json"
 
@@ -94,12 +94,11 @@ def replay_bundle(
         thread_count=thread_count,
         credentials=credentials,
     )
-    settings = plan_local_intervals(settings, bundle_directory, parallel_interval_count)
-    return conclude_replay(bundle_directory, run, run_directory, run_cluster(settings), signing_key)
+    settings = plan_local_intervals(settings, parallel_interval_count)
+    return conclude_replay(run, run_directory, run_cluster(settings), signing_key)
 
 
 def conclude_replay(
-    bundle_directory: Path,
     run: RunSettings,
     run_directory: Path,
     status: Status,
@@ -108,16 +107,19 @@ def conclude_replay(
     """Judge a replay that has ended with status, and store the result in run_directory."""
     if status.state == "failed" and status.exit_code != MismatchError.exit_code:
         raise build_error(status.exit_code, status.reason or "the replay failed")
-    summary = Bundle(bundle_directory).summary
-    expected = {checkpoint.step: checkpoint for checkpoint in summary.checkpoints}
+    bundle, head = run.replayed_bundle, run.expected_ledger[-1]
+    assert bundle is not None
+    expected = {checkpoint.step: checkpoint for checkpoint in bundle.checkpoints}
     from_step = run.origin.step if run.origin else 0
-    recomputed = [
-        checkpoint
-        for checkpoint in _list_saved_checkpoints(run_directory)
-        if checkpoint.step > from_step and checkpoint.step in expected
-    ]
+    passed = [x for x in bundle.checkpoints if from_step < x.step <= (status.saved_step or 0)]
+    recomputed = passed  # the leader publishes no step at or after a checkpoint that differs
+    if run.replay_id != format_replay_id(bundle.bundle_hash, from_step):  # earlier releases did
+        saved = _list_saved_checkpoints(run, run_directory)
+        recomputed = [item for item in saved if item.step > from_step and item.step in expected]
     difference = _find_difference(run, status, recomputed, expected)
-    verdict, message = _decide_verdict(summary, run, from_step, status.saved_step, difference)
+    verdict, message = _decide_verdict(run, from_step, status.saved_step, difference)
+    if not difference and (steps := sorted(item.step for item in {*passed} - {*recomputed})):
+        message += f"; an earlier release began it, so the moments of steps {steps} are unchecked"
     step_match = re.search(r"step (\d+)", difference or "")
     result = ReplayResult(
         verdict=verdict,
@@ -129,14 +131,17 @@ def conclude_replay(
         checked_step_count=max(0, (status.saved_step or 0) - from_step),
         origin=expected[from_step] if from_step else None,
         matched_checkpoints=[item for item in recomputed if item == expected[item.step]],
-        bundle_step=summary.step,
-        bundle_chain_hash=summary.chain_hash,
+        bundle_step=head.step,
+        bundle_chain_hash=head.chain_hash,
         state=status.state,
         weights_hash=status.weights_hash,
         chain_hash=status.chain_hash,
-        bundle_hash=hash_file(bundle_directory / CHECKSUMS_NAME),
+        bundle_hash=bundle.bundle_hash,
         signer_public_key=encode_public_key(signing_key).decode() if signing_key else None,
     )
+    if (kept := _find_kept_result(run_directory, result)) is not None:
+        note = f"; {RESULT_NAME} keeps the earlier verdict {kept.verdict!r}"
+        return result if kept.verdict == verdict else replace(result, message=message + note)
     get_signature_path(run_directory / RESULT_NAME).unlink(missing_ok=True)  # of an earlier result
     write_durably(run_directory / RESULT_NAME, msgspec.json.encode(result))
     if signing_key is not None:
@@ -148,7 +153,7 @@ def read_replay_result(run_directory: Path) -> tuple[ReplayResult, str | None]:
     """Return the result and its signer's fingerprint. Raises MismatchError for a bad signature."""
     path = run_directory / RESULT_NAME
     try:
-        content = path.read_bytes()
+        content = read_regular_file(path)
         result = msgspec.json.decode(content, type=ReplayResult)
     except (OSError, *DECODE_ERRORS) as error:
         raise InputError(f"{run_directory} has no result of `replay`: {error}") from error
@@ -157,11 +162,34 @@ def read_replay_result(run_directory: Path) -> tuple[ReplayResult, str | None]:
     return result, check_signature(path, content, (result.signer_public_key or "").encode())
 
 
-def _list_saved_checkpoints(run_directory: Path) -> list[CheckpointId]:
+def _find_kept_result(run_directory: Path, result: ReplayResult) -> ReplayResult | None:
+    """Return the stored result if replacing it by result would lose evidence."""
     try:
-        return DirectoryReader(run_directory).read_history(until_step=0).record.checkpoints
+        stored, signer = read_replay_result(run_directory)
+    except (InputError, MismatchError):
+        return None
+    if stored.bundle_hash not in (None, result.bundle_hash):
+        return None
+    has_same_end = (stored.verdict, stored.saved_step) == (result.verdict, result.saved_step)
+    if stored == result or (has_same_end and signer and not result.signer_public_key):
+        return stored
+    stored_step = stored.first_differing_step if stored.verdict == "mismatch" else stored.saved_step
+    if stored_step is None or result.verdict == "mismatch":
+        return None
+    return stored if result.saved_step is None or result.saved_step < stored_step else None
+
+
+def _list_saved_checkpoints(run: RunSettings, run_directory: Path) -> list[CheckpointId]:
+    try:
+        record = DirectoryReader(run_directory).read_history(until_step=0).record
     except (InputError, UnavailableError):  # nothing is saved, or this coordinator never led
         return []
+    if record.settings_hash != run.hash_settings():
+        raise InputError(
+            f"{run_directory} has adopted run {record.run_id}, which is not this replay; "
+            "use a new --run-dir"
+        )
+    return record.checkpoints
 
 
 def _find_difference(
@@ -183,7 +211,6 @@ def _find_difference(
 
 
 def _decide_verdict(
-    summary: BundleSummary,
     run: RunSettings,
     from_step: int,
     saved_step: int | None,
@@ -191,12 +218,13 @@ def _decide_verdict(
 ) -> tuple[Verdict, str]:
     if difference is not None:
         return "mismatch", difference
+    last_step = run.expected_ledger[-1].step
     checked = f"steps {from_step + 1} to {saved_step}" if (saved_step or 0) > from_step else "none"
     if saved_step is None or saved_step < (run.options.until_step or 0):
-        return "interrupted", f"checked {checked} of {summary.step}; run it again to continue"
-    if (from_step, saved_step) != (0, summary.step):
-        return "partial", f"checked only {checked} of {summary.step}, which match"
+        return "interrupted", f"checked {checked} of {last_step}; run it again to continue"
+    if (from_step, saved_step) != (0, last_step):
+        return "partial", f"checked only {checked} of {last_step}, which match"
     message = f"recomputed steps 0 to {saved_step}; every hash matches"
-    if summary.step < summary.total_steps:
-        message += f"; the bundle ends before the job's last step {summary.total_steps}"
+    if last_step < run.job.steps:
+        message += f"; the bundle ends before the job's last step {run.job.steps}"
     return "complete", message

@@ -9,16 +9,16 @@ import msgspec
 from exactring.audit.backup_settings import find_backup_settings
 from exactring.audit.dataset_check import check_dataset
 from exactring.audit.lineage import collect_lineage
-from exactring.audit.verify import verify_bundle
+from exactring.audit.replay_directory import REPLAY_MARKER_NAME, reserve_replay_directory
+from exactring.audit.verify import check_bundle
 from exactring.audit.warm_start import read_warm_start, resolve_warm_start
 from exactring.cluster.disk.resolved_job import restore_run_settings
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY
-from exactring.cluster.settings import Origin, RunOptions, RunSettings
+from exactring.cluster.settings import Origin, ReplayedBundle, RunOptions, RunSettings
 from exactring.datasets.manifest import read_manifest
 from exactring.datasets.remote_dataset import read_records_version
 from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions
 from exactring.errors import InputError, MismatchError
-from exactring.files import create_directory, write_durably
 from exactring.ingest.job_loading import collect_value_exclusions, load_job
 from exactring.ingest.training_counts import count_training_records
 from exactring.job.job_file import parse_job_file
@@ -28,7 +28,6 @@ from exactring.object_store.client import PROBE_LIMITS
 from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
 from exactring.saved_state.checksums import hash_file
 
-REPLAY_MARKER_NAME = "replay.json"
 _logger = logging.getLogger(__name__)
 
 
@@ -36,10 +35,13 @@ def load_job_or_bundle(path: Path, dataset: Path | None = None) -> tuple[Job, Jo
     """Return the job of a job file or bundle. dataset overrides the path that it names."""
     if not is_bundle(path):
         return _load_job_file(path, dataset)[:2]
-    bundle = Bundle(path)
+    return _load_bundle_job(Bundle(path.resolve()), dataset)
+
+
+def _load_bundle_job(bundle: Bundle, dataset: Path | None) -> tuple[Job, JobPaths]:
     recorded_path = parse_path(bundle.summary.dataset_path) if bundle.summary.dataset_path else None
     dataset = recorded_path if dataset is None else dataset.resolve()
-    return bundle.job, JobPaths(dataset, bitmap_directory=path.resolve() / PREPROCESSING_NAME)
+    return bundle.job, JobPaths(dataset, bitmap_directory=bundle.directory / PREPROCESSING_NAME)
 
 
 def _load_job_file(path: Path, dataset: Path | None) -> tuple[Job, JobPaths, StoredExclusions]:
@@ -74,9 +76,8 @@ def load_run_settings(
     if replay_from_step is None and not is_bundle(path):
         return _load_job_file_settings(path, options, run_directory, dataset)
 
-    verify_bundle(path)
-    bundle = Bundle(path.resolve())
-    job, paths = load_job_or_bundle(path, dataset)
+    check_bundle(bundle := Bundle(path.resolve()))
+    job, paths = _load_bundle_job(bundle, dataset)
     from_step = bundle.summary.step
     if replay_from_step is not None:
         from_step = replay_from_step
@@ -96,13 +97,16 @@ def load_run_settings(
         expected_ledger=tuple(bundle.read_entries()),
         lineage=bundle.read_lineage(),
         origin=_find_origin(bundle, from_step, keeps_archives=replay_from_step is None),
-        replay_id=None
-        if replay_from_step is None
-        else format_replay_id(bundle.summary.chain_hash, from_step),
     )
-    if replay_from_step is not None:
-        _mark_replay_directory(run_directory, bundle, from_step)
-    return settings
+    if replay_from_step is None:
+        return settings
+    return dataclasses.replace(
+        settings,
+        replay_id=reserve_replay_directory(run_directory, bundle, from_step),
+        replayed_bundle=ReplayedBundle(
+            bundle.compute_hash(), bundle.summary.checkpoints, bundle.directory / CHECKPOINTS_NAME
+        ),
+    )
 
 
 def _list_coordinator_directories(run_directory: Path) -> list[Path]:
@@ -139,11 +143,6 @@ def _is_store_down(dataset: S3Path) -> bool:
     return False
 
 
-def format_replay_id(chain_hash: str, from_step: int) -> str:
-    """Name the replay, from from_step, of the ledger that ends with chain_hash."""
-    return f"{chain_hash} {from_step}"
-
-
 def _limit_to_ledger(options: RunOptions, bundle: Bundle, from_step: int) -> RunOptions:
     last_step = bundle.summary.step
     until_step = last_step if options.until_step is None else options.until_step
@@ -157,34 +156,8 @@ def _limit_to_ledger(options: RunOptions, bundle: Bundle, from_step: int) -> Run
 def _find_origin(bundle: Bundle, step: int, keeps_archives: bool) -> Origin | None:
     if step == 0 and bundle.job.model.warm_start_hash is None:
         return None
-    earlier = bundle.summary.checkpoints[:-1] if keeps_archives else ()
+    # No run of a warm-started job can be exported without step 0.
+    earlier_count = int(step > 0 and bundle.job.model.warm_start_hash is not None)
+    earlier = bundle.summary.checkpoints[: -1 if keeps_archives else earlier_count]
     archives = {item.step: bundle.read_manifest(item.step) for item in earlier}
     return Origin(step, bundle.read_manifest(step), bundle.directory / CHECKPOINTS_NAME, archives)
-
-
-def _mark_replay_directory(run_directory: Path, bundle: Bundle, from_step: int) -> None:
-    """Reserve run_directory, so that every step saved in it was recomputed by this replay."""
-    path = run_directory / REPLAY_MARKER_NAME
-    marker = msgspec.json.encode(
-        {
-            "chain_hash": bundle.summary.chain_hash,
-            "from_step": from_step,
-            "origin": [item for item in bundle.summary.checkpoints if item.step == from_step > 0],
-        }
-    )
-    try:
-        if path.exists():
-            if path.read_bytes() != marker:
-                raise InputError(
-                    f"{run_directory} holds a replay of another bundle or --from-step; "
-                    "use a new --run-dir"
-                )
-            return
-        create_directory(run_directory)
-        if any(not item.name.startswith(".") for item in run_directory.iterdir()):
-            raise InputError(
-                f"{run_directory} is neither empty nor an earlier replay; use a new --run-dir"
-            )
-        write_durably(path, marker)
-    except OSError as error:
-        raise InputError(f"cannot use --run-dir {run_directory}: {error}") from error

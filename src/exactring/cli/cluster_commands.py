@@ -151,7 +151,7 @@ def run_coordinator(
     host, port = parse_listen_address(listen)
     if not resumes_bundle and is_backup(job):
         raise InputError(f"{job} is a backup; pass --resume to continue from it")
-    is_replay = is_bundle(job) and not resumes_bundle
+    is_replay = not resumes_bundle and is_bundle(job)
     for name, value in (
         ("--from-step", from_step),
         ("--signing-key", signing_key_path),
@@ -188,11 +188,11 @@ def run_coordinator(
         exit_when_done=exit_when_done,
     )
     if is_replay:
-        settings = plan_cluster_intervals(settings, job, parallel_interval_count)
+        settings = plan_cluster_intervals(settings, parallel_interval_count)
     serve = run_interval_coordinator if settings.run.intervals else server.run_coordinator
     status = serve(settings, advertised_host=advertise)
     if is_replay:
-        result = conclude_replay(job, settings.run, run_directory, status, signing_key)
+        result = conclude_replay(settings.run, run_directory, status, signing_key)
         print_replay_result(result, as_json)
     else:
         print_final_status(status, as_json)

@@ -59,6 +59,15 @@ class Origin:
     lost_archives: tuple[CheckpointId, ...] = ()  # damaged there, so the run recomputes them
 
 
+@dataclass(frozen=True)
+class ReplayedBundle:
+    """The bundle of a replay as it was verified. Its directory may be replaced afterwards."""
+
+    bundle_hash: str
+    checkpoints: tuple[CheckpointId, ...]
+    checkpoint_directory: Path
+
+
 @dataclass(frozen=True, kw_only=True)
 class IntervalSettings:
     """A replay whose intervals between checkpoints run side by side, each on one machine."""
@@ -81,6 +90,7 @@ class RunSettings:
     origin: Origin | None = None  # requires expected_ledger to reach origin.step
     expected_machines: tuple[str, ...] = ()  # `train` knows them, so start-up need not guess
     replay_id: str | None = None  # keeps a replay from adopting the run that it should check
+    replayed_bundle: ReplayedBundle | None = None
     intervals: IntervalSettings | None = None  # None: one ring computes all steps in order
     lineage: bytes = b""  # opaque: the coordinator stores it for `export`
     job_file_hash: str | None = None  # of a backup's path, or of a job file with a dataset in S3
@@ -100,8 +110,13 @@ class ArchiveSchedule:
 
     interval: int
     extra_steps: tuple[int, ...] = ()
+    compared_steps: frozenset[int] = frozenset()  # a replay saves these too, but need not keep them
 
     def includes_step(self, step: int) -> bool:
+        """Return whether step must be saved and published before the next one is computed."""
+        return step in self.compared_steps or self.retains_step(step)
+
+    def retains_step(self, step: int) -> bool:
         return step in self.extra_steps or (step > 0 and step % self.interval == 0)
 
 
@@ -113,7 +128,12 @@ def build_archive_schedule(run: RunSettings) -> ArchiveSchedule:
     if run.origin and run.origin.step:
         steps.add(run.origin.step)
     default_interval = max(MIN_DEFAULT_ARCHIVE_INTERVAL, -(-job.steps // DEFAULT_ARCHIVE_COUNT))
-    return ArchiveSchedule(run.options.archive_interval or default_interval, tuple(sorted(steps)))
+    compared = run.replayed_bundle.checkpoints if run.replayed_bundle else ()
+    return ArchiveSchedule(
+        run.options.archive_interval or default_interval,
+        tuple(sorted(steps)),
+        frozenset(item.step for item in compared),
+    )
 
 
 @dataclass(frozen=True, kw_only=True)

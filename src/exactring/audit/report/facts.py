@@ -90,7 +90,6 @@ def collect_facts(
         source.read_snapshot(
             lambda item: prove_constraints(item.job, item.layout, item.masters, "the run")
         )
-    checkpoints = bundle.summary.checkpoints if bundle else ()
     event_log = source.read_events()
     quality = _measure_quality(source, model, holdout, dataset, event_log)
     return Facts(
@@ -101,7 +100,7 @@ def collect_facts(
         versions=bundle.summary.versions if bundle else {},
         lineage=decode_lineage(source.read_lineage(model.job), model.job),
         replays=[
-            read_replay_evidence(path, model.job, model.entries, checkpoints)
+            read_replay_evidence(path, model.job, model.entries, bundle)
             for path in replay_directories
         ],
         events=[event for event, _ in _decode_events(event_log)],
@@ -178,7 +177,10 @@ def _find_validation(event_log: bytes, step: int) -> Quality | None:
                 sources = msgspec.json.decode(line, type=_ValidationStartedEvent).sources
             elif (event.event, event.step) == (VALIDATION_EVENT, step):
                 metrics = msgspec.json.decode(line, type=_ValidationEvent)
-                description = "On the rows of `train --validate`, from the event log."
+                description = (
+                    "On the rows of `train --validate`, from the event log. "
+                    "They were NOT checked for this report."
+                )
                 quality = Quality(description, Evaluation(metrics, metrics.curves), sources)
         except DECODE_ERRORS as error:
             raise InputError(f"the event log has a malformed validation: {error}") from error

@@ -28,6 +28,7 @@ from exactring.saved_state.outputs import check_output_file, write_output_file
 from exactring.scoring.comparison import compute_wilson_interval
 
 MAX_TABLE_ROW_COUNT = 200
+_CLAIM_NOTE = "These are the run's own claims, and were NOT checked for this report."
 _ROUTINE_EVENTS = (
     *("saved", "validation", "validation_started"),
     *("training_resumed", "term_started", "term_ended"),
@@ -130,7 +131,7 @@ def _build_hashes(facts: Facts) -> Iterator[Element]:
             "SHA-256 of model.safetensors": verification and verification.model_sha256,
             "bundle hash": verification and verification.bundle_hash,
             "checkpoint steps": verification and verification.checkpoint_steps,
-            "run id": facts.status.run_id,
+            "run id (NOT checked)": facts.status.run_id,
         }
     )
 
@@ -195,6 +196,7 @@ def _build_risk_bands(facts: Facts) -> Iterator[Element]:
 def _build_responses(facts: Facts) -> Iterator[Element]:
     curves, row_count, _ = facts.model_facts
     rows = f"the mean of {row_count} sampled rows" if row_count else "the typical row of training"
+    rows += "" if row_count else " (from its stored histograms, which were NOT checked)"
     yield _build_note(
         f"The probability of {rows}, when one column takes each of its levels: for {len(curves)} "
         f"of {facts.job.data.numeric_column_count} numeric columns."
@@ -215,7 +217,9 @@ def _build_window(facts: Facts) -> Iterator[Element]:
     if dataset is not None and (window := find_partition_window(dataset.sources)):
         rows.insert(0, ["partitions of the source files", *window])
     if rows:
-        yield _build_note("A column's range is that of the records that `prepare` included.")
+        yield _build_note(
+            f"{_CLAIM_NOTE} A column's range is that of the records that `prepare` included."
+        )
         yield _build_table(["time", "first", "last"], rows)
     else:
         yield _build_note("The dataset records no column or partition of calendar time.")
@@ -253,13 +257,21 @@ def _build_lineage(facts: Facts) -> Iterator[Element]:
     if dataset is None:
         yield _build_note("No source files are recorded.")
     else:
-        yield _build_note("The hash chain does not cover these; `rebuild` checks them.")
+        yield _build_note(
+            f"{_CLAIM_NOTE} `rebuild` checks the files' hashes, the options and the exclusions."
+        )
         yield _build_sources(dataset.sources)
         yield _build("h3", f"Options of `prepare`, in exactring {dataset.exactring_version}")
         settings = (dataset.options | dataset.dialect).items()
         yield _build_fields({k: json.dumps(v, ensure_ascii=False) for k, v in settings if v})
     if parent is not None:
         yield _build("h3", "Parent bundle of the warm start")
+        yield _build_note(
+            f"{_CLAIM_NOTE} Only this was checked: step 0 has that weights hash."
+            if parent.weights_hash == facts.entries[0].weights_hash
+            else f"{_CLAIM_NOTE} Step 0 has another weights hash, as after added or erased keys. "
+            "Only a warm start from the parent bundle can show that step 0 derives from it."
+        )
         yield _build_fields(msgspec.structs.asdict(parent))
 
 
@@ -311,6 +323,8 @@ def _build_job(facts: Facts) -> Iterator[Element]:
             "numeric_column_count": job.data.numeric_column_count,
             "categorical columns": job.data.categorical_names,
             **msgspec.structs.asdict(job.model),
+            "parent_weights_hash": job.model.parent_weights_hash
+            and f"{job.model.parent_weights_hash} (NOT checked)",
             "monotonic": [" ".join(item) for item in constraints.items()] or None,
             "columns": list_selected_names(job) or None,
             **msgspec.structs.asdict(job.optimizer),
@@ -318,11 +332,21 @@ def _build_job(facts: Facts) -> Iterator[Element]:
         }
     )
     if job.exclusions:
-        yield _build("h3", "Exclusions")
-        rows = [(e.start, e.stop, e.record_count, e.from_step, e.reason) for e in job.exclusions]
-        yield _build_table(["start", "stop", "records", "from step", "reason"], rows)
+        last_step = facts.entries[-1].step
+        for is_pending, group in itertools.groupby(
+            job.exclusions, lambda e: e.from_step > last_step
+        ):
+            yield _build("h3", "Exclusions after the last step" if is_pending else "Exclusions")
+            yield _build_note(
+                f"{_CLAIM_NOTE} They applied to no step of this model."
+                if is_pending
+                else "The hash chain covers which records each step skips, but not the reasons."
+            )
+            rows = [(e.start, e.stop, e.record_count, e.from_step, e.reason) for e in group]
+            yield _build_table(["start", "stop", "records", "from step", "reason"], rows)
     if facts.versions:
         yield _build("h3", "Software that exported the bundle")
+        yield _build_note(_CLAIM_NOTE)
         yield _build_fields(dict(facts.versions))
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from exactring.audit.replay import RESULT_NAME, read_replay_result
-from exactring.audit.run_settings import format_replay_id
+from exactring.audit.replay_directory import format_replay_id
 from exactring.cluster.client import UnavailableError
 from exactring.cluster.disk.run_directory import MACHINES_DIRECTORY
 from exactring.cluster.record import CheckpointId, History
@@ -15,7 +15,9 @@ from exactring.cluster.settings import RunSettings
 from exactring.errors import InputError, MismatchError
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
+from exactring.ledger.comparison import describe_differing_moments
 from exactring.ledger.entry import LedgerEntry
+from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
 from exactring.saved_state.sources import ClusterSource
 from exactring.saved_state.weights import check_masters, extract_master
@@ -29,10 +31,11 @@ class ReplayEvidence(NamedTuple):
     checkpoints: Sequence[CheckpointId] = ()  # those after from_step
     has_chunks: bool = False  # False for a coordinator's directory
     signer: str | None = None  # the fingerprint of the key that signed the result
+    other_bundle_hash: str | None = None  # if the result names another bundle of this ledger
 
 
 def read_replay_evidence(
-    directory: Path, job: Job, entries: list[LedgerEntry], checkpoints: Sequence[CheckpointId]
+    directory: Path, job: Job, entries: list[LedgerEntry], bundle: Bundle | None
 ) -> ReplayEvidence:
     """Compare directory with a run's job, ledger entries and, for a bundle, checkpoints.
 
@@ -42,15 +45,32 @@ def read_replay_evidence(
     if claim.bundle_chain_hash != chain_hash:
         raise InputError(f"--replay {directory} replayed another ledger than that of the run")
     from_step, step = claim.from_step, claim.saved_step or 0
+    expected = {item.step: item for item in bundle.summary.checkpoints} if bundle else {}
+    other_hash = (
+        claim.bundle_hash if bundle and claim.bundle_hash != bundle.compute_hash() else None
+    )
+    # The ledger does not cover the moments, so a result that depends on them is of one bundle.
+    has_other_origin = claim.origin and expected.get(from_step, claim.origin) != claim.origin
+    if has_other_origin or (
+        other_hash and claim.message == describe_differing_moments(claim.first_differing_step or 0)
+    ):
+        raise InputError(
+            f"--replay {directory} replayed another bundle, {claim.bundle_hash}, and its result "
+            "depends on the optimizer moments in that one"
+        )
+    evidence = ReplayEvidence(from_step, from_step, signer=signer, other_bundle_hash=other_hash)
     if claim.verdict == "mismatch":
-        return ReplayEvidence(from_step, from_step, claim.message)
+        return evidence._replace(mismatch=claim.message)
     if step <= from_step:
-        return ReplayEvidence(from_step, from_step)
+        return evidence
     has_chunks = (directory / MACHINES_DIRECTORY).is_dir()
     try:
         history = DirectoryReader(directory).read_history(until_step=0)
-        settings = RunSettings(job=job, replay_id=format_replay_id(chain_hash, from_step))
-        if history.record.settings_hash != settings.hash_settings():
+        bound_hash, earlier_hash = (
+            RunSettings(job=job, replay_id=format_replay_id(name, from_step)).hash_settings()
+            for name in (claim.bundle_hash or "", chain_hash)
+        )
+        if history.record.settings_hash not in (bound_hash, earlier_hash):
             raise MismatchError(f"its run is not a replay of this ledger from step {from_step}")
         if len(history.entries) <= step or history.entries != entries[: len(history.entries)]:
             raise MismatchError(f"its ledger is not that of the run up to step {step}")
@@ -61,17 +81,20 @@ def read_replay_evidence(
         raise MismatchError(
             f"--replay {directory} does not support its {RESULT_NAME}: {error}"
         ) from error
-    expected = {item.step: item for item in checkpoints}
+    last_step = step if signer else history.record.step  # a signature covers only the claim
+    if history.record.settings_hash != earlier_hash:  # it also compared those that it did not keep
+        compared = expected.values() if bundle and not other_hash else claim.matched_checkpoints
+        own_checkpoints += [item for item in compared if from_step < item.step <= last_step]
     for item in own_checkpoints:
         if expected.get(item.step, item) != item:
-            message = f"step {item.step} does not match the bundle's checkpoint"
-            return ReplayEvidence(from_step, from_step, message)
-    origin = None
-    if from_step:
-        # Without a bundle only the claim names the origin; an unnamed one joins no interval.
-        origin = expected.get(from_step) or claim.origin or CheckpointId(from_step, "")
-    last_step = step if signer else history.record.step  # a signature covers only the claim
-    return ReplayEvidence(from_step, last_step, None, origin, own_checkpoints, has_chunks, signer)
+            return evidence._replace(mismatch=describe_differing_moments(item.step))
+    return evidence._replace(
+        saved_step=last_step,
+        # An origin that the result does not name joins no interval.
+        origin=(claim.origin or CheckpointId(from_step, "")) if from_step else None,
+        checkpoints=claim.matched_checkpoints if signer else own_checkpoints,
+        has_chunks=has_chunks,
+    )
 
 
 def _check_chunks(directory: Path, history: History, checkpoints: Sequence[CheckpointId]) -> None:

@@ -47,6 +47,12 @@ def decide_verdict(facts: Facts) -> Verdict:
         f"{describe_signer(item.signer, facts.trusted_signers)}."
         for item in facts.replays
     ]
+    details += [
+        f"The replay up to step {item.saved_step} was of ANOTHER bundle with this ledger and "
+        f"origin, {item.other_bundle_hash}. It says nothing about this bundle's other files."
+        for item in facts.replays
+        if item.other_bundle_hash
+    ]
     if step_count < last_step:
         title = f"Hashes verified; only {step_count} of {last_step} steps replayed"
         return Verdict("incomplete", title, details)
@@ -59,6 +65,9 @@ def decide_verdict(facts: Facts) -> Verdict:
             "from which an interval starts: end another interval there."
         )
         return Verdict("incomplete", "Hashes verified; the replayed intervals do not join", details)
+    compared = {0, *(checkpoint.step for item in facts.replays for checkpoint in item.checkpoints)}
+    if facts.verification and (steps := sorted({*facts.verification.checkpoint_steps} - compared)):
+        details.append(f"No replay has compared the optimizer moments of steps {steps}.")
     return Verdict("passed", f"Hashes verified; all {last_step} steps replayed", details)
 
 
@@ -77,7 +86,7 @@ def _describe_ledger(facts: Facts) -> list[str]:
         details.append(UNCOVERED_CONTENT_NOTE)
     last_step = facts.entries[-1].step
     if last_step < facts.job.steps:
-        reason = f": {facts.status.reason}" if facts.status.reason else ""
+        reason = f"; its unchecked reason: {facts.status.reason}" if facts.status.reason else ""
         details.append(f"The ledger ends at step {last_step} of {facts.job.steps}{reason}.")
     return details
 

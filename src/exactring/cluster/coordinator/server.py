@@ -31,7 +31,7 @@ from exactring.cluster.protocol import Done
 from exactring.cluster.run_checks import check_archive_count, check_run_settings
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
-from exactring.cluster.store.backend import Backend
+from exactring.cluster.store.backend import Backend, PrefixedBackend
 from exactring.cluster.store.election import ControlStore
 from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.cluster.store.store_url import open_backend
@@ -92,7 +92,11 @@ def _open_backend(settings: CoordinatorSettings) -> Backend:
     if not settings.store_url.startswith("sqlite:"):
         check_archive_count(settings.run)
     name = settings.run.hash_settings()
-    return open_backend(settings.store_url, name, settings.credentials)
+    backend = open_backend(settings.store_url, name, settings.credentials)
+    # Under the training's name, a replay would adopt its record, its leader or its outcome.
+    return (
+        backend if settings.run.replay_id is None else PrefixedBackend(backend, f"replay-{name}/")
+    )
 
 
 async def _serve_requests(

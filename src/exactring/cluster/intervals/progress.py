@@ -7,7 +7,8 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from exactring.checkpoint.manifest import hash_manifest
+from exactring.checkpoint.chunk_file import ChunkState
+from exactring.checkpoint.manifest import hash_manifest, split_hashes
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.run_directory import INTERVALS_FILE
@@ -130,6 +131,8 @@ class ProgressStore:
         self._run, self._path = run, directory / INTERVALS_FILE
         self._bundle_store = CheckpointStore(run.intervals.checkpoint_directory, is_read_only=True)
         self._history_store = HistoryStore(directory)
+        is_exportable = run.intervals.is_one_host and run.job.model.warm_start_hash is not None
+        self._warm_start = run.intervals.checkpoints[:1] if is_exportable else ()
         self._stored_content = b""
         self._stored_head: CheckpointId | None = None
 
@@ -151,6 +154,7 @@ class ProgressStore:
                 interval.mismatches.clear()  # the hardware may have been replaced
         write_durably(self._path, _encode_progress(stored))  # it marks the directory's kind
         self._history_store.open_for_writing()
+        self._copy_warm_start()
         self.store_progress(stored)
         return stored
 
@@ -162,15 +166,26 @@ class ProgressStore:
             self._history_store.store_published(self._build_history(progress, head))
             self._stored_head = head
 
+    def _copy_warm_start(self) -> None:
+        """No interval computes step 0, and `export` needs it."""
+        store = self._history_store.checkpoints
+        for item in self._warm_start:
+            manifest = self._bundle_store.read_manifest(0, item.manifest_hash) or b""
+            keys = list(enumerate(split_hashes(manifest)))
+            if not all(store.read_chunks(0, keys)):
+                states = zip(keys, self._bundle_store.read_chunks(0, keys), strict=True)
+                store.write_chunks(0, (ChunkState(*key, state) for key, state in states if state))
+
     def _build_history(self, progress: Progress, head: CheckpointId) -> History:
         run, entries = self._run, list(self._run.expected_ledger[: head.step + 1])
         archives = tuple(item.end for item in progress.intervals if item.end.step <= head.step)
+        archives = *self._warm_start, *archives
         manifests = {
             item.saved.manifest_hash: item.saved_manifest
             for item in progress.intervals
             if item.saved == head and item.saved_manifest
         }
-        stored_step = self._stored_head.step if self._stored_head else 0
+        stored_step = self._stored_head.step if self._stored_head else -1
         for item in archives:
             if item.step > stored_step and (
                 manifest := self._bundle_store.read_manifest(item.step, item.manifest_hash)

@@ -17,3 +17,20 @@ class Backend(Protocol):
         """Apply updates atomically and return True, if key has the expected value."""
 
     def close(self) -> None: ...
+
+
+class PrefixedBackend:
+    """The keys of backend that start with prefix."""
+
+    def __init__(self, backend: Backend, prefix: str) -> None:
+        self._backend, self._prefix = backend, prefix
+
+    def read(self, key: str) -> bytes | None:
+        return self._backend.read(self._prefix + key)
+
+    def write_if(self, key: str, expected: bytes | None, updates: Mapping[str, bytes]) -> bool:
+        prefixed = {self._prefix + name: value for name, value in updates.items()}
+        return self._backend.write_if(self._prefix + key, expected, prefixed)
+
+    def close(self) -> None:
+        self._backend.close()

@@ -23,7 +23,9 @@ from exactring.cluster.control.copies.zones import Domain, has_shared_domain, ma
 from exactring.cluster.control.roster import Worker
 from exactring.cluster.protocol import Saved
 from exactring.cluster.record import Failure, History, MachineId
+from exactring.cluster.settings import ReplayedBundle
 from exactring.errors import MismatchError, OverflowRefusal
+from exactring.ledger.comparison import describe_differing_moments
 from exactring.numerics.majority import find_outvoted_ranks
 
 # Durations, as multiples of the failure timeout, from when each chunk is in two failure domains.
@@ -181,7 +183,7 @@ class SaveCollector:
         if save.manifest is None or save.durable_at_s is None:
             return
         saved = save.reports[0]
-        step, is_archive = saved.step, self._context.archives.includes_step(saved.step)
+        step, is_archive = saved.step, self._context.archives.retains_step(saved.step)
         is_written = len(save.durable_ranks) == len(self._workers)
         is_overdue = (
             context.now_s >= save.durable_at_s + SLOW_HOLDER_TIMEOUT_FACTOR * context.timeout_s
@@ -192,6 +194,9 @@ class SaveCollector:
         if publisher.latest and _contradicts_checkpoint(publisher.latest, step, save.manifest):
             message = f"step {step} does not match its checkpoint: the optimizer state differs"
             self._context.fail(MismatchError.exit_code, message)
+            return
+        if _contradicts_bundle(context.run.replayed_bundle, step, save.manifest):
+            self._context.fail(MismatchError.exit_code, describe_differing_moments(step))
             return
         publisher.add_save(self._ledger.entries, step, save.manifest, is_archive)
         if saved.overflow:
@@ -228,6 +233,15 @@ class SaveCollector:
                 hashes[chunk][rank] = state_hash
         outvoted = find_outvoted_ranks(hashes.values())
         return {self._workers[rank].hello.machine for rank in outvoted}
+
+
+def _contradicts_bundle(bundle: ReplayedBundle | None, step: int, manifest: bytes) -> bool:
+    """The ledger does not cover the moments, so a replay compares each checkpoint on its way."""
+    return bundle is not None and any(
+        item.manifest_hash != hash_manifest(manifest)
+        for item in bundle.checkpoints
+        if item.step == step
+    )
 
 
 def _contradicts_checkpoint(history: History, step: int, manifest: bytes) -> bool:
