@@ -15,14 +15,22 @@ LOCK_FILE = "lock"
 # A killed predecessor keeps its lock until the kernel has torn it down.
 LOCK_TIMEOUT_S = 2.0
 _LOCK_POLL_INTERVAL_S = 0.02
+# Their checkpoints/ has the layout of a data directory, whose retention would delete it.
+_READ_ONLY_KINDS = ("bundle", "backup")
 
 
 class DirectoryLock:
     """An exclusive lock on a directory, which is created if absent."""
 
     def __init__(self, directory: Path, timeout_s: float = LOCK_TIMEOUT_S) -> None:
-        self.directory = directory
+        self.directory, self._owner_pid = directory, os.getpid()
         try:
+            for kind in _READ_ONLY_KINDS:
+                if (directory / f"{kind}.json").is_file():
+                    raise InputError(
+                        f"{directory} is a {kind}, and cannot hold a run's state; "
+                        "to resume it, pass it as JOB with another directory"
+                    )
             self._file = _wait_for_directory(directory, timeout_s)
         except OSError as error:
             raise InputError(f"cannot use {directory} as a directory: {error}") from error
@@ -42,6 +50,8 @@ class DirectoryLock:
         self._file = file
 
     def close(self) -> None:
+        if os.getpid() == self._owner_pid and not self._file.closed:
+            fcntl.flock(self._file, fcntl.LOCK_UN)  # a forked child may still have the file open
         self._file.close()
 
 

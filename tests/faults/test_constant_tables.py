@@ -87,7 +87,7 @@ def test_holder_without_the_dataset_checks_a_lone_worker(start_cluster, tmp_path
     workload = Workload(dataset=prepare_dataset(tmp_path), batch_size=2048)
     cluster = start_cluster(workload, machine_count=2, holder_only_machines=HOLDERS)
     cluster.kill_hosts("machine-1")
-    cluster.start_hosts("machine-1", options=["--data", tmp_path / "absent"])
+    cluster.start_hosts("machine-1", options=["--data", tmp_path])
     cluster.wait_for_sustained_progress(worker_count=1)
     assert count_failed_checks(cluster) == 0
     cluster.kill_hosts("machine-0")

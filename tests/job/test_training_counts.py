@@ -15,6 +15,7 @@ from exactring.job.revision import find_revision_problem
 from exactring.numerics.model.gradients.keep_probability import compute_threshold
 from exactring.numerics.optimizer.coefficients import CoefficientTables
 from exactring.numerics.optimizer.initialization import initialize_master
+from tests.support.commands import run_command
 
 JOB_TEXT = (
     'steps = 300\nglobal_batch_size = 256\nmodel.hidden_sizes = [8]\n[data]\npath = "dataset"\n'
@@ -90,3 +91,10 @@ def test_decimal_context_of_the_caller_changes_no_hash(tmp_path):
     ):
         actual = api.train(job_path, tmp_path / "second", options=options)
     assert actual.chain_hash == expected.chain_hash
+
+
+def test_samples_accepts_the_keys_of_a_warm_start_of_any_version(tmp_path):
+    job_path = write_job(tmp_path / "job", 1, 0, None)
+    keys = 'model.warm_start = "bundle"\nmodel.monotonic = { amount = "increasing" }\n'
+    job_path.write_text(keys + job_path.read_text())
+    assert len(run_command("samples", job_path, "--step", 1).stdout.split()) == 256

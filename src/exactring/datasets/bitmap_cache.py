@@ -25,6 +25,11 @@ def read_bitmap_part(path: Path, part_index: int) -> bytes:
         raise InputError(f"cannot read the excluded records: {error}") from error
 
 
+def delete_cached_bitmaps(data_directory: Path) -> None:
+    for path in (data_directory / BITMAP_DIRECTORY).glob(get_bitmap_name("[0-9a-f]" * 64)):
+        path.unlink(missing_ok=True)
+
+
 class BitmapCache:
     """request_part(bitmap_hash, part_index) returns read_bitmap_part of the coordinator's copy.
 

@@ -31,6 +31,7 @@ METADATA_NAMES: dict[Literal["index", "manifest"], str] = {
 }
 _LOCK_COUNT = 16  # also the most downloads at a time on one machine
 _SHARD_SUFFIX = ".shard"
+_METADATA_LOCK_NAME = "metadata.lock"  # it precedes all other files of a cache
 
 _logger = logging.getLogger(__name__)
 
@@ -46,16 +47,27 @@ def read_cached_metadata(directory: Path, dataset_hash: str) -> PageReader | Non
 def cache_metadata(directory: Path, source: Path, dataset_hash: str) -> PageReader:
     """Copy the verified manifest and index from source, and delete another dataset's shards."""
     create_directory(directory)
-    with wait_for_lock(directory / "metadata.lock"):
+    for path in (directory / name for name in METADATA_NAMES.values()):
+        if path.exists() and not (directory / _METADATA_LOCK_NAME).exists():
+            raise InputError(f"the shard cache would overwrite {path}; use another --data-dir")
+    with wait_for_lock(directory / _METADATA_LOCK_NAME):
         if reader := read_cached_metadata(directory, dataset_hash):
             return reader
         reader = PageReader(source, dataset_hash)
         with suppress(OSError):
-            for path in directory.glob(f"*{_SHARD_SUFFIX}"):
-                path.unlink(missing_ok=True)
+            delete_cached_shards(directory)
             for name in METADATA_NAMES.values():
                 write_durably(directory / name, (source / name).read_bytes())
         return reader
+
+
+def delete_cached_shards(directory: Path) -> None:
+    """Delete the shards and the metadata of a cache in directory, and no other file."""
+    if (directory / _METADATA_LOCK_NAME).exists():
+        for path in list(directory.iterdir()):
+            is_shard = path.stem.isdecimal() and path.suffix in (_SHARD_SUFFIX, ".part")
+            if is_shard or path.name in METADATA_NAMES.values():
+                path.unlink(missing_ok=True)
 
 
 class ShardCache:

@@ -228,7 +228,7 @@ class SliceTrainer:
 
     def _reset(self, sample_count: int) -> None:
         self._sample_count, self._micro_batch_size = sample_count, self._max_micro_batch_size
-        if self.keeps_factors:
+        if self.keeps_factors and self._sampler is None:
             self._micro_batch_size = max(self._micro_batch_size, sample_count)
         if not sample_count:
             self._micro_batch.clear_gradients()
@@ -247,7 +247,12 @@ class SliceTrainer:
         first_position = positions.start
         while positions:
             sampler.clear_rows(capacity)
-            while positions and sampler.row_count <= capacity * _FULL_MICRO_BATCH_SHARE:
+            while positions:
+                if sampler.row_count > capacity * _FULL_MICRO_BATCH_SHARE:
+                    if not self.keeps_factors:
+                        break
+                    capacity = sampler.row_count + min(len(positions), capacity)
+                    sampler.reserve_rows(capacity)
                 part_count = -(-len(positions) // (capacity - sampler.row_count))
                 part = positions[: -(-len(positions) // part_count)]
                 sampler.run_forward(step, part, read_batch(part.start, part.stop), wait_for_units)
@@ -296,7 +301,7 @@ class SliceTrainer:
         if len(self._layout.embedding_widths) == 0:
             return 0
         row_count = _EMBEDDING_DELTA_BYTES // self._embeddings.bytes_per_sample
-        size = self._micro_batch_size
+        size = max(self._micro_batch_size, sample_count)
         limit = min(max(row_count, size), _MICRO_BATCHES_PER_EMBEDDING_SUM * size)
         capacity = min(self._sample_count, limit)
         if self._embeddings.sample_capacity < capacity:

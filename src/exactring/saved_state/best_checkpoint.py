@@ -30,12 +30,15 @@ class BestCheckpoint:
         self._record_path = run_directory / BEST_DIRECTORY / _RECORD_NAME
         self.store = CheckpointStore(run_directory / BEST_DIRECTORY)
 
-    def read_record(self) -> BestRecord | None:
+    def read_record(self, is_required: bool = False) -> BestRecord | None:
+        """A damaged record counts as none, unless is_required."""
         try:
             return msgspec.json.decode(self._record_path.read_bytes(), type=BestRecord)
         except FileNotFoundError:
             return None
         except (OSError, *DECODE_ERRORS) as error:
+            if not (is_required or isinstance(error, OSError)):
+                return None
             raise InputError(f"cannot read {self._record_path}: {error}") from error
 
     def offer_record(self, record: BestRecord) -> None:
@@ -47,4 +50,5 @@ class BestCheckpoint:
     def delete_candidates(self) -> None:
         """Delete every checkpoint in store but the best one."""
         record = self.read_record()
-        self.store.delete_steps(sys.maxsize, [record.checkpoint.step] if record else [])
+        if record or not self._record_path.exists():  # a damaged record may name any of them
+            self.store.delete_steps(sys.maxsize, [record.checkpoint.step] if record else [])

@@ -165,7 +165,7 @@ class ClusterSource:
         """Return the history up to step, which may be retained only as the best checkpoint."""
         reader = self._reader
         best = BestCheckpoint(reader.directory) if isinstance(reader, DirectoryReader) else None
-        record = best.read_record() if best else None
+        record = best.read_record(is_required=step == "best") if best else None
         # After the record, so that it has the record's step.
         history = reader.read_history(None if step == "best" else step)
         if best is None or record is None or step not in ("best", record.checkpoint.step):

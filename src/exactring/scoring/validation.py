@@ -24,6 +24,7 @@ from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect
 from exactring.ingest.tables.sources import Inputs
 from exactring.job.arrays import Batch
+from exactring.job.spec import Job, hash_job
 from exactring.saved_state.best_checkpoint import BestCheckpoint, BestRecord
 from exactring.saved_state.sources import ClusterSource
 from exactring.scoring.metrics import Metrics
@@ -56,7 +57,7 @@ def validate_during_training(
     with tempfile.TemporaryFile() as rows_file:
         rows_hash = _store_rows(settings, inputs, dialect or Dialect(), rows_file)
         validator = _Validator(
-            run_directory, rows_file, rows_hash, hash_sources(inputs), on_metrics
+            settings.job, run_directory, rows_file, rows_hash, hash_sources(inputs), on_metrics
         )
         thread = threading.Thread(target=validator.validate_periodically, name="validation")
         thread.start()
@@ -97,6 +98,7 @@ def _store_rows(settings: RunSettings, inputs: Inputs, dialect: Dialect, file: I
 class _Validator:
     def __init__(
         self,
+        job: Job,
         run_directory: Path,
         rows_file: IO[bytes],
         rows_hash: str,
@@ -105,7 +107,7 @@ class _Validator:
     ) -> None:
         self._sources, self._on_metrics = sources, on_metrics
         self.stop_event = threading.Event()
-        self._run_directory = run_directory
+        self._job_hash, self._run_directory = hash_job(job), run_directory
         self._rows_file, self._rows_byte_count = rows_file, rows_file.tell()
         self._rows_hash, self._best = rows_hash, BestCheckpoint(run_directory)
         self._validated_step: int | None = None
@@ -130,6 +132,8 @@ class _Validator:
             return
 
         def copy_head(history: History) -> History:
+            if history.record.job_hashes[-1] != self._job_hash:  # `train` is being refused
+                raise InputError(f"{self._run_directory} holds a run of another job")
             # Copied first: by the end of the evaluation, the run may have deleted the checkpoint.
             self._best.delete_candidates()
             source.copy_checkpoint(history, history.record.checkpoints[-1], self._best.store)

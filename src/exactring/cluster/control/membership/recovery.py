@@ -29,8 +29,9 @@ from exactring.cluster.control.membership.survey import Survey
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.protocol import GenerationFailed, MemoryState
 from exactring.cluster.record import Failure, MachineId
-from exactring.errors import InputError, MismatchError
+from exactring.errors import InputError, MismatchError, OverflowRefusal
 from exactring.job.spec import hash_job
+from exactring.numerics.optimizer.coefficients import check_min_codes
 
 # Each generation that trains without publishing leaves a save that only a publication deletes.
 MAX_ABANDONED_SAVES = 2
@@ -64,6 +65,11 @@ class Recovery:
         self._abandoned_save_count = 0
         self._are_listings_outdated = False  # a generation may have changed the machines' disks
         self._may_adopt = publisher.latest is not None
+        if publisher.latest is None and not context.run.expected_ledger:
+            try:
+                check_min_codes(context.run.job, context.layout)
+            except OverflowRefusal as error:
+                context.fail(error.exit_code, str(error))
         self.lost_archives = LostArchives(context, roster)
         self.has_unchecked_archives = False  # the job is complete, and awaits the disks' listings
         self._external: ExternalCheckpoint | None = None  # from which the last generation started

@@ -60,7 +60,8 @@ def run_probation(
         source = get_engine(probation.plan, layout).source
         if source and not isinstance(source, PagePrefetcher):
             last_index = job.data.record_count - 1
-            source.read_batch(np.linspace(0, last_index, _SAMPLED_RECORD_COUNT, dtype=np.int64))
+            count = _SAMPLED_RECORD_COUNT
+            source.read_batch(np.array([last_index * i // (count - 1) for i in range(count)]))
     if isinstance(source, PagePrefetcher):
         with _name_check("data"), resources.watchdog.declare_wait("pages"):
             source.open_cache(peer_addresses, resources.tls)

@@ -102,11 +102,19 @@ class BackwardSampler:
 
     def clear_rows(self, capacity: int) -> None:
         """Discard the kept rows and the statistics, and make room for capacity rows."""
-        if capacity > (previous := len(self._rows.positions)):
-            # A slice that has grown once follows measured speeds, and will grow again.
-            self._allocate_rows(capacity + (capacity // 8 if previous else 0))
         self._statistics.fill(0)
         self.row_count = 0
+        self.reserve_rows(capacity)
+
+    def reserve_rows(self, capacity: int) -> None:
+        """Make room for capacity rows, the kept ones included."""
+        if capacity > (previous := len(self._rows.positions)):
+            rows, count = self._rows, self.row_count
+            # A slice that has grown once follows measured speeds, and will grow again.
+            self._allocate_rows(capacity + (capacity // 8 if previous else 0))
+            for target, source in zip(self._rows[:-1], rows[:-1], strict=True):
+                np.asarray(target)[:count] = np.asarray(source)[:count]
+            self._rows.activations[:, :count] = rows.activations[:, :count]
 
     def run_forward(
         self, step: int, positions: range, batch: Batch, wait_for_units: WaitForUnits

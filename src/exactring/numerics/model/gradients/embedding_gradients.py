@@ -25,7 +25,7 @@ from exactring.kernels.signatures import (
 from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.kernels.threads import ThreadPool
 
-_SAMPLE_BITS = 20  # a sort key is (embedding row << _SAMPLE_BITS) + sample
+_SAMPLE_BITS = 31  # a sort key is (embedding row << _SAMPLE_BITS) + sample; a row has 32 bits
 _SAMPLE_MASK = (1 << _SAMPLE_BITS) - 1
 _KEYS_PER_TASK = 65_536  # below this, starting a thread costs more than it saves
 _MIN_PARALLEL_KEY_COUNT = 8192  # the same for a loop inside a kernel
