@@ -3,6 +3,7 @@
 import sys
 import time
 
+from tests.faults.backup_audit import inspect_backup
 from tests.faults.disks import inspect_disk
 from tests.faults.processes import PRODUCT, TIMEOUT_S, ProcessGroup, run_command
 from tests.faults.report import format_report, format_timeline
@@ -31,7 +32,7 @@ class Scenario:
         self.credential_options = []
         self.recompute_options = ()
         self.product_command = PRODUCT
-        self._references = references
+        self._references, self._backup = references, None
         self._record_path = directory / "record.jsonl"
         self._failpoint_directory = directory / "failpoints"
         self._events, self._record_offset = [], 0
@@ -57,6 +58,7 @@ class Scenario:
     def start_command_readers(self, *runs, backup=None):
         command = [sys.executable, "-m", "tests.faults", "record-commands", *runs]
         command += ["--backup", backup] if backup else []
+        self._backup = backup
         options = ["--output", self._record_path, *self.credential_options]
         self.start_process("command-readers", "hub", command + options)
 
@@ -165,6 +167,8 @@ class Scenario:
         append_event(self._record_path, "audit", disks=disks)
 
     def list_violations(self, allows_overflow=False):
+        if self._backup:
+            append_event(self._record_path, "backup_audit", **inspect_backup(self._backup))
         events = self.read_record()
         reference = self._references.load_reference(self.workload, find_last_step(events))
         return validate_record(events, reference, self.min_workers, allows_overflow)

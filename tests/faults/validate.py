@@ -5,6 +5,7 @@ import itertools
 import json
 import math
 
+from tests.faults.backup_audit import check_backup_audits, check_exported_archives
 from tests.faults.disks import combine_chunk_digests
 from tests.faults.promises import Promise, Violation
 
@@ -35,6 +36,8 @@ def validate_record(events, reference, min_workers=1, allows_overflow=False):
         *check_same_hashes(published, reference),
         *check_exports(published, reference),
         *check_backups(answered),
+        *check_backup_audits(events, reference),
+        *check_exported_archives(events),
         *check_immutable_hashes(answered, HASH_NAMES),
         *check_states(answered, min_workers, allows_overflow),
     ]
