@@ -16,13 +16,17 @@ from exactring.audit.lineage import (
 from exactring.audit.lineage_checks import FalseLineageError, LineageChecker
 from exactring.audit.source_pairing import MAX_PAIRING_COUNT, PairedSource, Pairing, SourceMatcher
 from exactring.datasets.manifest import Manifest, read_manifest
-from exactring.datasets.stored_exclusions import read_bundle_exclusions
+from exactring.datasets.stored_exclusions import (
+    StoredExclusions,
+    read_bundle_exclusions,
+    subtract_items,
+)
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, SourceRecord
 from exactring.datasets.stored_notation import StoredNotation, read_notation
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.dataset_output import check_dataset_output
 from exactring.ingest.fitting.row_selection import ExcludedRowForm, OriginalDataset
-from exactring.ingest.options import Dialect, PrepareOptions
+from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.prepare import prepare_dataset
 from exactring.ingest.tables.sources import Inputs
 from exactring.object_store import parse_path
@@ -115,8 +119,9 @@ class _DatasetBuilder:
             self._skipped,
             form == "absent",
         )
+        exclusions = _remove_job_items(self._exclusions, options, columns)
         original = OriginalDataset(
-            lineage.dataset_hash, self._excluded, self._exclusions, checker, form, notation
+            lineage.dataset_hash, self._excluded, exclusions, checker, form, notation
         )
         sources = [item.source for item in pairing if item.source]
         result = prepare_dataset(
@@ -130,6 +135,21 @@ class _DatasetBuilder:
         ]
         names = [item.record.name for item in edited]
         return RebuildResult(result.dataset_hash, result.manifest, names, warnings)
+
+
+def _remove_job_items(
+    exclusions: StoredExclusions, options: PrepareOptions, filter_columns: list[str]
+) -> StoredExclusions:
+    """Return those of a bundle's exclusions that its dataset had.
+
+    A bundle of an earlier release has no job_items. A cold start of that release still had
+    exclusions only on filter_columns.
+    """
+    items = subtract_items(exclusions.items, exclusions.job_items or ())
+    if options.preprocessing is None:
+        names = set(map(normalize_name, filter_columns))
+        items = tuple(item for item in items if normalize_name(item.column) in names)
+    return msgspec.structs.replace(exclusions, items=items, job_items=msgspec.UNSET)
 
 
 def _read_dataset_lineage(bundle: Bundle) -> DatasetLineage:

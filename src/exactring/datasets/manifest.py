@@ -81,6 +81,8 @@ class KeyColumn(Spec, frozen=True, kw_only=True):
 
     name: str
     file_hash: str
+    # With it, a job's values are compared exactly. Without it, as in reader versions 1 to 3.
+    kind: ColumnKind | UnsetType = UNSET
 
 
 class Preprocessing(Spec, frozen=True, kw_only=True):

@@ -4,7 +4,7 @@ The file is outside the dataset hash, which depends on the excluded records and 
 were selected. A bundle has its content in lineage.json, together with the job's exclusions.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
@@ -25,11 +25,12 @@ MAX_DIGEST_COUNT = 10_000_000  # in base64, they must fit a bundle's limit of 25
 
 # "text", "number" and "date" say how cells become digests. "unrecorded" stands for an exclusion
 # of an earlier release, which stored only the column. The variant kinds refine a "text" item:
-# "folded" has the folded form of each text that differs from it, and "distinct" the included keys.
+# "folded" has the folded form of each text that differs from it, "shared" an entry for each further
+# text with such a form (half of each of the two digests), and "distinct" the included keys.
 ExclusionKind = Literal[
-    "text", "number", "date", "missing", "range", "unrecorded", "folded", "distinct"
+    "text", "number", "date", "missing", "range", "unrecorded", "folded", "shared", "distinct"
 ]
-VARIANT_KINDS = "folded", "distinct"
+VARIANT_KINDS = "folded", "shared", "distinct"
 
 
 class StoredExclusion(Spec, frozen=True, kw_only=True, omit_defaults=True):
@@ -55,7 +56,11 @@ class StoredExclusion(Spec, frozen=True, kw_only=True, omit_defaults=True):
 
 class StoredExclusions(Spec, frozen=True, kw_only=True):
     items: tuple[StoredExclusion, ...] = ()
-    lifted_columns: tuple[str, ...] = ()  # those that this dataset's --lift-exclusion named
+    # What this dataset's --lift-exclusion removed: whole columns, and single values or ranges.
+    lifted_columns: tuple[str, ...] = ()
+    lifted_items: tuple[StoredExclusion, ...] | msgspec.UnsetType = msgspec.UNSET
+    # In a bundle: the part of items that the job has and its dataset does not.
+    job_items: tuple[StoredExclusion, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class BundleLineage(msgspec.Struct):
@@ -82,14 +87,56 @@ def merge_exclusions(items: Iterable[StoredExclusion]) -> tuple[StoredExclusion,
     return tuple(merged)
 
 
+def subtract_items(
+    items: Iterable[StoredExclusion], removed: Iterable[StoredExclusion]
+) -> tuple[StoredExclusion, ...]:
+    """Return items without the ranges and the digests that removed has for the same column."""
+    digests = {item.replace_digests(): item.digest_array for item in merge_exclusions(removed)}
+    remaining = []
+    for item in items:
+        if (other := digests.get(item.replace_digests())) is None:
+            remaining.append(item)
+        elif content := np.setdiff1d(item.digest_array, other).tobytes():
+            remaining.append(item.replace_digests(content))
+    return tuple(remaining)
+
+
+def split_digests(item: StoredExclusion) -> NDArray[np.uint64]:
+    """Return the two halves of each digest."""
+    return np.frombuffer(item.digests, np.uint64).reshape(-1, 2)
+
+
+def extend_exclusions(
+    items: Sequence[StoredExclusion], added: Iterable[StoredExclusion]
+) -> tuple[StoredExclusion, ...]:
+    """Return the union. added has a "shared" entry for every text that has a folded form."""
+    extended = list(items)
+    for item in merge_exclusions(added):
+        if item.kind == "shared":
+            known = {i.kind: split_digests(i)[:, 0] for i in items if i.column == item.column}
+            entries = split_digests(item)
+            entries = entries[~np.isin(entries[:, 1], known.get("text", entries[:0, 0]))]
+            is_further = np.isin(entries[:, 0], known.get("folded", entries[:0, 0]))
+            is_further[1:] |= entries[1:, 0] == entries[:-1, 0]
+            if not is_further.any():
+                continue
+            item = item.replace_digests(entries[is_further].tobytes())
+        extended.append(item)
+    return merge_exclusions(extended)
+
+
+def add_job_items(dataset: StoredExclusions, added: Iterable[StoredExclusion]) -> StoredExclusions:
+    """Return the exclusions of a bundle whose job has the items added."""
+    items = extend_exclusions(dataset.items, added)
+    job_items = subtract_items(items, dataset.items) or msgspec.UNSET
+    return msgspec.structs.replace(dataset, items=items, job_items=job_items)
+
+
 def find_dropped_column(parent: StoredExclusions, child: StoredExclusions) -> str | None:
     """Return a column with an exclusion in parent that child neither has nor lifts."""
-    kept = {item.replace_digests(): item.digest_array for item in merge_exclusions(child.items)}
-    for item in parent.items:
-        if item.kind in ("unrecorded", *VARIANT_KINDS) or item.column in child.lifted_columns:
-            continue
-        digests = kept.get(item.replace_digests())
-        if digests is None or not np.isin(item.digest_array, digests).all():
+    for item in subtract_items(parent.items, [*child.items, *(child.lifted_items or ())]):
+        is_lifted = item.column in child.lifted_columns
+        if item.kind not in ("unrecorded", *VARIANT_KINDS) and not is_lifted:
             return item.column
     return None
 

@@ -8,13 +8,20 @@ from typing import Literal
 
 import msgspec
 
-from exactring.datasets.manifest import ValueRules
+from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.datasets.regular_files import read_regular_file
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.job.spec import Spec
 
 NOTATION_NAME = "notation.json"
+
+
+class ExclusionReading(Spec, frozen=True, kw_only=True):
+    """How the exclusions read a column, and so how --lift-exclusion reads a value of it."""
+
+    kind: ColumnKind | None = None
+    decimal_mark: str | None = None
 
 
 class StoredNotation(Spec, frozen=True, kw_only=True):
@@ -27,6 +34,15 @@ class StoredNotation(Spec, frozen=True, kw_only=True):
     converts_periods: Literal[True] | msgspec.UnsetType = msgspec.UNSET
     # Without it, training read '007 and ="007" as they are.
     removes_text_guards: Literal[True] | msgspec.UnsetType = msgspec.UNSET
+    # Without it, training read a label or category 2,0 as it is, and 2.000 always as 2.
+    applies_mark_to_keys: Literal[True] | msgspec.UnsetType = msgspec.UNSET
+    # The decimal mark of a missing value like 9,999, which later files do not change.
+    missing_value_mark: Literal[".", ","] | msgspec.UnsetType = msgspec.UNSET
+    exclusion_readings: dict[str, ExclusionReading] | msgspec.UnsetType = msgspec.UNSET
+
+    def get_missing_value_mark(self, column_name: str) -> str:
+        column_mark = (self.column_decimal_marks or {}).get(column_name)
+        return column_mark or self.missing_value_mark or self.decimal_mark or "."
 
 
 def copy_date_rules(source: ValueRules, target: ValueRules) -> ValueRules:

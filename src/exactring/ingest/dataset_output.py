@@ -38,11 +38,15 @@ def stage_dataset(output: Path) -> Iterator[Path]:
             yield root
             staging = root / STAGED_DATASET_NAME
             if isinstance(target, S3Path):
-                if not _check_existing_dataset(output, staging):
-                    target.delete_leftovers(staging, _DATASET_FILE_NAME)
+                _check_existing_dataset(output, staging)
+                target.delete_leftovers(staging, _DATASET_FILE_NAME)
                 target.upload_directory(staging, MANIFEST_NAME)
                 return
             if _check_existing_dataset(output, staging):
+                for path in list(target.iterdir()):  # such as a withdrawn exclusion's file
+                    is_absent = not (staging / path.name).exists()
+                    if is_absent and _DATASET_FILE_NAME.fullmatch(path.name):
+                        path.unlink()
                 for path in list(staging.iterdir()):
                     path.replace(target / path.name)
             else:

@@ -181,7 +181,7 @@ class InputEncoder:
             [column.name for column in preprocessing.categorical_columns],
             self._rules,
         )
-        self._row_parser = SingleRowParser(preprocessing, self._rules)
+        self._row_parser = SingleRowParser(preprocessing, self._rules, self._notation)
 
     def encode_rows(
         self,

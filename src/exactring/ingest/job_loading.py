@@ -13,7 +13,7 @@ from exactring.datasets.manifest import MANIFEST_NAME, read_data_summary, read_m
 from exactring.datasets.stored_exclusions import (
     StoredExclusion,
     StoredExclusions,
-    merge_exclusions,
+    add_job_items,
     read_dataset_exclusions,
 )
 from exactring.errors import InputError
@@ -92,11 +92,13 @@ def collect_value_exclusions(
         return StoredExclusions()
     exclusions = read_dataset_exclusions(dataset)
     sections = parse_job_file(job_path)[0].data.exclusions
-    if filters := [_build_filter(section) for section in sections if section.column is not None]:
-        from exactring.ingest.exclusions.carried_exclusions import digest_filters  # loads PyArrow
+    if sections := tuple(section for section in sections if section.column is not None):
+        from exactring.ingest.exclusions.key_columns import build_job_matcher  # loads PyArrow
 
-        added = digest_filters(filters, read_manifest(dataset).preprocessing.rules)
-        return replace(exclusions, items=merge_exclusions([*exclusions.items, *added, *distinct]))
+        manifest = read_manifest(dataset)
+        matchers = (build_job_matcher(manifest, _build_filter(item, dataset)) for item in sections)
+        added = [item for matcher in matchers for item in matcher.list_items()]
+        return add_job_items(exclusions, [*added, *distinct])
     return exclusions
 
 
@@ -116,7 +118,7 @@ def _resolve_section(
             return [build_exclusion(start=section.start, stop=section.stop)]
         if section.column is not None and not has_index:
             return _resolve_column(
-                _build_filter(section), dataset, bitmaps, build_exclusion, keep_distinct
+                _build_filter(section, dataset), dataset, bitmaps, build_exclusion, keep_distinct
             )
     raise InputError(
         "each of data.exclusions needs either start and stop, or column and values, "
@@ -150,21 +152,25 @@ def _resolve_column(
     return [build_exclusion(start=start, stop=stop) for start, stop in ranges.tolist()]
 
 
-def _build_filter(section: ExclusionSection) -> ColumnFilter:
+def _build_filter(section: ExclusionSection, dataset: Path | None) -> ColumnFilter:
     """A key file does not tell a missing value from an excluded one, so "" selects nothing."""
     assert section.column is not None
-    values = [text for text in map(_format_value, section.values or ()) if text.strip()]
+    is_exact = dataset is not None and any(key.kind for key in read_manifest(dataset).key_columns)
+    format_value = partial(_format_value, is_exact=is_exact)
+    values = [text for text in map(format_value, section.values or ()) if text.strip()]
     return ColumnFilter(
         column=section.column,
         values=None if section.values is None else values,
-        minimum=None if section.minimum is None else _format_value(section.minimum),
-        maximum=None if section.maximum is None else _format_value(section.maximum),
+        minimum=None if section.minimum is None else format_value(section.minimum),
+        maximum=None if section.maximum is None else format_value(section.maximum),
     )
 
 
-def _format_value(value: object) -> str:
+def _format_value(value: object, is_exact: bool) -> str:
     if not isinstance(value, str | int | Decimal | date):
         raise InputError(f"exclusion value {value!r} is not a string, number or date")
+    if is_exact and isinstance(value, Decimal) and value.as_tuple().exponent == -3:
+        return f"{value}0"  # unlike the string "1.500", the number has no second reading
     return str(value)
 
 

@@ -16,11 +16,16 @@ import pyarrow.compute as pc
 
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT
 from exactring.datasets.stored_exclusions import StoredExclusion
-from exactring.ingest.exclusions.carried_exclusions import StoredMatcher, hash_column_keys
+from exactring.ingest.exclusions.carried_exclusions import (
+    StoredMatcher,
+    hash_column_keys,
+    match_valid_cells,
+)
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.key_folding import fold_keys
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
-from exactring.ingest.tables.values.text import build_text_array, encode_texts
+from exactring.ingest.tables.values.keys import encode_keys
+from exactring.ingest.tables.values.text import build_text_array
 from exactring.job.arrays import Int32Array
 
 _MAX_LISTED_COUNT = 5
@@ -42,6 +47,12 @@ class VariantSearch:
             self._has_exact_key[groups[is_exact]] = True
             variants = keys.filter(~is_exact).to_pylist()
             self._variants.update(zip(variants, groups[~is_exact].tolist(), strict=True))
+
+    def add_cells(self, column: Column) -> Mask:
+        """Add the keys of column, and return which rows have one."""
+        texts, numbers, codes = encode_keys(column)
+        self.add_keys(pa.concat_arrays([texts.drop_null(), numbers.drop_null()]))
+        return convert_to_mask(texts.is_valid())[codes]
 
     def list_variants(self, is_distinct: bool) -> list[str]:
         """Return those beside their excluded key if is_distinct is true, and else the others."""
@@ -75,7 +86,6 @@ class VariantMatcher:
     """
 
     STATE_FIELDS = "_is_group_matched", "_examples", "distinct_keys"
-    interprets_cells = False
 
     def __init__(self, name: str, keys: pa.Array, carried: Iterable[StoredExclusion]) -> None:
         self.name, self._index = name, FoldedIndex(keys)
@@ -89,14 +99,14 @@ class VariantMatcher:
         self._search_result: pa.Array | None = None
         self._lock = threading.Lock()
 
-    def match_rows(self, column: Column, is_included: Mask) -> Mask:
-        """is_included must be false for the rows that have an excluded key itself."""
-        texts, codes = encode_texts(column)
+    def match_rows(self, column: Column) -> Mask:
+        """column must lack the rows that have an excluded key itself."""
+        texts, _, codes = encode_keys(column)
         keys = texts.fill_null("")
         folded = fold_keys(keys)
         groups = self._index.find_groups(folded)
         is_carried = self._match_carried(keys, folded)
-        is_candidate: Mask = (is_carried | (groups >= 0))[codes] & is_included
+        is_candidate: Mask = (is_carried | (groups >= 0))[codes]
         rows = np.unique(codes[is_candidate])  # of keys
         rows = rows[~self._match_digests(self._distinct, keys.take(rows))]
         if len(new_rows := rows[~is_carried[rows]]) > 0:
@@ -147,7 +157,7 @@ class VariantMatcher:
                     search = VariantSearch(self._index)
                     for cells in parts:
                         part = replace(column, cells=column.notation.normalize_cells(cells))
-                        search.add_keys(encode_texts(part)[0].drop_null())
+                        match_valid_cells(part, search.add_cells)
                     keys += search.list_variants(is_distinct=True)
                 self._search_result = build_text_array(keys)
             return self._search_result

@@ -2,9 +2,10 @@
 
 import codecs
 import functools
+import itertools
 import math
 import unicodedata
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
@@ -77,6 +78,19 @@ class ColumnFilter:
     maximum: str | None = None
 
     def __post_init__(self) -> None:
+        if isinstance(self.values, str | bytes | Iterator):
+            raise InputError(
+                f"values = {self.values!r} of the exclusion on column {self.column!r} must be a "
+                "list of strings"
+            )
+        bounds = [bound for bound in (self.minimum, self.maximum) if bound is not None]
+        for value in itertools.chain(bounds, () if self.values is None else self.values):
+            if not isinstance(value, str):
+                raise InputError(
+                    f"the exclusion on column {self.column!r} has {value!r}, which is not a string"
+                )
+        if not isinstance(self.values, Sequence | None):  # a set, an array or a series
+            object.__setattr__(self, "values", sorted(map(str, self.values)))
         if (self.values is None) == (self.minimum is None and self.maximum is None):
             raise InputError(
                 f"the exclusion on column {self.column!r} needs either values, "

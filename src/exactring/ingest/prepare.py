@@ -21,6 +21,7 @@ from exactring.datasets.manifest import (
     hash_manifest,
 )
 from exactring.datasets.stored_distributions import DISTRIBUTIONS_NAME, encode_distributions
+from exactring.datasets.stored_exclusions import StoredExclusions
 from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.datasets.stored_notation import NOTATION_NAME, copy_date_rules, encode_notation
 from exactring.errors import InputError
@@ -48,7 +49,7 @@ from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import CellError
 from exactring.ingest.tables.sources import Inputs, list_sources
 from exactring.ingest.tables.values.dates import STRPTIME_EARLIEST_YEAR
-from exactring.ingest.tables.values.text import canonicalize_text
+from exactring.ingest.tables.values.text import THOUSANDS_OR_INTEGER, canonicalize_text
 from exactring.object_store import parse_path
 
 _SPILL_NAME, _CACHE_NAME = "counts", "rows"  # in the staging directory
@@ -95,20 +96,25 @@ def prepare_dataset(
     stored = (
         None if options.preprocessing is None else StoredFeatures(parse_path(options.preprocessing))
     )
+    keeps_thousands = dialect.reader_version > 3
     if stored is not None:
-        options = stored.adopt_options(options, _build_value_rules(options, DEFAULT_FORMAT_VERSION))
+        keeps_thousands = bool(stored.notation.applies_mark_to_keys)
+        given_rules = _build_value_rules(options, DEFAULT_FORMAT_VERSION, keeps_thousands)
+        options = stored.adopt_options(options, given_rules)
     default_version = DEFAULT_FORMAT_VERSION if dialect.reader_version > 3 else 2
     format_version = options.format_version or default_version
     options = dataclasses.replace(options, format_version=format_version)
-    rules = _build_value_rules(options, format_version)
+    rules = _build_value_rules(options, format_version, keeps_thousands)
     if stored is not None:
         stored_rules = get_reading_rules(stored.preprocessing, format_version, stored.notation)
         scale = stored_rules.weight_scale if options.weight_scale is None else rules.weight_scale
         rules = replace(stored_rules, weight_scale=scale)
     if options.weight_scale is not None and (format_version == 1 or options.weight is None):
         raise InputError(f"--weight-scale {options.weight_scale} needs --weight and format 2")
-    carried = () if stored is None or original else stored.list_exclusions(options, rules)
-    selector = RowSelector(options, rules, carried, original)
+    carried = StoredExclusions()
+    if stored is not None and original is None:
+        carried = stored.list_exclusions(options, rules)
+    selector = RowSelector(options, rules, carried.items, original, carried)
     with (
         stage_dataset(parse_path(output_directory)) as root,
         OrderedPool(worker_count) as pool,
@@ -117,9 +123,7 @@ def prepare_dataset(
         directory = root / STAGED_DATASET_NAME
         reused = stored and (stored.preprocessing, stored.notation)
         rebuilt = original and (original.dataset_hash, original.row_form)
-        fingerprint = compute_fingerprint(
-            sources, (options, dialect, selector.exclusions, reused, rebuilt)
-        )
+        fingerprint = compute_fingerprint(sources, (options, dialect, carried, reused, rebuilt))
         checkpoints = Checkpoints(root, [directory, root / _SPILL_NAME], fingerprint)
         names = None if stored is None else stored.preprocessing.list_feature_names()
         notation = stored.notation if stored else original.notation if original else None
@@ -214,7 +218,11 @@ def _write_dataset(
             "after the outcome, pass --ignore COLUMN"
         )
     if not is_format_1:
-        notation = replace(data.notations.summarize_decisions(), date_rules=date_rules)
+        notation = replace(
+            data.notations.summarize_decisions(),
+            date_rules=date_rules,
+            exclusion_readings=data.selector.describe_readings(schema.notation) or UNSET,
+        )
         write_durably(directory / NOTATION_NAME, encode_notation(notation))
         if distributions := summarize_sample(manifest, sample, window.describe_ranges()):
             write_durably(directory / DISTRIBUTIONS_NAME, encode_distributions(distributions))
@@ -255,9 +263,19 @@ def _run_first_pass(
     return passes, result.fitted
 
 
-def _build_value_rules(options: PrepareOptions, format_version: int) -> ValueRules:
+def _build_value_rules(
+    options: PrepareOptions, format_version: int, keeps_thousands: bool
+) -> ValueRules:
+    """With keeps_thousands, a missing value like 999.000 is left for the decimal mark to decide."""
+
+    def format_missing_value(text: str) -> str:
+        is_kept = keeps_thousands and THOUSANDS_OR_INTEGER.fullmatch(text.strip())
+        return text.strip() if is_kept else canonicalize_text(text)
+
     parts = (item.rpartition("=") for item in options.missing_values)
-    missing = {normalize_name(name) + sign + canonicalize_text(text) for name, sign, text in parts}
+    missing = {
+        normalize_name(name) + sign + format_missing_value(text) for name, sign, text in parts
+    }
     items = [options.date_format] if isinstance(options.date_format, str) else options.date_format
     parts = (item.rpartition("=") for item in items or ())
     formats = sorted({normalize_name(name) + sign + pattern for name, sign, pattern in parts})

@@ -16,17 +16,19 @@ import numpy as np
 import pyarrow as pa
 
 from exactring.datasets.manifest import Preprocessing, ValueRules
+from exactring.datasets.stored_notation import StoredNotation
 from exactring.errors import InputError
 from exactring.ingest.features import Features, round_to_float32
 from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.tables.chunk import Column
 from exactring.ingest.tables.values.dates import parse_dates
-from exactring.ingest.tables.values.numbers import list_sentinels
+from exactring.ingest.tables.values.numbers import list_stored_sentinels
 from exactring.ingest.tables.values.text import (
     build_text_array,
+    convert_decimal_comma,
     get_canonicalizer,
-    list_missing_values,
+    list_stored_missing_keys,
 )
 from exactring.ingest.tables.values.text_guards import GUARD_PREFIXES
 
@@ -42,7 +44,13 @@ class _UnusualValueError(Exception):
 class SingleRowParser:
     """Gives the features that FeatureParser gives for the same row. Thread-safe."""
 
-    def __init__(self, preprocessing: Preprocessing, rules: ValueRules) -> None:
+    def __init__(
+        self,
+        preprocessing: Preprocessing,
+        rules: ValueRules,
+        notation: StoredNotation | None = None,
+    ) -> None:
+        notation = notation or StoredNotation()
         self._rules, self._names = rules, preprocessing.list_feature_names()
         numeric, categorical = preprocessing.numeric_columns, preprocessing.categorical_columns
         self._date_indices = [index for index, item in enumerate(numeric) if item.kind == "date"]
@@ -51,12 +59,14 @@ class SingleRowParser:
             (index, sentinel)
             for index, column in enumerate(numeric)
             if column.kind == "number"
-            for sentinel in list_sentinels(list_missing_values(rules, column.name))
+            for sentinel in list_stored_sentinels(rules, notation, column.name)
         ]
         self._sentinel_indices = np.array([index for index, _ in sentinels], np.int64)
         self._sentinels = np.array([sentinel for _, sentinel in sentinels], np.float64)
         self._rounded_sentinels = round_to_float32(self._sentinels)
-        self._missing_keys = [set(list_missing_values(rules, item.name)) for item in categorical]
+        self._missing_keys = [
+            set(list_stored_missing_keys(rules, notation, item.name)) for item in categorical
+        ]
         self._find_positions = functools.lru_cache(16)(self._locate_columns)
 
     def parse_input(self, inputs: object) -> Features | None:
@@ -114,6 +124,8 @@ class SingleRowParser:
         if not (type(cell) in (str, bool) or (type(cell) is int and abs(cell) < _MAX_INTEGER)):
             raise _UnusualValueError
         if type(cell) is str and cell.startswith(GUARD_PREFIXES):
+            raise _UnusualValueError
+        if type(cell) is str and convert_decimal_comma(cell.strip()) != cell.strip():
             raise _UnusualValueError
         key = get_canonicalizer(self._rules)(str(cell))
         return "" if key in missing_keys else key

@@ -19,13 +19,17 @@ from exactring.datasets.manifest import (
     get_vocabulary_name,
     read_manifest,
 )
-from exactring.datasets.stored_notation import read_notation
+from exactring.datasets.stored_notation import StoredNotation, read_notation
 from exactring.ingest.encoding import get_reading_rules, list_aliases, read_vocabulary
 from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.tables.values.dates import DateRules, list_date_formats, list_date_sentinels
-from exactring.ingest.tables.values.numbers import is_compared_as_float32, list_sentinels
-from exactring.ingest.tables.values.text import build_text_array, list_missing_values
+from exactring.ingest.tables.values.numbers import is_compared_as_float32, list_stored_sentinels
+from exactring.ingest.tables.values.text import (
+    build_text_array,
+    list_missing_values,
+    list_stored_missing_keys,
+)
 
 _ROUNDING_MARGIN_S = 1e-3  # above the error of a time in float64 days
 _LAST_SECOND = datetime.max.replace(microsecond=0, tzinfo=UTC).timestamp()
@@ -51,7 +55,7 @@ def read_raw_columns(directory: Path, dataset_hash: str) -> RawColumns:
     preprocessing, are_keys_hashed = manifest.preprocessing, manifest.format_version > 1
     rules = get_reading_rules(preprocessing, manifest.format_version, notation)
     numeric = [
-        (item, _list_missing_numbers(item, rules))
+        (item, _list_missing_numbers(item, rules, notation))
         if item.kind == "number"
         else (item, _list_missing_days(item, rules, notation.date_orders.get(item.name)))
         for item in preprocessing.numeric_columns
@@ -59,7 +63,7 @@ def read_raw_columns(directory: Path, dataset_hash: str) -> RawColumns:
     categorical = {}
     for index, column in enumerate(preprocessing.categorical_columns):
         keys = read_vocabulary(directory / get_vocabulary_name(index), column)
-        missing = build_text_array(list_missing_values(rules, column.name))
+        missing = build_text_array(list_stored_missing_keys(rules, notation, column.name))
         if are_keys_hashed:
             missing = hash_keys(pa.scalar(column.name, pa.large_string()), missing)
         categories = dict.fromkeys(missing.to_pylist(), MISSING_CATEGORY)
@@ -72,14 +76,16 @@ def read_raw_columns(directory: Path, dataset_hash: str) -> RawColumns:
     return RawColumns(numeric, categorical, are_keys_hashed)
 
 
-def _list_missing_numbers(column: NumericColumn, rules: ValueRules) -> list[MissingRange]:
+def _list_missing_numbers(
+    column: NumericColumn, rules: ValueRules, notation: StoredNotation
+) -> list[MissingRange]:
     """`predict` compares a float32 column in float32, but the graph's input hides the type.
 
     So the float32 form of a large integer, 1e8 for 99999999, counts unless training had that value.
     """
     known_values = {*column.edges, *(column.value_range or ())}
     ranges = []
-    for sentinel in list_sentinels(list_missing_values(rules, column.name)):
+    for sentinel in list_stored_sentinels(rules, notation, column.name):
         with np.errstate(over="ignore"):
             rounded = float(np.float32(sentinel))
         if is_compared_as_float32(sentinel):

@@ -1,7 +1,9 @@
 """Exclusions by value as digests, which select the same rows later without holding the values."""
 
+import functools
 import itertools
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
@@ -10,12 +12,11 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, ColumnKind, ValueRules
 from exactring.datasets.stored_exclusions import (
     DIGEST_TYPE,
-    VARIANT_KINDS,
     ExclusionKind,
     StoredExclusion,
     StoredExclusions,
     find_dropped_column,
-    merge_exclusions,
+    split_digests,
 )
 from exactring.errors import InputError
 from exactring.ingest.exclusions.filters import (
@@ -25,14 +26,17 @@ from exactring.ingest.exclusions.filters import (
     floor_to_days,
     parse_date_values,
 )
+from exactring.ingest.exclusions.ranges import ValueRange
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.key_folding import fold_keys
 from exactring.ingest.key_hashes import hash_keys
-from exactring.ingest.options import ColumnFilter, PrepareOptions, normalize_name
-from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
+from exactring.ingest.options import ColumnFilter, normalize_name
+from exactring.ingest.tables.chunk import CellError, Column, Mask, convert_to_mask
 from exactring.ingest.tables.lines import get_text_buffers
-from exactring.ingest.tables.values.dates import parse_dates
-from exactring.ingest.tables.values.numbers import FloatArray, parse_numbers
+from exactring.ingest.tables.values.dates import build_date_like_pattern, parse_dates
+from exactring.ingest.tables.values.keys import encode_keys
+from exactring.ingest.tables.values.notation import FixedNotation
+from exactring.ingest.tables.values.numbers import FloatArray, match_pattern, parse_numbers
 from exactring.ingest.tables.values.text import build_text_array, encode_texts, get_canonicalizer
 
 # A digest is the hash of a key's vocabulary hash. So a vocabulary's excluded keys can be found,
@@ -46,6 +50,7 @@ def hash_column_keys(column_name: str, keys: pa.Array) -> pa.Array:
 
 
 def digest_filters(filters: Iterable[ColumnFilter], rules: ValueRules) -> list[StoredExclusion]:
+    """Return filters as reader versions 1 to 3 stored them."""
     return [item for column_filter in filters for item in _digest_filter(column_filter, rules)]
 
 
@@ -61,27 +66,38 @@ def _digest_filter(column_filter: ColumnFilter, rules: ValueRules) -> Iterator[S
     if "" in values:
         yield StoredExclusion(column=name, kind="missing")
     if values := [text for text in values if text]:
-        yield (item := _digest_values(name, classify_values(values), values, rules))
-        if item.kind == "text":
+        if (kind := classify_values(values)) == "text":
             keys = build_text_array(map(get_canonicalizer(rules), values))
-            folded = fold_keys(keys)
-            if len(folded := folded.filter(pc.not_equal(folded, keys))) > 0:
-                yield digest_tokens(name, "folded", folded)
+            yield from digest_keys(name, keys, keys)
+        else:
+            yield digest_values(name, kind, values)
 
 
-def _digest_values(
-    name: str, kind: ColumnKind, values: Sequence[str], rules: ValueRules
-) -> StoredExclusion:
-    if kind == "text":
-        tokens = [build_text_array(map(get_canonicalizer(rules), values))]
-    elif kind == "date":
-        seconds, is_day = parse_date_values(values)
-        tokens = [_format_tokens("day", seconds[is_day]), _format_tokens("time", seconds[~is_day])]
-    else:  # a cell is compared in its own precision
-        with np.errstate(over="ignore"):
-            numbers = [np.array(values, np.float64).astype(dtype) for dtype in ("f4", "f8")]
-        tokens = [_format_tokens("number", item) for item in numbers]
+def digest_values(name: str, kind: ColumnKind, values: Sequence[str]) -> StoredExclusion:
+    """Return ISO dates or numbers as reader versions 1 to 3 stored them."""
+    if kind == "date":
+        return digest_dates(name, *parse_date_values(values))
+    with np.errstate(over="ignore"):  # a cell is compared in its own precision
+        numbers = [np.array(values, np.float64).astype(dtype) for dtype in ("f4", "f8")]
+    tokens = [_format_tokens("number", item) for item in numbers]
     return digest_tokens(name, kind, pa.concat_arrays(tokens))
+
+
+def digest_dates(name: str, seconds: FloatArray, is_day: Mask) -> StoredExclusion:
+    tokens = (_format_tokens(prefix, seconds) for prefix in ("day", "time"))
+    return digest_tokens(name, "date", pc.if_else(pa.array(is_day), *tokens))
+
+
+def digest_keys(name: str, keys: pa.Array, spellings: pa.Array) -> list[StoredExclusion]:
+    """Return the items for extend_exclusions. spellings has the canonical text of each key."""
+    items = [digest_tokens(name, "text", keys)] * (len(keys) > 0)
+    folded = fold_keys(spellings)
+    if (differs := pc.not_equal(folded, keys)).true_count:
+        items.append(digest_tokens(name, "folded", folded.filter(differs)))
+        owners = digest_tokens(name, "shared", keys.filter(differs))
+        halves = [split_digests(item)[:, 0] for item in (items[-1], owners)]
+        items.append(owners.replace_digests(np.column_stack(halves).tobytes()))
+    return items
 
 
 def digest_tokens(name: str, kind: ExclusionKind, tokens: pa.Array) -> StoredExclusion:
@@ -100,11 +116,10 @@ def _format_tokens(prefix: str, values: FloatArray) -> pa.Array:
 
 
 class StoredMatcher:
-    """Says which rows a stored exclusion selects, as RowMatcher did for its filter. Thread-safe."""
+    """Says which rows a stored exclusion selects, as its filter did. Thread-safe."""
 
     def __init__(self, exclusion: StoredExclusion) -> None:
         self._exclusion = exclusion
-        self.interprets_cells = exclusion.kind not in ("text", "missing")
         content = exclusion.digests.hex().encode()
         offsets = np.arange(0, len(content) + 1, 2 * DIGEST_TYPE.itemsize)
         buffers = [None, pa.py_buffer(offsets), pa.py_buffer(content)]
@@ -115,28 +130,56 @@ class StoredMatcher:
         item = self._exclusion
         if item.kind == "range":
             bounds = ColumnFilter(column=item.column, minimum=item.minimum, maximum=item.maximum)
-            return build_range_matcher(bounds)(column)
+            if column.notation.reader_version < 4:
+                return build_range_matcher(bounds)(column)
+            return _read_range(bounds, column.rules).match_rows(column)
         if item.kind == "number":
-            return self._match_values("number", parse_numbers(column))
+            return self._match_floats(column)
         if item.kind == "date":
-            times = parse_dates(column)
+            times = parse_date_cells(column)
             return self._match_values("day", floor_to_days(times)) | self._match_values(
                 "time", times
             )
-        texts, codes = encode_texts(column)
         if item.kind == "missing":
-            return convert_to_mask(texts.is_null())[codes]
-        return self.match_hashes(hash_column_keys(item.column, texts.fill_null("")))[codes]
+            return match_missing(column)
+        texts, numbers, codes = encode_keys(column)
+        is_match = self.match_hashes(hash_column_keys(item.column, texts.fill_null("")))
+        if numbers.null_count < len(numbers):
+            is_match |= self.match_hashes(hash_column_keys(item.column, numbers.fill_null("")))
+        return is_match[codes]
 
     def match_hashes(self, key_hashes: pa.Array) -> Mask:
         """Return which results of hash_column_keys are those of an excluded value."""
         categories = self._digests.find_categories(hash_keys(_DIGEST_DOMAIN, key_hashes))
         return categories >= RESERVED_CATEGORY_COUNT
 
+    def _match_floats(self, column: Column) -> Mask:
+        values = parse_numbers(column)
+        is_match = self._match_values("number", values)
+        if column.notation.reader_version > 3 and not pa.types.is_floating(column.cells.type):
+            column.refuse_rows(
+                is_match & (abs(values) >= 2**53),
+                "and an earlier release stored an exclusion of it or of a neighbouring key as a "
+                f"float; pass --lift-exclusion {column.name}=KEY and --exclude-value "
+                f"{column.name}=KEY with the excluded key",
+            )
+        return is_match
+
     def _match_values(self, prefix: str, values: FloatArray) -> Mask:
         distinct, codes = np.unique(values, return_inverse=True)
         tokens = _format_tokens(prefix, distinct)
         return self.match_hashes(hash_column_keys(self._exclusion.column, tokens))[codes]
+
+
+@functools.lru_cache(maxsize=1 << 10)
+def _read_range(bounds: ColumnFilter, rules: ValueRules) -> ValueRange:
+    try:
+        return ValueRange(bounds, rules, FixedNotation())
+    except InputError as error:
+        raise InputError(
+            f"{error}. An earlier release compared this range as text; pass it to "
+            "--lift-exclusion, and the corrected one to --exclude-range"
+        ) from error
 
 
 def subtract_exclusions(
@@ -159,72 +202,60 @@ def subtract_exclusions(
     return column_filter
 
 
-def carry_exclusions(
-    stored: StoredExclusions, options: PrepareOptions, rules: ValueRules
-) -> Sequence[StoredExclusion]:
-    """Return the items of stored that options do not lift."""
-    items = list(stored.items)
-    for text in options.lifted_exclusions:
-        kept = _lift_exclusion(items, text, rules)
-        if kept == items:
-            raise InputError(
-                f"--lift-exclusion {text!r} matches no exclusion of {options.preprocessing}, which "
-                f"has exclusions on the columns {sorted({item.column for item in stored.items})}"
-            )
-        items = kept
-    repeated = {normalize_name(item.column) for item in options.excluded_filters}
-    for item in items:
-        if item.kind == "unrecorded" and normalize_name(item.column) not in repeated:
-            raise InputError(
-                f"{options.preprocessing} excludes values of column {item.column!r}, but is of an "
-                "earlier release, which did not store them; pass those exclusions once more, or "
-                f"pass --lift-exclusion {item.column} to include the records again"
-            )
-    return merge_exclusions(item for item in items if item.kind != "unrecorded")
+def match_valid_cells(column: Column, match_cells: Callable[[Column], Mask]) -> tuple[Mask, Mask]:
+    """Return which rows match, and for which match_cells raises CellError."""
+    is_match, is_invalid = np.zeros((2, len(column.cells)), np.bool_)
+    while len(rows := np.flatnonzero(~is_invalid)) > 0:
+        part = replace(column, notation=column.notation.copy_without_history())
+        part.encodings.extend(column.encodings)
+        try:
+            is_match[rows] = match_cells(part.take_rows(rows))
+            column.encodings[:] = part.encodings
+            break
+        except CellError as error:
+            is_invalid[rows if error.is_invalid is None else rows[error.is_invalid]] = True
+    return is_match, is_invalid
 
 
-def _lift_exclusion(
-    items: Sequence[StoredExclusion], text: str, rules: ValueRules
-) -> list[StoredExclusion]:
-    """text is COLUMN, COLUMN=VALUE or COLUMN=MIN..MAX."""
-    column, equals_sign, value = text.partition("=")
-    name = normalize_name(column)
-    if not equals_sign:
-        return [item for item in items if normalize_name(item.column) != name]
-    filters = [ColumnFilter(column=name, values=[value])]
-    minimum, dots, maximum = value.partition("..")
-    if dots and (minimum or maximum):
-        filters.append(ColumnFilter(column=name, minimum=minimum or None, maximum=maximum or None))
-    # The other values of a list decide how one is compared, so 7 may be a text or a number.
-    lifted = [*digest_filters(filters, rules), _digest_values(name, "text", [value], rules)]
-    if classify_values([value.strip(), "0.5"]) == "number":
-        lifted.append(_digest_values(name, "number", [value], rules))
-    digests = np.concatenate([item.digest_array for item in lifted if item.kind != "folded"])
-    key = build_text_array([get_canonicalizer(rules)(value)])
-    distinct, folded = (
-        digest_tokens(name, "distinct", key),
-        digest_tokens(name, "folded", fold_keys(key)),
+def match_missing(column: Column) -> Mask:
+    """Return the rows that have no value, or a declared missing one in any notation."""
+    texts, codes = encode_texts(column)
+    is_missing: Mask = convert_to_mask(texts.is_null())[codes]
+    kind = column.notation.get_kind(column.name)
+    if column.notation.reader_version > 3 and column.rules.missing_values:
+        if kind in ("number", None):
+            is_missing |= match_valid_cells(column, lambda part: np.isnan(parse_numbers(part)))[0]
+        if kind in ("date", None):
+            is_missing |= match_valid_cells(column, lambda part: np.isnan(parse_dates(part)))[0]
+    return is_missing
+
+
+def parse_date_cells(column: Column) -> FloatArray:
+    """Like parse_dates, but among categories a text that resembles no date is NaN."""
+    version = column.notation.reader_version
+    if version < 4 or column.notation.get_kind(column.name) in ("date", "number"):
+        return parse_dates(column)
+    texts, codes = encode_texts(column)
+    pattern = rf"^(?:{build_date_like_pattern(version)}|(?:19|20)\d\d[01]\d[0-3]\d)$"
+    rows, seconds = (
+        np.flatnonzero(match_pattern(texts, pattern)[codes]),
+        np.full(len(codes), np.nan),
     )
-    # An excluded key takes its variants with it, but a variant is lifted alone.
-    is_excluded = _has_digest(items, distinct, "text")
-    removed = {"distinct": digests[:0], "folded": folded.digest_array[: int(is_excluded)]}
-    reduced = (
-        item.replace_digests(
-            np.setdiff1d(item.digest_array, removed.get(item.kind, digests)).tobytes()
-        )
-        for item in items
-        if item.digests or item not in lifted
-    )
-    digest_kinds = "text", "number", "date", *VARIANT_KINDS
-    kept = [item for item in reduced if item.digests or item.kind not in digest_kinds]
-    if not any((item.column, item.kind) == (name, "text") for item in kept):
-        return [item for item in kept if item.column != name or item.kind not in VARIANT_KINDS]
-    is_variant = _has_digest(kept, folded, "text") or _has_digest(kept, folded, "folded")
-    return [*kept, distinct] if is_variant and not _has_digest(kept, distinct, "distinct") else kept
+    try:
+        seconds[rows] = parse_dates(column.take_rows(rows)) if len(rows) > 0 else ()
+    except CellError as error:
+        if error.is_invalid is not None:
+            error.is_invalid = np.isin(np.arange(len(codes)), rows[error.is_invalid])
+        raise
+    return seconds
 
 
-def _has_digest(items: Sequence[StoredExclusion], value: StoredExclusion, kind: str) -> bool:
-    """Return whether an item of this kind has the digest of value. An empty key has none."""
-    return any(
-        item.kind == kind and np.isin(value.digest_array, item.digest_array).any() for item in items
-    )
+def list_number_spellings(keys: pa.Array) -> pa.Array:
+    """Return keys, and for each integer the texts with a plus sign or grouping that equal it."""
+    integers = keys.filter(match_pattern(keys, r"^[1-9]\d*$"))
+    reversed_groups = pc.replace_substring_regex(pc.utf8_reverse(integers), r"(\d{3})", r"\1,")
+    grouped = pc.utf8_ltrim(pc.utf8_reverse(reversed_groups), ",")
+    millions = grouped.filter(match_pattern(grouped, ",.*,"))
+    spellings = [grouped, pc.replace_substring(millions, ",", ".")]
+    spellings += [pc.replace_substring(grouped, ",", mark) for mark in " '_"]
+    return pa.concat_arrays([keys, pc.utf8_replace_slice(integers, 0, 0, "+"), *spellings])

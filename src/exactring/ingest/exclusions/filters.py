@@ -1,4 +1,7 @@
-"""Which rows a ColumnFilter selects."""
+"""Which rows a ColumnFilter selects in reader versions 1 to 3, and in jobs on their datasets.
+
+Those must keep their hashes. matchers.py has the exact comparison, which shares the dates' part.
+"""
 
 import math
 import operator
@@ -39,17 +42,15 @@ class RowMatcher:
     """Says which rows match column_filter, and remembers which values did. Thread-safe.
 
     The filter's own texts decide whether the column is compared as dates, numbers or text.
-    Only the empty value matches a missing one, and only if matches_missing is true.
+    Only the empty value matches a missing one.
     """
 
     STATE_FIELDS = "has_matched", "_is_matched"
 
-    def __init__(
-        self, column_filter: ColumnFilter, rules: ValueRules, matches_missing: bool = False
-    ) -> None:
+    def __init__(self, column_filter: ColumnFilter, rules: ValueRules) -> None:
         self._filter, self.has_matched = column_filter, False
         self._values = list(dict.fromkeys(text.strip() for text in column_filter.values or ()))
-        self._matches_missing = matches_missing and "" in self._values
+        self._matches_missing = "" in self._values
         if self._matches_missing:
             self._values.remove("")
         self._is_matched = np.zeros(len(self._values), np.bool_)
@@ -89,18 +90,10 @@ class RowMatcher:
 
     def describe_misses(self) -> str | None:
         """Return which of the filter's values matched nothing, or None if all did."""
-        start = f"the exclusion on column {self._filter.column!r}"
         is_matched = (
             self._is_matched if self.interprets_cells else self._is_matched[self._key_indices]
         )
-        misses = [self._values[index] for index in np.flatnonzero(~is_matched)]
-        if not misses:
-            return None if self.has_matched else f"{start} matches no record"
-        more = ", ..." if len(misses) > _MAX_LISTED_COUNT else ""
-        return (
-            f"{start} matches no record for {len(misses)} of its {len(self._values)} values: "
-            f"{', '.join(map(repr, misses[:_MAX_LISTED_COUNT]))}{more}"
-        )
+        return describe_misses(self._filter.column, self._values, ~is_matched, self.has_matched)
 
     def _match_texts(self, column: Column) -> Mask:
         texts, codes = encode_texts(column)
@@ -124,12 +117,35 @@ class RowMatcher:
         return is_match
 
 
+def describe_misses(
+    column: str, values: Sequence[str], is_missed: Mask, has_matched: bool
+) -> str | None:
+    start = f"the exclusion on column {column!r}"
+    if not (misses := [values[index] for index in np.flatnonzero(is_missed).tolist()]):
+        return None if has_matched else f"{start} matches no record"
+    more = ", ..." if len(misses) > _MAX_LISTED_COUNT else ""
+    return (
+        f"{start} matches no record for {len(misses)} of its {len(values)} values: "
+        f"{', '.join(map(repr, misses[:_MAX_LISTED_COUNT]))}{more}"
+    )
+
+
 def classify_values(values: Sequence[str]) -> ColumnKind:
     """Return how cells are compared with these stripped values."""
     if values and all(map(_ISO_DATE.fullmatch, values)):
         return "date"
     is_numeric = all(map(_NUMBER.fullmatch, values)) and any("." in text for text in values)
     return "number" if is_numeric else "text"
+
+
+def is_compared_inexactly(column_filter: ColumnFilter) -> bool:
+    """Return whether RowMatcher rounds a long key, or compares an amount or date as text."""
+    if column_filter.values is not None:
+        values = [text.strip() for text in column_filter.values]
+        return classify_values(values) == "number" and any(abs(float(v)) >= 2**53 for v in values)
+    ends = [end.strip() for end in (column_filter.minimum, column_filter.maximum) if end]
+    is_text = not (all(map(is_date_bound, ends)) or all(map(_NUMBER.fullmatch, ends)))
+    return is_text and any(re.match(r"\W*\d", end) for end in ends)
 
 
 def parse_date_values(values: Sequence[str]) -> tuple[FloatArray, Mask]:
@@ -157,9 +173,9 @@ def convert_point_range(column_filter: ColumnFilter) -> ColumnFilter:
 def build_range_matcher(column_filter: ColumnFilter) -> Callable[[Column], Mask]:
     bounds = {"greater_equal": column_filter.minimum, "less_equal": column_filter.maximum}
     texts = {name: text.strip() for name, text in bounds.items() if text is not None}
-    compare = _compare_texts
-    if all(_ISO_DATE.fullmatch(end) or _MONTH_OR_QUARTER.fullmatch(end) for end in texts.values()):
-        compare = _compare_dates
+    compare = compare_texts
+    if all(map(is_date_bound, texts.values())):
+        compare = compare_dates
     elif all(map(_NUMBER.fullmatch, texts.values())):
         compare = _compare_numbers
     elif any(map(_is_date, texts.values())):  # as text, 20/02/2020 is before 21/01/2020
@@ -170,16 +186,20 @@ def build_range_matcher(column_filter: ColumnFilter) -> Callable[[Column], Mask]
     return lambda column: np.logical_and.reduce([compare(column, *item) for item in texts.items()])
 
 
+def is_date_bound(text: str) -> bool:
+    return bool(_ISO_DATE.fullmatch(text) or _MONTH_OR_QUARTER.fullmatch(text))
+
+
 def _is_date(text: str) -> bool:
     return bool(_SHORT_DATE.match(text)) or math.isfinite(parse_date(text, DateRules()))
 
 
-def _compare_texts(column: Column, name: str, bound: str) -> Mask:
+def compare_texts(column: Column, name: str, bound: str) -> Mask:
     bound = get_canonicalizer(column.rules)(bound)
     return convert_to_mask(pc.call_function(name, [parse_texts(column), bound]))
 
 
-def _compare_dates(column: Column, name: str, bound: str) -> Mask:
+def compare_dates(column: Column, name: str, bound: str) -> Mask:
     limit = _parse_iso_date(bound)
     if name == "less_equal" and (period := _MONTH_OR_QUARTER.fullmatch(bound)):
         month = np.datetime64(int(limit), "s").astype("datetime64[M]")

@@ -3,6 +3,7 @@
 import hashlib
 import logging
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -12,6 +13,7 @@ import pyarrow.compute as pc
 
 from exactring.datasets.manifest import (
     ColumnKind,
+    Manifest,
     ValueRules,
     check_file_hash,
     get_keys_name,
@@ -20,8 +22,10 @@ from exactring.datasets.manifest import (
 from exactring.datasets.regular_files import open_regular_file
 from exactring.datasets.stored_exclusions import StoredExclusion, read_dataset_exclusions
 from exactring.errors import InputError
-from exactring.ingest.exclusions.carried_exclusions import digest_tokens, subtract_exclusions
-from exactring.ingest.exclusions.filters import RowMatcher
+from exactring.ingest.exclusions.carried_exclusions import digest_tokens
+from exactring.ingest.exclusions.filters import is_compared_inexactly
+from exactring.ingest.exclusions.matchers import FilterMatcher, build_matcher
+from exactring.ingest.exclusions.option_values import list_ambiguous_numbers, list_filter_texts
 from exactring.ingest.exclusions.selected_records import SelectedRecords
 from exactring.ingest.key_variants import (
     FoldedIndex,
@@ -34,7 +38,9 @@ from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import Column, Mask
 from exactring.ingest.tables.lines import split_lines
 from exactring.ingest.tables.values.dates import parse_dates
-from exactring.ingest.tables.values.numbers import parse_numbers
+from exactring.ingest.tables.values.keys import encode_keys
+from exactring.ingest.tables.values.notation import FixedNotation, Notation
+from exactring.ingest.tables.values.numbers import match_pattern, parse_numbers
 from exactring.ingest.tables.values.text import (
     DEFAULT_MISSING_VALUES,
     build_text_array,
@@ -50,13 +56,18 @@ _STORED_RULES = ValueRules(literal_values=DEFAULT_MISSING_VALUES)  # only an emp
 _logger = logging.getLogger(__name__)
 
 
-def format_keys(column: Column, kind: ColumnKind) -> pa.Array:
-    """Return the values as text that does not depend on the file's types or notation."""
+def format_keys(column: Column, kind: ColumnKind, is_exact: bool) -> pa.Array:
+    """Return the values as text that does not depend on the file's types or notation.
+
+    Without is_exact, a number that is not a plain integer is rounded to a float.
+    """
     if kind == "date":
         seconds = parse_dates(column)
         ticks = np.nan_to_num(seconds, posinf=2**53, neginf=-(2**53)).astype("datetime64[s]")
         stamps = pa.array(ticks, mask=np.isnan(seconds))
         return parse_texts(Column(column.name, column.spelling, stamps))
+    if is_exact:
+        return _format_exact_keys(column, kind)
     texts = parse_texts(column)
     if kind == "text":
         return texts
@@ -65,6 +76,52 @@ def format_keys(column: Column, kind: ColumnKind) -> pa.Array:
     is_integer = pc.and_(pc.match_substring_regex(texts, r"^-?\d+$"), ~np.isnan(values))
     others = pc.if_else(is_integer, None, values)
     return pc.if_else(is_integer, texts, parse_texts(Column(column.name, column.spelling, others)))
+
+
+def _format_exact_keys(column: Column, kind: ColumnKind) -> pa.Array:
+    encoded = encode_keys(column)
+    keys = encoded.get_keys().take(encoded.codes)
+    if kind == "text":
+        return keys
+    # This refuses a doubtful notation, and finds the missing values. Other cells stay texts.
+    rows = np.flatnonzero(match_pattern(encoded.get_keys(), r"^-?\d+(\.\d+)?$")[encoded.codes])
+    is_missing = np.zeros(len(keys), np.bool_)
+    if len(rows) > 0:
+        is_missing[rows] = np.isnan(parse_numbers(column.take_rows(rows)))
+    return pc.if_else(is_missing, None, keys)
+
+
+def build_job_matcher(manifest: Manifest, column_filter: ColumnFilter) -> FilterMatcher:
+    """Return the matcher of a job's exclusion. It depends on nothing outside the dataset hash."""
+    notation = _get_stored_notation(manifest, normalize_name(column_filter.column))
+    if not isinstance(notation, FixedNotation):
+        return build_matcher(column_filter, _get_stored_rules(manifest), None)
+    for text in list_ambiguous_numbers(list_filter_texts(column_filter)):
+        if column_filter.values is None or "," in text or ".000" in text:
+            raise _build_ambiguity_error(column_filter, text)
+    rules = manifest.preprocessing.rules
+    return build_matcher(column_filter, rules, notation)
+
+
+def _build_ambiguity_error(column_filter: ColumnFilter, text: str) -> InputError:
+    return InputError(
+        f"the exclusion on column {column_filter.column!r} has the string {text!r}, whose mark "
+        "could be decimal or group thousands; write it as a number without quotes, like 1500 or 1.5"
+    )
+
+
+def _get_stored_rules(manifest: Manifest) -> ValueRules:
+    form = manifest.preprocessing.rules.canonical_form
+    return msgspec.structs.replace(_STORED_RULES, canonical_form=form)
+
+
+def _get_stored_notation(manifest: Manifest, name: str) -> Notation:
+    for column in manifest.key_columns:
+        if column.name == name and column.kind:
+            return FixedNotation(column.kind)
+    notation = Notation()
+    notation.reader_version = 3
+    return notation
 
 
 def find_matching_records(
@@ -77,8 +134,7 @@ def find_matching_records(
     keys that are variants of a value that occurs too.
     """
     manifest = read_manifest(directory)
-    key_columns, form = manifest.key_columns, manifest.preprocessing.rules.canonical_form
-    rules = msgspec.structs.replace(_STORED_RULES, canonical_form=form)
+    key_columns, rules = manifest.key_columns, _get_stored_rules(manifest)
     names, name = [column.name for column in key_columns], normalize_name(column_filter.column)
     if name not in names:
         raise InputError(
@@ -87,24 +143,43 @@ def find_matching_records(
         )
     path = directory / get_keys_name(names.index(name))
     records = SelectedRecords(manifest.record_count)
-    # A job may repeat last week's exclusions, whose keys this week's dataset no longer has.
-    remaining = subtract_exclusions(column_filter, read_dataset_exclusions(directory), rules)
-    if remaining is None:
-        return records
-    matcher = RowMatcher(remaining, rules)
-    search = VariantSearch(FoldedIndex(matcher.text_keys))
+    # A job may repeat last week's exclusions, whose keys this week's dataset no longer has. No
+    # hash covers the stored ones, so they decide only what is reported, never what is selected.
+    matcher = reporter = build_job_matcher(manifest, column_filter)
+    remaining = matcher.subtract_stored(read_dataset_exclusions(directory))
+    if remaining is not None and remaining is not column_filter:
+        reporter = build_job_matcher(manifest, remaining)
+    notation = _get_stored_notation(manifest, name)
+    if is_exact := isinstance(notation, FixedNotation):
+        rules = msgspec.structs.replace(rules, percent=manifest.preprocessing.rules.percent)
+    elif is_compared_inexactly(column_filter):
+        _logger.warning(
+            f"{directory} is of an earlier release, so the exclusion on column {name!r} is still "
+            "compared as floats or as text; run `prepare` again for the exact comparison"
+        )
+    ambiguous = list_ambiguous_numbers(column_filter.values or ()) if is_exact else []
+    grouped = {text.replace(".", "").strip("+ "): text for text in ambiguous}
+    grouped_keys = build_text_array(grouped)
+    search = VariantSearch(FoldedIndex(reporter.text_keys))
 
     def match_block(block: tuple[int, bytes]) -> tuple[int, Mask]:
         first_index, content = block
         column = _build_stored_column(path, name, content, rules, first_index)
-        if len(matcher.text_keys) > 0:
+        column = replace(column, notation=notation.copy_without_history())
+        if grouped and len(found := column.cells.filter(pc.is_in(column.cells, grouped_keys))):
+            raise _build_ambiguity_error(column_filter, grouped[found[0].as_py()])
+        if len(reporter.text_keys) > 0:
             search.add_keys(column.cells)
+        if reporter is not matcher:
+            reporter.match_rows(column)
         return first_index, matcher.match_rows(column)
 
     blocks = _read_blocks(path, key_columns[names.index(name)].file_hash)
     with OrderedPool(min(count_available_cores(), _MAX_THREAD_COUNT)) as pool:
         for first_index, is_match in pool.map_items(match_block, blocks):
             records.add_mask(first_index, is_match)
+    if remaining is None:
+        return records
     if variants := search.list_variants(is_distinct=False):
         raise InputError(
             f"{describe_keys(name, variants)}. The job's spelling matches no record, so write the "
@@ -113,7 +188,7 @@ def find_matching_records(
     if variants := search.list_variants(is_distinct=True):
         _logger.warning(describe_distinct_keys(name, variants))
         keep_distinct(digest_tokens(name, "distinct", build_text_array(variants)))
-    if (message := matcher.describe_misses()) is not None:
+    if (message := reporter.describe_misses()) is not None:
         if records.count == 0:
             raise InputError(message)
         _logger.warning(message)

@@ -86,7 +86,7 @@ class Passes:
         labels, weights = self.data.parse_targets(chunk)
         features = self.parser.parse_chunk(chunk)
         keys = [
-            format_keys(chunk.get_column(name, self.data.rules), kind)
+            format_keys(chunk.get_column(name, self.data.rules), kind, self.data.has_exact_keys)
             for name, kind in self.keys.items()
         ]
         if keys and chunk.row_count < len(is_included):  # an excluded row has an empty line

@@ -14,12 +14,18 @@ from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
 from exactring.ingest.fitting.weight_rounding import WeightRounding
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.parallel import OrderedPool
-from exactring.ingest.tables.chunk import Chunk, ReadCursor
+from exactring.ingest.tables.chunk import Chunk, Column, ReadCursor
 from exactring.ingest.tables.reader import TableReader
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Source, Warn
 from exactring.ingest.tables.targets import parse_labels, round_weights, scale_weights
-from exactring.ingest.tables.values.text import get_canonicalizer
+from exactring.ingest.tables.values.notation import Notation
+from exactring.ingest.tables.values.text import (
+    DEFAULT_MISSING_VALUES,
+    build_text_array,
+    get_canonicalizer,
+    parse_texts,
+)
 from exactring.job.arrays import UNIT_SAMPLE_WEIGHT, Bytes, Int32Array
 
 Result = TypeVar("Result")
@@ -73,6 +79,10 @@ class PrepareInput:
             sources = _remove_outer_partitions(sources, self._request.required_columns)
         self.reader = TableReader(sources, self._request, pool, stored_notation)
         self.notations = self.reader.notations
+        if self.reader_version > 3 and selector.has_excluded_rows:
+            self.reader.skip_excluded_evidence(selector)
+        # Whether key files hold the keys of encode_keys, which a job then compares exactly.
+        self.has_exact_keys = self.reader_version > 3 and self.format_version > 2
         self._first_file: tuple[str, dict[str, str]] | None = None  # its name and its columns
 
     def list_unused_indices(self) -> set[str]:
@@ -80,9 +90,23 @@ class PrepareInput:
         declared = map(normalize_name, (*self.options.numeric, *self.options.categorical))
         return self._index_names - {*declared} if self.reader_version > 3 else set()
 
-    def set_kinds(self, feature_kinds: dict[str, ColumnKind]) -> None:
+    def set_kinds(
+        self,
+        feature_kinds: dict[str, ColumnKind],
+        key_kinds: dict[str, ColumnKind],
+        notation: Notation,
+    ) -> None:
+        """Also read the values of the options again, in notation, that of the first file."""
         weight: dict[str, ColumnKind] = {} if self.weight is None else {self.weight: "number"}
-        self.reader.notations.set_kinds(feature_kinds | weight)
+        self.reader.notations.set_kinds(feature_kinds | weight, key_kinds)
+        self.selector.read_filters(notation)
+        labels = [text.strip() for text in self.options.positive_labels]
+        if notation.applies_mark_to_keys and any("," in text for text in labels):
+            rules = ValueRules(
+                literal_values=DEFAULT_MISSING_VALUES, canonical_form=self.rules.canonical_form
+            )
+            column = Column(self.label, self.label, build_text_array(labels), rules, notation)
+            self.positive_labels = tuple(sorted({*parse_texts(column).fill_null("").to_pylist()}))
 
     def refuses_sentinels(self, name: str, sentinels: Sentinels) -> bool:
         """Return whether these undeclared codes in a numeric column stop `prepare`.

@@ -1,7 +1,6 @@
 """Reusing the features of an earlier dataset, as a warm start needs."""
 
 import re
-from collections.abc import Sequence
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
@@ -9,8 +8,9 @@ from typing import Any
 
 import msgspec
 
-from exactring.datasets.bundle_files import BundleFiles
+from exactring.datasets.bundle_files import BundleFiles, is_bundle
 from exactring.datasets.manifest import (
+    INDEX_NAME,
     MANIFEST_NAME,
     Preprocessing,
     ValueRules,
@@ -20,18 +20,19 @@ from exactring.datasets.manifest import (
 )
 from exactring.datasets.stored_distributions import DISTRIBUTIONS_NAME
 from exactring.datasets.stored_exclusions import (
-    StoredExclusion,
+    EXCLUSIONS_NAME,
+    StoredExclusions,
     read_bundle_exclusions,
     read_bundle_lineage,
     read_dataset_exclusions,
 )
-from exactring.datasets.stored_lineage import read_dataset_lineage
+from exactring.datasets.stored_lineage import LINEAGE_NAME, read_dataset_lineage
 from exactring.datasets.stored_notation import NOTATION_NAME, copy_date_rules, read_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.distributions.histograms import read_histograms
 from exactring.ingest.encoding import get_feature_kinds
-from exactring.ingest.exclusions.carried_exclusions import carry_exclusions
+from exactring.ingest.exclusions.lifting import carry_exclusions
 from exactring.ingest.fitting.fit import FittedColumns
 from exactring.ingest.fitting.passes import Passes
 from exactring.ingest.fitting.prepare_input import PrepareInput
@@ -48,7 +49,6 @@ from exactring.ingest.tables.values.text import get_text_rules
 from exactring.ingest.training_profile import TrainingProfile
 
 _BUNDLE_SUBDIRECTORY = "preprocessing"
-_BUNDLE_SUMMARY_NAME = "bundle.json"
 _VOCABULARY_DEFAULTS = {
     "min_category_count": DEFAULT_MIN_CATEGORY_COUNT,
     "max_categories": DEFAULT_MAX_CATEGORIES,
@@ -59,17 +59,23 @@ class StoredFeatures:
     """The preprocessing of the dataset or bundle in directory."""
 
     def __init__(self, directory: Path) -> None:
-        is_bundle = (directory / _BUNDLE_SUBDIRECTORY).is_dir()
-        self._directory = directory / _BUNDLE_SUBDIRECTORY if is_bundle else directory
-        self._is_in_bundle = (
-            self._directory.name == _BUNDLE_SUBDIRECTORY
-            and (self._directory.parent / _BUNDLE_SUMMARY_NAME).exists()
+        has_subdirectory = (directory / _BUNDLE_SUBDIRECTORY).is_dir()
+        self._directory = directory / _BUNDLE_SUBDIRECTORY if has_subdirectory else directory
+        self._is_in_bundle = has_subdirectory or (
+            directory.name == _BUNDLE_SUBDIRECTORY and is_bundle(directory.parent)
         )
-        if self._is_in_bundle:
+        if self._is_in_bundle:  # the manifest has the hashes of the vocabularies
             files = BundleFiles(self._directory.parent)
             for name in (MANIFEST_NAME, NOTATION_NAME, DISTRIBUTIONS_NAME):
                 files.read_optional_file(f"{self._directory.name}/{name}")
         self._manifest = read_manifest(self._directory)
+        required_name = INDEX_NAME if self._manifest.format_version == 1 else LINEAGE_NAME
+        paths = directory / required_name, directory / EXCLUSIONS_NAME
+        if not (self._is_in_bundle or any(path.exists() for path in paths)):
+            raise InputError(
+                f"--preprocessing {directory} has no {required_name}, so it may lack its "
+                "exclusions too; pass a complete dataset or bundle"
+            )
         self.preprocessing: Preprocessing = self._manifest.preprocessing
         self.notation = read_notation(self._directory)
         histograms = read_histograms(self._directory, self._manifest)
@@ -105,13 +111,13 @@ class StoredFeatures:
             options = replace(options, positive_labels=stored.positive_labels)
         return self._adopt_vocabulary_limits(self._adopt_roles(options))
 
-    def list_exclusions(
-        self, options: PrepareOptions, rules: ValueRules
-    ) -> Sequence[StoredExclusion]:
+    def list_exclusions(self, options: PrepareOptions, rules: ValueRules) -> StoredExclusions:
         """Return the stored exclusions by value that options do not lift."""
         if self._is_in_bundle:
-            return carry_exclusions(read_bundle_exclusions(self._directory.parent), options, rules)
-        return carry_exclusions(read_dataset_exclusions(self._directory), options, rules)
+            stored = read_bundle_exclusions(self._directory.parent)
+        else:
+            stored = read_dataset_exclusions(self._directory)
+        return carry_exclusions(stored, options, rules, self.notation)
 
     def build_schema(self, data: PrepareInput) -> Schema:
         """If the input lacks a column that only the stored options name, say how to drop it."""

@@ -1,6 +1,5 @@
 """The rows of a chunk that `prepare` does not exclude."""
 
-import functools
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -8,30 +7,22 @@ from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 import numpy as np
-import pyarrow as pa
 
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import (
     EXCLUSIONS_NAME,
-    VARIANT_KINDS,
     StoredExclusion,
     StoredExclusions,
     encode_exclusions,
-    merge_exclusions,
 )
-from exactring.datasets.stored_notation import StoredNotation
+from exactring.datasets.stored_notation import ExclusionReading, StoredNotation
 from exactring.errors import InputError, MismatchError
 from exactring.files import write_durably
-from exactring.ingest.exclusions.carried_exclusions import (
-    StoredMatcher,
-    digest_filters,
-    digest_tokens,
-)
-from exactring.ingest.exclusions.filters import RowMatcher
-from exactring.ingest.key_variants import VariantMatcher
+from exactring.ingest.exclusions.option_values import FilterNotation
+from exactring.ingest.exclusions.row_filter import RowFilter, match_in_any_notation
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.tables.chunk import Chunk, Mask
-from exactring.ingest.tables.values.text import build_text_array
+from exactring.ingest.tables.values.notation import FixedNotation, Notation
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 from exactring.numerics.sampling.ranges import convert_ranges_to_mask, merge_ranges
 
@@ -70,10 +61,11 @@ class OriginalDataset(NamedTuple):
 class RowSelector:
     """Cells of excluded rows are never interpreted, so they may be invalid.
 
-    carried are the exclusions of an earlier dataset, which apply besides those of options.
+    carried are the exclusions of an earlier dataset, which apply besides those of options. lifted
+    records what --lift-exclusion removed from them. Call read_filters before select_rows.
     """
 
-    STATE_FIELDS = "_filter_matchers", "_variant_matchers"
+    STATE_FIELDS = ("row_filter",)
 
     def __init__(
         self,
@@ -81,47 +73,50 @@ class RowSelector:
         rules: ValueRules,
         carried: Sequence[StoredExclusion] = (),
         original: OriginalDataset | None = None,
+        lifted: StoredExclusions | None = None,
     ) -> None:
         self._rules, self._original, self._carried = rules, original, carried
+        self._filters, self._lifted = options.excluded_filters, lifted or StoredExclusions()
         self._excluded_ranges = merge_ranges(options.excluded_rows)
-        self._filter_matchers = [RowMatcher(item, rules, True) for item in options.excluded_filters]
-        self._matchers: list[tuple[str, RowMatcher | StoredMatcher | VariantMatcher]] = [
-            (normalize_name(item.column), matcher)
-            for item, matcher in zip(options.excluded_filters, self._filter_matchers, strict=True)
+        self._filter_notations = [
+            (normalize_name(item.column), FilterNotation(item)) for item in self._filters
         ]
-        keys: dict[str, list[pa.Array]] = {
-            item.column: [] for item in carried if item.kind == "text"
-        }
-        for item, matcher in zip(options.excluded_filters, self._filter_matchers, strict=True):
-            if len(matcher.text_keys) > 0:
-                keys.setdefault(normalize_name(item.column), []).append(matcher.text_keys)
-        self._variant_matchers = [
-            VariantMatcher(name, pa.concat_arrays([build_text_array([]), *parts]), carried)
-            for name, parts in keys.items()
-        ]
-        self._matchers += [
-            (normalize_name(item.column), StoredMatcher(item))
-            for item in carried
-            if item.kind not in VARIANT_KINDS
-        ]
-        self._matchers += [(normalize_name(item.name), item) for item in self._variant_matchers]
-        # Then a matcher that parses cells sees no row that another one excludes by its text.
-        self._matchers.sort(key=lambda item: item[1].interprets_cells)
-        self.column_names = [name for name, _ in self._matchers]  # that the exclusions read
-        self.exclusions = StoredExclusions(
-            items=merge_exclusions([*carried, *digest_filters(options.excluded_filters, rules)]),
-            lifted_columns=tuple(
-                sorted({normalize_name(text.split("=")[0]) for text in options.lifted_exclusions})
-            ),
-        )
+        self.row_filter = RowFilter([], [], () if self._filters else carried, rules)
+        self._notations: list[FixedNotation | None] = []  # of the filters in row_filter
+        self._assumed_filters: list[RowFilter] = []
+        names = [name for name, _ in self._filter_notations] + [item.column for item in carried]
+        self.column_names = list(dict.fromkeys(names))  # that the exclusions read
         self.keeps_blank_rows = original is not None and original.row_form == "blank"
-        if options.format_version == 1 and options.preprocessing is None:
-            self.exclusions = StoredExclusions()  # it repeats the files of the first release
+        self.has_excluded_rows = bool(names or len(options.excluded_rows))
+        # Format 1 repeats the files of the first release.
+        self._stores_exclusions = options.format_version != 1 or options.preprocessing is not None
         if original is not None:
-            self.exclusions = original.exclusions
             self.column_names = original.checker.column_names
+            records = original.excluded_records
+            is_complete = records.included_count == records.record_count
+            self.has_excluded_rows = not is_complete and original.row_form != "absent"
         # If set, it receives the excluded rows of each chunk, on any thread.
         self.inspect_excluded: Callable[[Chunk], None] | None = None
+
+    def read_filters(self, notation: Notation) -> None:
+        """Read the values of the options in notation, that of the first file, with its kinds."""
+        self._assumed_filters, notation = [], notation.get_selection_notation()
+        if (notations := self._find_notations(notation)) != self._notations:
+            self.row_filter = RowFilter(self._filters, notations, self._carried, self._rules)
+            self._notations = notations
+
+    def describe_readings(self, notation: Notation) -> dict[str, ExclusionReading]:
+        """Return how the exclusions read their columns in the first file."""
+        notation = notation.get_selection_notation()
+        marks = {
+            name: item.number_format.decimal_mark
+            for (name, source), item in zip(self._filter_notations, self._notations, strict=True)
+            if item and source.needs_mark
+        }
+        return {
+            name: ExclusionReading(kind=notation.get_kind(name), decimal_mark=marks.get(name))
+            for name in (self.column_names if notation.reader_version > 3 else ())
+        }
 
     def select_rows(self, chunk: Chunk) -> IncludedRows:
         rows = self._find_included_rows(chunk)
@@ -132,7 +127,7 @@ class RowSelector:
     def _find_included_rows(self, chunk: Chunk) -> IncludedRows:
         if self._original is not None and self._original.row_form == "absent":
             return _restore_indices(chunk, self._original.excluded_records)
-        is_included = self._match_rows(chunk)
+        is_included = ~self.match_excluded(chunk, checks_cells=True)
         if self.inspect_excluded is not None and not is_included.all():
             self.inspect_excluded(chunk.take_rows(np.flatnonzero(~is_included)))
         chunk = chunk.take_rows(np.flatnonzero(is_included))
@@ -145,13 +140,7 @@ class RowSelector:
         Also name the variants of excluded keys, and each carried range without a maximum, which
         may cover all the newest records.
         """
-        by_name = {matcher.name: matcher for matcher in self._variant_matchers}
-        for name, matcher in self._matchers:
-            if isinstance(matcher, RowMatcher) and len(matcher.text_keys) > 0:
-                matcher.add_matches(by_name[name].match_found_keys(matcher.text_keys))
-        messages = [item.describe_misses() for item in self._filter_matchers]
-        messages += [text for item in self._variant_matchers for text in item.describe_variants()]
-        return list(filter(None, messages)) + [
+        return self.row_filter.describe_misses() + [
             f"the exclusion {item.column}={item.minimum}.. of --preprocessing still applies; pass "
             "it to --lift-exclusion if it only held out records for validation"
             for item in self._carried
@@ -167,31 +156,43 @@ class RowSelector:
             )
         if self._original is not None:
             self._original.checker.finish_checks()
-        if self.exclusions != StoredExclusions():
-            distinct = (
-                digest_tokens(matcher.name, "distinct", build_text_array(matcher.distinct_keys))
-                for matcher in self._variant_matchers
-                if matcher.distinct_keys
-            )
-            items = merge_exclusions([*self.exclusions.items, *distinct])
-            exclusions = msgspec.structs.replace(self.exclusions, items=items)
+        if self._original is not None:
+            exclusions = self._original.exclusions
+        else:
+            exclusions = msgspec.structs.replace(self._lifted, items=self.row_filter.list_items())
+        if exclusions != StoredExclusions() and (self._stores_exclusions or self._original):
             write_durably(directory / EXCLUSIONS_NAME, encode_exclusions(exclusions))
 
-    def _match_rows(self, chunk: Chunk) -> Mask:
+    def match_excluded(self, chunk: Chunk, checks_cells: bool = False) -> Mask:
+        is_excluded = self._match_indices(chunk)
+        if self._original is not None or not self.column_names:
+            return is_excluded
+        selection = chunk.notation.get_selection_notation()
+        for (name, source), expected in zip(self._filter_notations, self._notations, strict=True):
+            if checks_cells and expected is not None:
+                source.check_notation(selection, name, expected, chunk.source_name)
+        return self.row_filter.match_rows(chunk, is_excluded, checks_cells)
+
+    def match_in_any_notation(self, chunk: Chunk, notations: Sequence[Notation]) -> Mask:
+        """Return the rows that are excluded whichever of notations applies."""
+        filters = self._assumed_filters = self._assumed_filters or [
+            RowFilter(self._filters, self._find_notations(item), self._carried, self._rules)
+            for item in notations
+        ]
+        is_match = match_in_any_notation(chunk, self._rules, filters, notations)
+        return self._match_indices(chunk) | is_match
+
+    def _match_indices(self, chunk: Chunk) -> Mask:
         start, stop = chunk.first_index, chunk.first_index + chunk.row_count
         if self._original is not None:
-            return ~self._original.excluded_records.build_mask(start, stop)
-        is_included = ~convert_ranges_to_mask(self._excluded_ranges, start, stop)
-        get_column = functools.cache(lambda name: chunk.get_column(name, self._rules))
-        for name, matcher in self._matchers:
-            if isinstance(matcher, VariantMatcher):
-                if chunk.notation.reader_version > 2:
-                    is_included &= ~matcher.match_rows(get_column(name), is_included)
-                continue
-            rows = np.flatnonzero(is_included | (not matcher.interprets_cells))
-            is_match = matcher.match_rows(get_column(name).take_rows(rows))
-            is_included[rows[is_match]] = False
-        return is_included
+            return self._original.excluded_records.build_mask(start, stop)
+        return convert_ranges_to_mask(self._excluded_ranges, start, stop)
+
+    def _find_notations(self, notation: Notation) -> list[FixedNotation | None]:
+        return [
+            source.find_notation(notation, name) if notation.reader_version > 3 else None
+            for name, source in self._filter_notations
+        ]
 
 
 def _restore_indices(chunk: Chunk, excluded: ExcludedRecords) -> IncludedRows:

@@ -24,6 +24,12 @@ from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import Chunk, Column, convert_to_numpy
 from exactring.ingest.tables.request import build_missing_column_error, is_index_name
+from exactring.ingest.tables.values.dates import (
+    STRPTIME_EARLIEST_YEAR,
+    DateRules,
+    list_date_formats,
+    parse_date,
+)
 from exactring.ingest.tables.values.text import (
     build_text_array,
     encode_texts,
@@ -144,6 +150,8 @@ class Schema:
         for name in sorted(set(map(normalize_name, options.keys))):
             kind, counts = profiles[name].infer_kind(name), profiles[name].get_counts(name)
             is_identifier = kind == "number" and counts["number"] == counts["digits"]
+            if self._data.has_exact_keys:
+                is_identifier = kind == "date" and not self._has_readable_dates(name)
             # A key that only resembles a date keeps its text. A range still compares it as one.
             is_identifier |= self._data.reader_version > 2 and profiles[name].is_doubtful_date(name)
             self.keys[name] = "text" if is_identifier else kind
@@ -165,14 +173,25 @@ class Schema:
         if not features:
             raise InputError(f"no feature column is left among {list(self.spellings.values())}")
         self.features = dict(sorted(features.items()))
-        self._data.set_kinds(self.features)
+        self._data.set_kinds(self.features, self.keys, self.notation)
+
+    def _has_readable_dates(self, name: str) -> bool:
+        """Return whether most first keys are dates, or all with --categorical. 20-45-77 is none."""
+        formats, texts = list_date_formats(self._rules, name), self._samples[name].texts
+        rules = [
+            DateRules(formats, STRPTIME_EARLIEST_YEAR, order)
+            for order in ("day-first", "month-first")
+        ]
+        count = sum(not np.isnan([parse_date(text, r) for r in rules]).all() for text in texts)
+        is_categorical = name in map(normalize_name, self._data.options.categorical)
+        return count == len(texts) if is_categorical else 2 * count > len(texts)
 
     def _sample_columns(self, chunks: Iterator[Chunk]) -> None:
         data, first = self._data, next(chunks, None)
         if first is None:
             raise InputError("the input has no rows")
         _check_option_names(data, first)
-        self.spellings, row_count = first.spellings, 0
+        self.spellings, self.notation, row_count = first.spellings, first.notation, 0
         names = {*first.table.column_names} - {data.label, data.weight, *data.ignored_names}
         names -= data.list_unused_indices()
         if self._stored_kinds is not None:

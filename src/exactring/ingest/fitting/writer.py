@@ -88,6 +88,7 @@ class DatasetWriter:
         ranges = self._excluded.list_ranges()
         negative_sum, positive_sum = self._weight_sums.tolist()
         has_weight_sums = self._passes.data.format_version > 1 and self._preprocessing.weight
+        is_exact = self._passes.data.has_exact_keys
         return Manifest(
             format_version=self._passes.data.format_version,
             record_count=self._layout.record_count,
@@ -96,8 +97,8 @@ class DatasetWriter:
             excluded_records=self._write_bitmap(),
             index_hash=hashlib.sha256(roots).hexdigest(),
             key_columns=tuple(
-                KeyColumn(name=name, file_hash=digest.hexdigest())
-                for name, digest in zip(self._keys, key_digests, strict=True)
+                KeyColumn(name=name, file_hash=digest.hexdigest(), kind=kind if is_exact else UNSET)
+                for (name, kind), digest in zip(self._keys.items(), key_digests, strict=True)
             ),
             preprocessing=self._preprocessing,
             weight_sums=(negative_sum, positive_sum) if has_weight_sums else UNSET,

@@ -1,9 +1,11 @@
 """All sources as one sequence of chunks."""
 
+import functools
 import itertools
 import operator
 from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import replace
+from typing import Protocol
 
 import pyarrow as pa
 from msgspec import UNSET
@@ -13,12 +15,23 @@ from exactring.ingest.object_states import encode_state, restore_state
 from exactring.ingest.options import normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.arrow_reader import split_arrow_source
-from exactring.ingest.tables.chunk import Chunk, ReadCursor
+from exactring.ingest.tables.arrow_types import has_text_type, may_hold_text, simplify_cells
+from exactring.ingest.tables.chunk import Chunk, Mask, ReadCursor
 from exactring.ingest.tables.csv.reader import split_csv_source
 from exactring.ingest.tables.csv.summary_rows import SummaryFinder
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Source
-from exactring.ingest.tables.values.notation import FileNotation, NotationFinder
+from exactring.ingest.tables.values.notation import FileNotation, Notation, NotationFinder
+
+_ASSUMPTIONS = {"number": ".", "date": "month-first"}, {"number": ",", "date": "day-first"}
+
+
+class RowExclusions(Protocol):
+    """Both methods return the excluded rows, and refuse no cell."""
+
+    def match_excluded(self, chunk: Chunk) -> Mask: ...
+
+    def match_in_any_notation(self, chunk: Chunk, notations: Sequence[Notation]) -> Mask: ...
 
 
 class TableReader:
@@ -39,12 +52,35 @@ class TableReader:
             stored_notation = StoredNotation(
                 converts_periods=True if version > 1 else UNSET,
                 removes_text_guards=True if version > 2 else UNSET,
+                applies_mark_to_keys=True if version > 3 else UNSET,
             )
         request = replace(request, converts_periods=bool(stored_notation.converts_periods))
         self._sources, self._request, self._pool = sources, request, pool
         self.notations = NotationFinder(
             len(sources), self._read_columns, request.dialect, stored_notation
         )
+        self._first_indices = {0: 0}  # the global index at which each source starts, if known
+
+    def skip_excluded_evidence(self, exclusions: RowExclusions) -> None:
+        """Let only the included rows decide the decimal mark and the order of day and month.
+
+        To compare cells, the exclusions need a notation before that. It is decided by the rows
+        that are not excluded in every notation.
+        """
+        selection = self.notations.derive_finder({})
+        assumed = [self.notations.derive_finder(item) for item in _ASSUMPTIONS]
+
+        def read_rows(is_final: bool, source_index: int) -> Iterator[pa.Table]:
+            for chunk, notation in self._read_source(source_index):
+                if is_final:
+                    is_excluded = exclusions.match_excluded(chunk)
+                else:
+                    notations = [notation.replace_finder(finder) for finder in assumed]
+                    is_excluded = exclusions.match_in_any_notation(chunk, notations)
+                yield _select_text_cells(chunk.table, ~is_excluded)
+
+        selection.read_evidence_rows = functools.partial(read_rows, False)
+        self.notations.read_evidence_rows = functools.partial(read_rows, True)
 
     def read_chunks(
         self, start: ReadCursor | None = None, number_columns: Collection[str] = ()
@@ -78,6 +114,7 @@ class TableReader:
                 if chunk.separator is None and chunk.row_count - 1 not in summaries:
                     summaries = {}  # a Parquet file was searched only because of its last row
                 notation = notation or self._build_notation(source_index, chunk)
+                self._first_indices[source_index] = first_index - source_row_count
                 source_row_count += chunk.row_count
                 counts = block_count, source_row_count, first_index + chunk.row_count
                 yield replace(
@@ -123,12 +160,36 @@ class TableReader:
         table = _add_partition_columns(head.table, self._sources[source_index])
         return FileNotation(self.notations, source_index, table, head.separator)
 
+    def _read_source(self, source_index: int) -> Iterator[tuple[Chunk, FileNotation]]:
+        """Yield the chunks of one source with their global indices, on the calling thread."""
+        known_index = max(index for index in [*self._first_indices] if index <= source_index)
+        first_index, notation = self._first_indices[known_index], None
+        for index in range(known_index, source_index + 1):
+            self._first_indices[index], source = first_index, self._sources[index]
+            for load_chunk in _split_source(source, self._request, False):
+                if (chunk := load_chunk()).row_count > 0 and index == source_index:
+                    notation = notation or self._build_notation(index, chunk)
+                    table = _add_partition_columns(chunk.table, source)
+                    chunk = replace(chunk, table=table, notation=notation, first_index=first_index)
+                    yield chunk, notation
+                first_index += chunk.row_count
+
     def _read_columns(self, source_index: int, names: Sequence[str]) -> Iterator[pa.Table]:
         """Read on the calling thread, which may be a worker of the pool."""
         source = self._sources[source_index]
         request = replace(self._request, ignored_columns=None, optional_columns=frozenset(names))
         for load_chunk in _split_source(source, request, False):
             yield _add_partition_columns(load_chunk().table, source)
+
+
+def _select_text_cells(table: pa.Table, is_selected: Mask) -> pa.Table:
+    """Only text shows a notation, and Arrow cannot filter every type that may hold text."""
+    columns = {}
+    for name, cells in zip(table.column_names, table.columns, strict=True):
+        parts = [simplify_cells(part) for part in cells.chunks if may_hold_text(cells.type)]
+        if parts and all(map(has_text_type, parts)):
+            columns[name] = pa.chunked_array(parts).filter(is_selected)
+    return pa.table(columns)
 
 
 def _split_source(

@@ -190,7 +190,9 @@ class _Diagnosis:
         }
         parsers += [(name, by_kind[kind]) for name, kind in self._schema.features.items()]
         for name, kind in self._schema.keys.items():
-            parsers.append((name, functools.partial(format_keys, kind=kind)))
+            parsers.append(
+                (name, functools.partial(format_keys, kind=kind, is_exact=data.has_exact_keys))
+            )
         positions = {name: index for index, name in enumerate(chunk.spellings)}
         problems = [
             problem

@@ -4,6 +4,7 @@ A stored key that the input does not mention stays, because the input may hold o
 """
 
 import hashlib
+from collections import defaultdict
 from pathlib import Path
 
 import msgspec
@@ -16,12 +17,18 @@ from exactring.datasets.manifest import (
     CategoricalColumn,
     get_vocabulary_name,
 )
+from exactring.datasets.stored_exclusions import merge_exclusions
 from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.distributions.calendar_ranges import are_period_keys
 from exactring.ingest.distributions.drift import exceeds_refusal_limit
 from exactring.ingest.encoding import read_vocabulary
-from exactring.ingest.exclusions.carried_exclusions import StoredMatcher, hash_column_keys
+from exactring.ingest.exclusions.carried_exclusions import (
+    StoredMatcher,
+    digest_tokens,
+    hash_column_keys,
+    list_number_spellings,
+)
 from exactring.ingest.fitting.parsed_rows import ParsedRows
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.vocabularies.key_counts import (
@@ -35,7 +42,7 @@ from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.chunk import Chunk, Column, Mask
 from exactring.ingest.tables.lines import join_lines
-from exactring.ingest.tables.values.text import build_text_array, encode_texts
+from exactring.ingest.tables.values.text import build_text_array, encode_texts, get_canonicalizer
 from exactring.job.arrays import Int32Array
 
 _LEADING_KEY_COUNT = 8  # a vocabulary starts with the most frequent keys of its cold start
@@ -88,6 +95,7 @@ class VocabularyUpdater:
 
     def write_vocabularies(self, directory: Path) -> tuple[CategoricalColumn, ...]:
         options, pool = self._data.options, self._data.pool
+        self._items = self._data.selector.row_filter.list_items()
         new_keys = select_frequent_keys(
             self._counter,
             len(self._columns),
@@ -127,11 +135,28 @@ class VocabularyUpdater:
 
     def _match_exclusions(self, column: CategoricalColumn, lines: pa.Array) -> Mask:
         """Find the keys that an exclusion names, whose records the input may no longer have."""
-        for item in self._data.selector.exclusions.items:
-            if (item.column, item.kind) == (column.name, "text"):
-                hashes = lines if self._are_hashed else hash_column_keys(column.name, lines)
-                return StoredMatcher(item).match_hashes(hashes)
-        return np.zeros(len(lines), np.bool_)
+        matchers = {i.kind: StoredMatcher(i) for i in self._items if i.column == column.name}
+        if not matchers.keys() & {"text", "date"}:
+            return np.zeros(len(lines), np.bool_)
+        hashes = lines if self._are_hashed else hash_column_keys(column.name, lines)
+        masks = defaultdict[str, Mask](lambda: np.zeros(len(lines), np.bool_))
+        masks |= {kind: matcher.match_hashes(hashes) for kind, matcher in matchers.items()}
+        if self._data.reader_version < 4:
+            return masks["text"]
+        # A vocabulary has hashes, so a key is found only in the spellings that are tried.
+        values = (
+            get_canonicalizer(self._data.rules)(value)
+            for item in self._data.options.excluded_filters
+            if normalize_name(item.column) == column.name
+            for value in item.values or ()
+            if "." not in value
+        )
+        keys = list_number_spellings(self._data.selector.row_filter.list_keys(column.name))
+        named = digest_tokens(
+            column.name, "text", pa.concat_arrays([keys, build_text_array(values)])
+        )
+        is_named = StoredMatcher(merge_exclusions([named])[0]).match_hashes(hashes)
+        return masks["text"] | is_named | (masks["folded"] & ~masks["distinct"])
 
     def _refuse_respelling(self, column: CategoricalColumn, added: pa.Table) -> None:
         """Many values with new keys, while a leading key is gone, suggest Rent for RENT."""

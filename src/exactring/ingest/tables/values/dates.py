@@ -264,6 +264,26 @@ def parse_date(text: str, rules: DateRules) -> float:
     return _INFINITIES.get(text, math.nan)
 
 
+def count_period_days(text: str, start_seconds: float) -> int:
+    """Return the length of the day, week, month, quarter or half year that text names."""
+    match = next(filter(None, (pattern.fullmatch(text) for pattern in _PATTERNS)), None)
+    fields = {name for name, value in match.groupdict().items() if value} if match else {"day"}
+    start = np.datetime64(int(start_seconds), "s").astype("datetime64[D]")
+    if len(days := re.findall(_ISO_DAY, text)) == 2:
+        last_seconds = parse_date(days[1], DateRules())
+        return 1 + int(max(0, last_seconds - start_seconds)) // SECONDS_PER_DAY
+    if fields & {"day", "first", "weekday", "day_of_year"}:
+        return 1
+    if "week" in fields:
+        return 7
+    month_count = 3 if "quarter" in fields else 6 if "half" in fields else 1
+    words = re.findall("[a-z]+", text.lower())
+    if len(months := [int(_MONTHS[word]) for word in words if word in _MONTHS]) == 2:  # Jan-Mar
+        month_count = (months[1] - months[0]) % 12 + 1
+    stop = start.astype("datetime64[M]") + np.timedelta64(month_count, "M")
+    return int((stop.astype("datetime64[D]") - start).astype(np.int64))
+
+
 def _apply_format(text: str, date_format: str, earliest_year: int | None) -> float | None:
     """Return None if text does not have date_format, and NaN if its century is ambiguous."""
     if "%q" in date_format:  # the quarter, which strptime lacks

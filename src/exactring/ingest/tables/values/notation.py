@@ -2,12 +2,15 @@
 
 The first unambiguous value decides, wherever it is in the file. The parsers refuse a value that
 contradicts the decision, so the result does not depend on which value came first. Only numeric
-columns can show a decimal mark, and only date columns an order of day and month.
+columns can show a decimal mark, and only date columns an order of day and month. From reader
+version 4 on, excluded rows show nothing.
 """
 
+import copy
 import functools
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import msgspec
@@ -68,7 +71,8 @@ class Notation:
     """The notation of canonical text, and the interface of that of a file."""
 
     reader_version = DEFAULT_READER_VERSION
-    removes_text_guards = False
+    removes_text_guards = applies_mark_to_keys = False
+    compares_chunks = True  # so a cell may be refused because of the cells of earlier calls
 
     def __init__(self) -> None:
         # For each column with more than plain numbers, the currencies found in it so far.
@@ -80,6 +84,34 @@ class Notation:
 
     def find_number_format(self, name: str) -> NumberFormat:
         return NumberFormat()
+
+    def get_kind(self, name: str) -> ColumnKind | None:
+        """Return the kind of a feature or key column, and None for any other."""
+        return None
+
+    def find_text_mark(self, name: str) -> str | None:
+        """Return the decimal mark of the numbers among categories, or None if it is doubtful."""
+        return "."
+
+    def find_key_format(self, name: str) -> NumberFormat:
+        """Return the format of the numbers in a column of any kind."""
+        if self.get_kind(name) == "text":
+            return NumberFormat(self.find_text_mark(name) or ".")
+        return self.find_number_format(name)
+
+    def find_missing_value_mark(self, name: str) -> str:
+        """Return the decimal mark of a missing value like 9,999 in this column."""
+        return self.find_key_format(name).decimal_mark
+
+    def get_selection_notation(self) -> "Notation":
+        """Return the notation in which exclusions compare cells. This one depends on them."""
+        return self
+
+    def copy_without_history(self) -> "Notation":
+        """Return this notation for cells that must not affect the checks of any other cells."""
+        notation = copy.copy(self)
+        notation.currencies, notation.compares_chunks = {}, False
+        return notation
 
     def find_doubtful_mark(
         self, names: Sequence[str], texts: pa.Array, sentinels: tuple[float, ...]
@@ -99,6 +131,29 @@ class Notation:
         return iter(())
 
 
+@dataclass
+class FixedNotation(Notation):
+    """The known notation of one column's values in an option, a job or a key file."""
+
+    kind: ColumnKind | None = None
+    number_format: NumberFormat = field(default_factory=NumberFormat)
+    date_order: str | None = None
+    currencies: dict[str, set[str]] = field(default_factory=dict, compare=False)
+    applies_mark_to_keys = True
+
+    def find_number_format(self, name: str) -> NumberFormat:
+        return self.number_format
+
+    def get_kind(self, name: str) -> ColumnKind | None:
+        return self.kind
+
+    def find_text_mark(self, name: str) -> str | None:
+        return self.number_format.decimal_mark
+
+    def find_date_order(self, name: str) -> str | None:
+        return self.date_order
+
+
 class NotationFinder:
     """Searches the files of one input on demand, and remembers what each shows. Thread-safe.
 
@@ -106,7 +161,7 @@ class NotationFinder:
     dialect overrides what the files show, and stored decides what none shows.
     """
 
-    STATE_FIELDS = "currencies", "_marks", "_orders", "_shapes"
+    STATE_FIELDS = "currencies", "_marks", "_orders", "_shapes", "_missing_value_marks", "derived"
 
     def __init__(
         self,
@@ -131,9 +186,31 @@ class NotationFinder:
         self._marks: set[Any] = set()
         self._orders: dict[str, set[Any]] = {}
         self.collect_evidence = functools.cache(self._collect_evidence)
+        self.kinds: dict[str, ColumnKind] = {}
+        self._missing_value_marks: set[Any] = set()
+        # If set, it reads those rows of a source that count as evidence.
+        self.read_evidence_rows: Callable[[int], Iterable[pa.Table]] | None = None
+        self.derived: list[NotationFinder] = []  # the first is that of the exclusions
+        self._assumptions: dict[str, str] = {}
 
-    def set_kinds(self, kinds: dict[str, ColumnKind]) -> None:
+    def derive_finder(self, assumptions: dict[str, str]) -> "NotationFinder":
+        """Return a finder with the same kinds. assumptions has evidence by kind, if any."""
+        finder = NotationFinder(len(self._locks), self._read_columns, self.dialect, self.stored)
+        finder._assumptions = assumptions
+        self.derived.append(finder)
+        return finder
+
+    def set_kinds(
+        self, kinds: dict[str, ColumnKind], key_kinds: dict[str, ColumnKind] | None = None
+    ) -> None:
         """Name the columns whose values count as evidence, and forget earlier decisions."""
+        for finder in self.derived:
+            finder.set_kinds(kinds, key_kinds)
+        self.kinds, self._missing_value_marks = kinds | (key_kinds or {}), set()
+        if self.read_evidence_rows is not None:  # which rows are excluded depends on the kinds
+            self._evidence = {}
+            self.collect_evidence.cache_clear()
+            self.has_unambiguous_mark.cache_clear()
         self.names = {kind: tuple(n for n in kinds if kinds[n] == kind) for kind in self.names}
         self._marks, self._orders, self._shapes = set(), {}, {}
         self.currencies.clear()
@@ -146,15 +223,23 @@ class NotationFinder:
         self, source_index: int, kind: str, names: tuple[str, ...], head: pa.Table | None = None
     ) -> str | None:
         """Return what these columns of a file show. head, its first rows, may save a read."""
-        key = source_index, kind, names
+        if self._assumptions:
+            return self._assumptions[kind]
+        key, patterns = (source_index, kind, names), _EVIDENCE_PATTERNS[kind]
         with self._locks[source_index]:
             if key not in self._evidence:
                 tables = self._iterate_tables(source_index, names, head) if names else ()
-                self._evidence[key] = _search_tables(tables, names, _EVIDENCE_PATTERNS[kind])
+                choice = _search_tables(tables, names, patterns)
+                if choice and self.read_evidence_rows is not None:  # which reads all columns
+                    choice = _search_tables(self.read_evidence_rows(source_index), names, patterns)
+                self._evidence[key] = choice
             return self._evidence[key]
 
     def record_mark(self, mark: str) -> None:
         self._marks.add(mark)
+
+    def record_missing_value_mark(self, mark: str) -> None:
+        self._missing_value_marks.add(mark)
 
     def record_order(self, name: str, order: str) -> None:
         self._orders.setdefault(name, set()).add(order)
@@ -167,14 +252,19 @@ class NotationFinder:
 
     def summarize_decisions(self) -> StoredNotation:
         """Return the decisions on which all files agree, or else the stored ones."""
-        marks = self._marks or {self.stored.decimal_mark}
-        orders = {name: {order} for name, order in self.stored.date_orders.items()} | self._orders
+        selection = [*self.derived, self][0]
+        marks = self._marks or selection._marks or {self.stored.decimal_mark}
+        orders = {name: {order} for name, order in self.stored.date_orders.items()}
+        orders |= selection._orders | self._orders
+        missing_value_mark = self.stored.missing_value_mark or _get_only(self._missing_value_marks)
         return StoredNotation(
             decimal_mark=_get_only(marks),
             date_orders={name: _get_only(item) for name, item in orders.items() if len(item) == 1},
             column_decimal_marks=self.stored_column_marks | self.column_marks or msgspec.UNSET,
             converts_periods=self.stored.converts_periods,
             removes_text_guards=self.stored.removes_text_guards,
+            applies_mark_to_keys=self.stored.applies_mark_to_keys,
+            missing_value_mark=missing_value_mark or msgspec.UNSET,
         )
 
     def read_files(self, name: str) -> Iterator[Iterator[pa.Array]]:
@@ -183,11 +273,12 @@ class NotationFinder:
             yield (part for table in tables for part in table[name].chunks)
 
     def _has_unambiguous_mark(self, name: str, sentinels: tuple[float, ...]) -> bool:
+        read_rows = self.read_evidence_rows or (lambda index: self._read_columns(index, [name]))
         return any(
             number_shapes.collect_shapes(_join_texts(table, [name]), 1, sentinels)[0]
             & number_shapes.UNAMBIGUOUS_MARK
             for index in range(len(self._locks))
-            for table in self._read_columns(index, [name])
+            for table in read_rows(index)
         )
 
     def _collect_evidence(self, kind: str, names: tuple[str, ...]) -> set[str | None]:
@@ -214,6 +305,36 @@ class FileNotation(Notation):
         self._may_group_with_points = separator not in (None, ",")
         self.reader_version = finder.dialect.reader_version
         self.removes_text_guards = bool(finder.stored.removes_text_guards)
+        self.applies_mark_to_keys = bool(finder.stored.applies_mark_to_keys)
+        self._separator = separator
+
+    def replace_finder(self, finder: NotationFinder) -> "FileNotation":
+        return FileNotation(finder, self._source_index, self._head, self._separator)
+
+    def get_selection_notation(self) -> Notation:
+        return self.replace_finder(self._finder.derived[0]) if self._finder.derived else self
+
+    def get_kind(self, name: str) -> ColumnKind | None:
+        return self._finder.kinds.get(name)
+
+    def find_text_mark(self, name: str) -> str | None:
+        finder, names = self._finder, self._finder.names["number"]
+        given_mark, stored_mark = finder.dialect.decimal_mark, finder.stored_column_marks.get(name)
+        mark: str | None = finder.column_marks.get(name) or (None if given_mark else stored_mark)
+        if not mark and (mark := given_mark or self._find_evidence("number", names)):
+            finder.record_mark(mark)
+        if not mark:
+            marks = finder.collect_evidence("number", names) - {None}
+            mark = _get_only(marks or {finder.stored.decimal_mark})
+        return mark or (None if self._may_group_with_points else ".")
+
+    def find_missing_value_mark(self, name: str) -> str:
+        finder = self._finder
+        if column_mark := finder.stored_column_marks.get(name) or finder.column_marks.get(name):
+            return str(column_mark)
+        mark = finder.stored.missing_value_mark or self.find_text_mark(name) or "."
+        finder.record_missing_value_mark(mark)
+        return mark
 
     def find_number_format(self, name: str) -> NumberFormat:
         finder, names = self._finder, self._finder.names["number"]
@@ -227,6 +348,9 @@ class FileNotation(Notation):
             if name in names:
                 finder.record_mark(mark)
             return NumberFormat(mark)
+        is_key = name not in names and self.reader_version > 3
+        if is_key and (mark := _get_only(finder.collect_evidence("number", (name,)) - {None})):
+            return NumberFormat(mark)
         marks = finder.collect_evidence("number", names) - {None} or {finder.stored.decimal_mark}
         if mark := _get_only(marks):
             # Unless a file needs another separator, 1.234 usually is a fraction.
@@ -239,6 +363,8 @@ class FileNotation(Notation):
         finder = self._finder
         is_given = names[0] in finder.column_marks or names[0] in finder.stored_column_marks
         if is_given or finder.dialect.decimal_mark or self.reader_version == 1:
+            return None
+        if not self.compares_chunks:
             return None
         marks = [
             self._check_shapes(name, shapes, sentinels)
@@ -278,7 +404,7 @@ class FileNotation(Notation):
                 if name not in stored or shown != stored.get(other):
                     orders = orders | {shown}
             order = _get_only(orders - {None})
-        if order is not None and name in finder.names["date"]:
+        if order is not None and (name in finder.names["date"] or self.reader_version > 3):
             finder.record_order(name, order)
         return order
 

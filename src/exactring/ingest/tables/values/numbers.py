@@ -9,6 +9,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from exactring.datasets.manifest import ValueRules
+from exactring.datasets.stored_notation import StoredNotation
 from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask, convert_to_numpy
 from exactring.ingest.tables.values.notation import (
@@ -71,12 +73,14 @@ def parse_plain_numbers(column: Column) -> FloatArray | None:
 def _check_grouping(column: Column) -> bool:
     """Return whether the decimal mark is beyond doubt. Raises CellError for a single column."""
     sentinels = list_sentinels(list_missing_values(column.rules, column.name))
+    if column.notation.reader_version > 3:
+        sentinels = _find_sentinels(column)
     names = column.stacked_names or [column.name]
     mark = column.notation.find_doubtful_mark(names, column.cells, sentinels)
     if mark and len(names) == 1:
-        is_invalid = _match_pattern(column.cells, rf"\d[{mark}]\d{{3}}")
+        is_invalid = match_pattern(column.cells, rf"\d[{mark}]\d{{3}}")
         column.refuse_rows(
-            is_invalid if is_invalid.any() else _match_pattern(column.cells, r"\d"),
+            is_invalid if is_invalid.any() else match_pattern(column.cells, r"\d"),
             f"and its values like 1{mark}234 are beside whole numbers or a currency symbol, as if "
             f"{mark!r} grouped thousands; {_DECIMAL_MARK_ADVICE}",
             "grouping",
@@ -84,21 +88,39 @@ def _check_grouping(column: Column) -> bool:
     return mark is None
 
 
-def _remove_sentinels(column: Column, values: FloatArray) -> FloatArray:
+def _find_sentinels(column: Column) -> tuple[float, ...]:
     missing_values = list_missing_values(column.rules, column.name)
+    if column.notation.reader_version == 1:
+        return _list_version_1_sentinels(missing_values)
+    with_point = list_sentinels(missing_values)
+    if column.notation.reader_version > 3:
+        missing_values = list_missing_values(column.rules, column.name, ",")
+    if (with_comma := list_sentinels(missing_values, ",")) == with_point:
+        return with_point
+    if column.notation.reader_version > 3:
+        mark = column.notation.find_missing_value_mark(column.name)
+    else:  # which depends on the cells of one chunk
+        mark = _find_number_format(column).decimal_mark if has_text_type(column.cells) else "."
+    return with_comma if mark == "," else with_point
+
+
+def _remove_sentinels(column: Column, values: FloatArray) -> FloatArray:
     is_version_1 = column.notation.reader_version == 1
-    sentinels = _list_version_1_sentinels if is_version_1 else list_sentinels
-    candidates = sentinels(missing_values)
-    depends_on_mark = not is_version_1 and candidates != list_sentinels(missing_values, ",")
-    if depends_on_mark and has_text_type(column.cells):
-        candidates = list_sentinels(missing_values, _find_number_format(column).decimal_mark)
-    for sentinel in candidates:
+    for sentinel in _find_sentinels(column):
         with np.errstate(over="ignore"):
             is_sentinel = values == sentinel
             if not is_version_1 and is_compared_as_float32(sentinel):
                 is_sentinel = values.astype(np.float32) == np.float32(sentinel)
             values = np.where(is_sentinel, np.nan, values)
     return values
+
+
+def list_stored_sentinels(
+    rules: ValueRules, notation: StoredNotation, column_name: str
+) -> tuple[float, ...]:
+    """Return the numbers that meant a missing value in this column of the training files."""
+    mark = notation.get_missing_value_mark(column_name)
+    return list_sentinels(list_missing_values(rules, column_name, mark), mark)
 
 
 def is_compared_as_float32(sentinel: float) -> bool:
@@ -120,10 +142,10 @@ def list_sentinels(missing_values: tuple[str, ...], decimal_mark: str = ".") -> 
     texts = [text for text in missing_values if re.search(r"\d|(?i:inf)", text)]
     if not texts:
         return ()
-    cells = _remove_decorations(pa.array(texts))
+    cells = remove_decorations(pa.array(texts))
     sentinels: dict[np.intp, float] = {}
     for mark in ("," if decimal_mark == "." else ".", decimal_mark):  # the later one prevails
-        rows = np.flatnonzero(_match_pattern(cells, _build_number_pattern(mark)))
+        rows = np.flatnonzero(match_pattern(cells, build_number_pattern(mark)))
         sentinels.update(zip(rows, _cast_grouped(cells.take(rows), mark).tolist(), strict=True))
     return tuple(sentinels[row] for row in sorted(sentinels))
 
@@ -166,35 +188,48 @@ def _cast_texts(texts: pa.Array, decimal_mark: str | None) -> FloatArray | None:
 
 def _parse_decorated(column: Column) -> FloatArray:
     cells = trim_cells(column)
-    texts = _remove_decorations(cells)
+    texts = remove_decorations(cells)
     decimal_mark, ambiguous_marks = _find_number_format(column)
     _check_syntax(column, texts, decimal_mark)
     if ambiguous_marks:
-        column.refuse_rows(
-            _match_pattern(texts, build_ambiguous_pattern(ambiguous_marks)),
-            f"whose mark could be decimal or group thousands; {_DECIMAL_MARK_ADVICE}",
-            "decimal-mark",
-        )
-    is_percentage = _match_pattern(cells, rf"\d{_SPACES}%\)?$")
+        is_ambiguous = match_pattern(texts, build_ambiguous_pattern(ambiguous_marks))
+        missing_values = pa.array(list_missing_values(column.rules, column.name), cells.type)
+        is_missing = is_ambiguous & convert_to_mask(pc.is_in(cells, missing_values))
+        refuse_ambiguous_marks(column, is_ambiguous & ~is_missing)
+        texts = pc.if_else(is_missing, None, texts)
+    is_percentage = match_pattern(cells, rf"\d{_SPACES}%\)?$")
     _check_units(column, cells, is_percentage)
     values = _cast_grouped(texts, decimal_mark)
     if column.rules.percent == "fraction":
         if column.notation.reader_version > 1:  # -999% is the sentinel -999
             values = _remove_sentinels(column, values)
-        values = np.where(is_percentage, values / 100, values)
+        fractions = values / 100
+        if column.notation.reader_version > 3:  # 10.1 / 100 is not the float of 0.101
+            shifted = pc.replace_substring_regex(texts, r"^([^a-zA-Z]+)$", r"\1e-2")
+            is_shifted = convert_to_mask(pc.not_equal(shifted, texts)) & ~np.isnan(values)
+            fractions = np.where(is_shifted, _cast_grouped(shifted, decimal_mark), fractions)
+        values = np.where(is_percentage, fractions, values)
     return _remove_sentinels(column, values)
 
 
-def _remove_decorations(texts: pa.Array) -> pa.Array:
+def refuse_ambiguous_marks(column: Column, is_ambiguous: Mask) -> None:
+    problem = f"whose mark could be decimal or group thousands; {_DECIMAL_MARK_ADVICE}"
+    column.refuse_rows(is_ambiguous, problem, "decimal-mark")
+
+
+def remove_grouping(texts: pa.Array, decimal_mark: str) -> pa.Array:
+    return pc.replace_substring_regex(texts, f"[{_GROUP_MARKS[decimal_mark]}]", "")
+
+
+def remove_decorations(texts: pa.Array) -> pa.Array:
     for pattern, replacement in _DECORATIONS:
         texts = pc.replace_substring_regex(texts, pattern, replacement)
     return texts
 
 
 def _cast_grouped(texts: pa.Array, decimal_mark: str) -> FloatArray:
-    """Return the values of texts that match _build_number_pattern(decimal_mark)."""
-    ungrouped = pc.replace_substring_regex(texts, f"[{_GROUP_MARKS[decimal_mark]}]", "")
-    values = _cast_texts(ungrouped, decimal_mark)
+    """Return the values of texts that match build_number_pattern(decimal_mark)."""
+    values = _cast_texts(remove_grouping(texts, decimal_mark), decimal_mark)
     assert values is not None
     return values
 
@@ -224,7 +259,7 @@ def _check_units(column: Column, texts: pa.Array, is_percentage: Mask) -> None:
         is_left = is_left & ~has_symbol
 
 
-def _build_number_pattern(decimal_mark: str) -> str:
+def build_number_pattern(decimal_mark: str) -> str:
     lakh = f"|{LAKH_INTEGER}" if decimal_mark == "." else ""
     integer = rf"(\d+|[1-9]\d{{0,2}}([{_GROUP_MARKS[decimal_mark]}]\d{{3}})+{lakh})"
     mantissa = rf"({integer}([{decimal_mark}]\d*)?|[{decimal_mark}]\d+)"
@@ -232,12 +267,12 @@ def _build_number_pattern(decimal_mark: str) -> str:
 
 
 def _check_syntax(column: Column, texts: pa.Array, decimal_mark: str) -> None:
-    pattern = _build_number_pattern(decimal_mark)
+    pattern = build_number_pattern(decimal_mark)
     is_invalid = convert_to_mask(pc.invert(pc.match_substring_regex(texts, pattern)))
     if is_invalid.any():
-        other_pattern = _build_number_pattern("," if decimal_mark == "." else ".")
+        other_pattern = build_number_pattern("," if decimal_mark == "." else ".")
         column.refuse_rows(
-            is_invalid & _match_pattern(texts, other_pattern),
+            is_invalid & match_pattern(texts, other_pattern),
             f"which is not a number with the decimal mark {decimal_mark!r} of this file; "
             f"{_DECIMAL_MARK_ADVICE}, or --categorical COLUMN if the column is not numeric",
             "decimal-mark",
@@ -245,7 +280,7 @@ def _check_syntax(column: Column, texts: pa.Array, decimal_mark: str) -> None:
         column.refuse_rows(is_invalid, _NOT_A_NUMBER, "number")
 
 
-def _match_pattern(texts: pa.Array, pattern: str) -> Mask:
+def match_pattern(texts: pa.Array, pattern: str) -> Mask:
     return convert_to_mask(pc.match_substring_regex(texts, pattern))
 
 

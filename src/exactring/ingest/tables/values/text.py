@@ -16,6 +16,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from exactring.datasets.manifest import ValueRules
+from exactring.datasets.stored_notation import StoredNotation
 from exactring.ingest.tables.arrow_types import TICKS_PER_SECOND, has_text_type
 from exactring.ingest.tables.chunk import CellError, Column, convert_to_mask, convert_to_numpy
 from exactring.job.arrays import Int32Array
@@ -36,6 +37,10 @@ _CLOCK = (
     r" ?(?P<zone>Z|UTC|[-+]\d\d(?::?\d\d)?)?"
 )
 _NEEDS_REWRITING = rf"[^ -~]|^(?:(?i:true|false)|-0|-?\d+\.0+|{_FRACTION}|{_SCIENTIFIC}|{_CLOCK})$"
+# The numbers whose key depends on a decimal comma, like 2,5 and 2.000.
+_COMMA_NUMBER = r"-?(?:(?:0|[1-9]\d*),\d+|\d+,0+|[1-9]\d{0,2}(?:\.\d{3})+(?:,\d+)?)"
+_COMMA_ZEROS = r"-?\d+,00?"
+THOUSANDS_OR_INTEGER = re.compile(r"-?[1-9]\d{0,2}\.000", re.ASCII)
 _MAX_SECONDS = 10**12  # databases write an infinite date as one far beyond the year 9999
 
 
@@ -70,6 +75,17 @@ def canonicalize_key(text: str) -> str:
     return text
 
 
+def canonicalize_keys(keys: pa.Array) -> pa.Array:
+    """Return canonicalize_key of each text."""
+    return _convert_to_texts(keys, ValueRules(canonical_form=2))
+
+
+def convert_decimal_comma(text: str) -> str:
+    """Return a number of a file with decimal commas as 2.5 or 2000, and any other text as it is."""
+    is_number = re.fullmatch(_COMMA_NUMBER, text, re.ASCII)
+    return text.replace(".", "").replace(",", ".") if is_number else text
+
+
 def get_text_rules(rules: ValueRules) -> ValueRules:
     """Return rules under which a text keeps the digits and the zone that it was written with."""
     return msgspec.structs.replace(rules, canonical_form=msgspec.UNSET)
@@ -84,14 +100,35 @@ def build_text_array(texts: Iterable[str | None]) -> pa.Array:
 
 
 @functools.lru_cache(maxsize=1 << 14)
-def list_missing_values(rules: ValueRules, column_name: str) -> tuple[str, ...]:
-    """Return the canonical texts that mean a missing value in this column."""
+def list_missing_values(
+    rules: ValueRules, column_name: str, decimal_mark: str = "."
+) -> tuple[str, ...]:
+    """Return the texts that mean a missing value in this column. They have decimal_mark."""
     values = ["", *(value for value in DEFAULT_MISSING_VALUES if value not in rules.literal_values)]
     for item in rules.missing_values:
         name, equals_sign, value = item.rpartition("=")
         if not equals_sign or name == column_name:
-            values += {value: None, get_canonicalizer(rules)(value): None}
+            is_grouped = decimal_mark == "," and convert_decimal_comma(value) != value
+            values += {value: None, value if is_grouped else get_canonicalizer(rules)(value): None}
     return tuple(values)
+
+
+@functools.lru_cache(maxsize=1 << 14)
+def list_missing_keys(rules: ValueRules, column_name: str, decimal_mark: str) -> tuple[str, ...]:
+    """Return the canonical texts of list_missing_values, as categories have them."""
+    values = list_missing_values(rules, column_name, decimal_mark)
+    if decimal_mark == ".":
+        return values
+    keys = (canonicalize_key(convert_decimal_comma(value)) for value in values)
+    return tuple(dict.fromkeys([*keys, *(value for value in values if "," in value)]))
+
+
+def list_stored_missing_keys(
+    rules: ValueRules, notation: StoredNotation, column_name: str
+) -> tuple[str, ...]:
+    """Return the categories that meant a missing value in this column of the training files."""
+    mark = notation.get_missing_value_mark(column_name) if notation.applies_mark_to_keys else "."
+    return list_missing_keys(rules, column_name, mark)
 
 
 @functools.lru_cache(maxsize=1 << 10)
@@ -99,16 +136,31 @@ def _build_value_set(values: tuple[str, ...], text_type: pa.DataType) -> pa.Arra
     return pa.array(values, text_type)
 
 
-def remove_missing(column: Column, texts: pa.Array) -> pa.Array:
-    """Return texts with null for each spelling of a missing value."""
-    missing_values = _build_value_set(list_missing_values(column.rules, column.name), texts.type)
-    is_missing = pc.is_in(texts, missing_values)
+def _remove_missing(texts: pa.Array, missing_values: tuple[str, ...]) -> pa.Array:
+    is_missing = pc.is_in(texts, _build_value_set(missing_values, texts.type))
     return pc.if_else(is_missing, None, texts) if is_missing.true_count else texts
 
 
 def trim_cells(column: Column) -> pa.Array:
-    """Return the cells of a text column without surrounding spaces, and null where missing."""
-    return remove_missing(column, pc.utf8_trim(column.cells, SPACES))
+    """Return the cells of a text column without surrounding spaces, and null where missing.
+
+    A missing value like 999.000 is left to the caller, which compares it as a number.
+    """
+    values = list_missing_values(column.rules, column.name)
+    if column.notation.reader_version > 3:
+        values = _list_unambiguous_values(column.rules, column.name)
+    return _remove_missing(pc.utf8_trim(column.cells, SPACES), values)
+
+
+@functools.lru_cache(maxsize=1 << 14)
+def _list_unambiguous_values(rules: ValueRules, column_name: str) -> tuple[str, ...]:
+    values = list_missing_values(rules, column_name, ",")
+    return tuple(v for v in values if not re.fullmatch(r"-?[1-9]\d{0,2}[.,]\d{3}", v, re.ASCII))
+
+
+@functools.lru_cache(maxsize=1 << 14)
+def _has_comma_number(values: tuple[str, ...]) -> bool:
+    return any(convert_decimal_comma(value) != value for value in values)
 
 
 def encode_texts(column: Column) -> tuple[pa.Array, Int32Array]:
@@ -120,12 +172,40 @@ def encode_texts(column: Column) -> tuple[pa.Array, Int32Array]:
 
 
 def _encode_cells(column: Column) -> tuple[pa.Array, Int32Array]:
+    applies_mark = bool(column.notation.applies_mark_to_keys and column.rules.canonical_form)
     try:
         encoded = pc.dictionary_encode(column.cells, null_encoding="encode")
-        texts = _convert_to_texts(encoded.dictionary, column.rules)
+        values = encoded.dictionary
+        if applies_mark and has_text_type(values):
+            values = _apply_decimal_mark(column, values)
+        texts = _convert_to_texts(values, column.rules)
     except (pa.ArrowNotImplementedError, pa.ArrowInvalid) as error:
         raise build_type_error(column) from error
-    return remove_missing(column, texts), convert_to_numpy(encoded.indices)
+    missing_values = list_missing_values(column.rules, column.name)
+    if applies_mark and _has_comma_number(missing_values):
+        mark = column.notation.find_missing_value_mark(column.name)
+        missing_values = list_missing_keys(column.rules, column.name, mark)
+    return _remove_missing(texts, missing_values), convert_to_numpy(encoded.indices)
+
+
+def _apply_decimal_mark(column: Column, values: pa.Array) -> pa.Array:
+    """Return the distinct cells values with a decimal point, if their file has decimal commas."""
+    content = np.frombuffer(values.buffers()[2] or b"", np.uint8)
+    if not ((content | 2) == ord(".")).any():  # setting bit 1 turns a comma into a point
+        return values
+    texts = pc.utf8_trim(values, SPACES)
+    is_number = pc.match_substring_regex(texts, f"^{_COMMA_NUMBER}$")
+    if not is_number.true_count:
+        return values
+    marks = set(map(column.notation.find_text_mark, column.stacked_names or [column.name]))
+    if len(marks) > 1:  # the caller then reads each column alone
+        raise CellError(f"columns {column.stacked_names} have different decimal marks")
+    if marks == {"."}:
+        return values
+    if marks == {None}:
+        is_number = pc.match_substring_regex(texts, f"^{_COMMA_ZEROS}$")
+    numbers = pc.replace_substring(pc.replace_substring(texts, ".", ""), ",", ".")
+    return pc.if_else(is_number, numbers, texts)
 
 
 def parse_texts(column: Column) -> pa.Array:

@@ -1,0 +1,142 @@
+"""The exclusions of --preprocessing that --lift-exclusion leaves."""
+
+import contextlib
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from exactring.datasets.manifest import ValueRules
+from exactring.datasets.stored_exclusions import (
+    VARIANT_KINDS,
+    StoredExclusion,
+    StoredExclusions,
+    merge_exclusions,
+    split_digests,
+    subtract_items,
+)
+from exactring.datasets.stored_notation import StoredNotation
+from exactring.errors import InputError
+from exactring.ingest.exclusions.carried_exclusions import (
+    digest_filters,
+    digest_tokens,
+    digest_values,
+    list_number_spellings,
+)
+from exactring.ingest.exclusions.filters import classify_values
+from exactring.ingest.exclusions.matchers import build_matcher
+from exactring.ingest.exclusions.option_values import list_ambiguous_numbers
+from exactring.ingest.key_folding import fold_keys
+from exactring.ingest.options import ColumnFilter, PrepareOptions, normalize_name
+from exactring.ingest.tables.values.notation import FixedNotation, NumberFormat
+from exactring.ingest.tables.values.text import build_text_array, get_canonicalizer
+
+_Items = tuple[StoredExclusion, ...]
+
+
+def carry_exclusions(
+    stored: StoredExclusions, options: PrepareOptions, rules: ValueRules, notation: StoredNotation
+) -> StoredExclusions:
+    """Return the items of stored that options do not lift, and what they lift.
+
+    notation is that of the dataset of stored, in which a lifted value is written.
+    """
+    items, lifted_columns = stored.items, set()
+    for text in options.lifted_exclusions:  # COLUMN, COLUMN=VALUE or COLUMN=MIN..MAX
+        column, equals_sign, value = text.partition("=")
+        name = normalize_name(column)
+        if equals_sign:
+            kept = _lift_value(items, name, value.strip(), rules, notation)
+        else:
+            kept = tuple(item for item in items if normalize_name(item.column) != name)
+            lifted_columns.add(name)
+        if kept == items:
+            raise InputError(
+                f"--lift-exclusion {text!r} matches no exclusion of {options.preprocessing}, which "
+                f"has exclusions on the columns {sorted({item.column for item in stored.items})}"
+            )
+        items = kept
+    repeated = {normalize_name(item.column) for item in options.excluded_filters}
+    for item in items:
+        if item.kind == "unrecorded" and normalize_name(item.column) not in repeated:
+            raise InputError(
+                f"{options.preprocessing} excludes values of column {item.column!r}, but is of an "
+                "earlier release, which did not store them; pass those exclusions once more, or "
+                f"pass --lift-exclusion {item.column} to include the records again"
+            )
+    lifted_items = tuple(
+        item
+        for item in (subtract_items(stored.items, items) if options.lifted_exclusions else ())
+        if item.kind not in VARIANT_KINDS and normalize_name(item.column) not in lifted_columns
+    )
+    return StoredExclusions(
+        items=merge_exclusions(item for item in items if item.kind != "unrecorded"),
+        lifted_columns=tuple(sorted(lifted_columns)),
+        lifted_items=lifted_items or StoredExclusions().lifted_items,
+    )
+
+
+def _lift_value(
+    items: _Items, name: str, value: str, rules: ValueRules, stored: StoredNotation
+) -> _Items:
+    filters = [ColumnFilter(column=name, values=[value])]
+    minimum, dots, maximum = value.partition("..")
+    if dots and (minimum or maximum):
+        filters.append(ColumnFilter(column=name, minimum=minimum or None, maximum=maximum or None))
+    reading = (stored.exclusion_readings or {}).get(name)
+    mark = (stored.column_decimal_marks or {}).get(name) or stored.decimal_mark or "."
+    number_format = NumberFormat((reading and reading.decimal_mark) or mark)
+    kind = reading.kind if reading else "text"
+    notation = FixedNotation(kind, number_format, stored.date_orders.get(name))
+    # Reader version 3 stored the text, or a float if another value of the list had a fraction.
+    lifted = digest_filters(filters, rules)
+    if classify_values([value, "0.5"]) == "number":
+        lifted.append(digest_values(name, "number", [value]))
+    if number_format.decimal_mark == "," and "." in value and list_ambiguous_numbers([value]):
+        lifted, keys = [item for item in lifted if item.kind != "text"], []
+    else:
+        keys = [get_canonicalizer(rules)(value)]
+    for column_filter in filters:
+        with contextlib.suppress(InputError):  # a value with two points may be no range
+            matcher = build_matcher(column_filter, rules, notation)
+            lifted += matcher.list_items()
+            keys += matcher.text_keys.to_pylist()
+    keys = list(filter(None, dict.fromkeys(keys)))
+    kept = subtract_items(items, [item for item in lifted if item.kind not in VARIANT_KINDS])
+    if not any((item.column, item.kind) == (name, "text") for item in kept):
+        return tuple(i for i in kept if i.column != name or i.kind not in VARIANT_KINDS)
+    # An excluded key takes its variants with it, but a variant is lifted alone.
+    for key in keys:
+        if _has_digest(items, digest := _digest_key(name, key), "text"):
+            spellings = list_number_spellings(build_text_array(keys))
+            for folded in {*fold_keys(spellings).to_pylist()} - {key}:
+                kept = _release_folded_form(kept, _digest_key(name, folded), digest)
+    for key in keys:
+        folded_digest = digest_tokens(name, "text", fold_keys(build_text_array([key])))
+        if _has_digest(kept, folded_digest, "text") or _has_digest(kept, folded_digest, "folded"):
+            distinct = digest_tokens(name, "distinct", build_text_array([key]))
+            kept = merge_exclusions([*kept, distinct])
+    return kept
+
+
+def _release_folded_form(items: _Items, folded: StoredExclusion, key: StoredExclusion) -> _Items:
+    """Remove the digest folded, or if further keys have that form, one of their entries."""
+    removed = StoredExclusion(column=key.column, kind="folded", digests=folded.digests)
+    (folded_prefix, _), (key_prefix, _) = (split_digests(item)[0] for item in (folded, key))
+    for item in items:
+        if (item.column, item.kind) == (key.column, "shared"):
+            entries = split_digests(item)
+            if len(entries := entries[entries[:, 0] == folded_prefix]) > 0:
+                entry = entries[np.argmax(entries[:, 1] == key_prefix)]
+                removed = item.replace_digests(entry.tobytes())
+    return subtract_items(items, [removed])
+
+
+def _digest_key(name: str, key: str) -> StoredExclusion:
+    return digest_tokens(name, "text", pa.array([key], pa.large_string()))
+
+
+def _has_digest(items: Sequence[StoredExclusion], value: StoredExclusion, kind: str) -> bool:
+    return any(
+        item.kind == kind and np.isin(value.digest_array, item.digest_array).any() for item in items
+    )

@@ -1,0 +1,228 @@
+"""The exclusions of options and jobs: which rows each selects, and what carries over."""
+
+import itertools
+import math
+from typing import Protocol
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, ValueRules
+from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions, subtract_items
+from exactring.ingest.exclusions.carried_exclusions import (
+    digest_dates,
+    digest_filters,
+    digest_keys,
+    digest_tokens,
+    match_missing,
+    parse_date_cells,
+    subtract_exclusions,
+)
+from exactring.ingest.exclusions.filters import (
+    RowMatcher,
+    classify_values,
+    describe_misses,
+    floor_to_days,
+    parse_date_values,
+)
+from exactring.ingest.exclusions.option_values import (
+    build_value_column,
+    list_filter_texts,
+    read_date,
+)
+from exactring.ingest.exclusions.ranges import ValueRange
+from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
+from exactring.ingest.options import ColumnFilter, normalize_name
+from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
+from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
+from exactring.ingest.tables.values.dates import count_period_days
+from exactring.ingest.tables.values.keys import encode_keys
+from exactring.ingest.tables.values.notation import FixedNotation
+from exactring.ingest.tables.values.numbers import match_pattern
+from exactring.ingest.tables.values.text import build_text_array
+
+
+class FilterMatcher(Protocol):
+    """Says which rows match a ColumnFilter, and remembers which values did. Thread-safe."""
+
+    text_keys: pa.Array  # the keys whose variants are excluded too
+
+    def match_rows(self, column: Column) -> Mask:
+        """Raises CellError for a cell that cannot be compared."""
+
+    def add_matches(self, is_matched: Mask) -> None:
+        """Count these of text_keys as matched, because another spelling of theirs was."""
+
+    def describe_misses(self) -> str | None:
+        """Return which of the filter's values matched nothing, or None if all did."""
+
+    def list_items(self) -> list[StoredExclusion]:
+        """Return the form in which the exclusion carries over."""
+
+    def subtract_stored(self, stored: StoredExclusions) -> ColumnFilter | None:
+        """Return the filter without the values that stored excludes, or None if none is left."""
+
+
+def build_matcher(
+    column_filter: ColumnFilter, rules: ValueRules, notation: FixedNotation | None
+) -> FilterMatcher:
+    """notation is that of the filter's texts. None repeats reader versions 1 to 3."""
+    if notation is None:
+        return _ReleasedMatcher(column_filter, rules)
+    matcher_type = _RangeMatcher if column_filter.values is None else _ValueMatcher
+    return matcher_type(column_filter, rules, notation)
+
+
+class _ReleasedMatcher(RowMatcher):
+    def __init__(self, column_filter: ColumnFilter, rules: ValueRules) -> None:
+        super().__init__(column_filter, rules)
+        self._rules = rules
+
+    def list_items(self) -> list[StoredExclusion]:
+        return digest_filters([self._filter], self._rules)
+
+    def subtract_stored(self, stored: StoredExclusions) -> ColumnFilter | None:
+        return subtract_exclusions(self._filter, stored, self._rules)
+
+
+class _ValueMatcher:
+    """Each value is read alone, so the other values of a list do not change what it selects."""
+
+    STATE_FIELDS = "_has_matched", "_is_matched"
+
+    def __init__(
+        self, column_filter: ColumnFilter, rules: ValueRules, notation: FixedNotation
+    ) -> None:
+        self._filter, self._name = column_filter, normalize_name(column_filter.column)
+        texts = dict.fromkeys(list_filter_texts(column_filter))
+        self._matches_missing, self._values = "" in texts, list(filter(None, texts))
+        column = build_value_column(column_filter.column, self._values, rules, notation)
+        encoded = encode_keys(column)
+        keys, spellings = (a.take(encoded.codes) for a in (encoded.get_keys(), encoded.texts))
+        is_iso_date = match_pattern(column.cells, r"^\d{4}-\d\d-\d\d(?:[ T].+)?$")
+        self._read_dates(column, is_iso_date, notation)
+        # 01/02/2020 is another day in a file with the other order, so its text is no key.
+        has_key = convert_to_mask(keys.is_valid()).copy()
+        has_key[self._date_indices] = is_iso_date[self._date_indices]
+        self._key_indices = np.flatnonzero(has_key)  # into _values, as is _date_indices
+        self._keys, self._spellings = keys.filter(has_key), spellings.filter(has_key)
+        distinct = pc.dictionary_encode(self._keys)
+        self._table, self._key_codes = Vocabularies([distinct.dictionary]), distinct.indices
+        is_respelled = convert_to_mask(pc.not_equal(self._keys, self._spellings))
+        self.text_keys = pa.concat_arrays([self._keys, self._spellings.filter(is_respelled)])
+        codes = np.asarray(self._key_codes)
+        self._text_key_codes = np.concatenate([codes, codes[is_respelled]])
+        self._key_count, self._has_matched = len(distinct.dictionary), False
+        self._is_matched = np.zeros(self._key_count + len(self._seconds), np.bool_)
+
+    def match_rows(self, column: Column) -> Mask:
+        is_match = np.zeros(len(column.cells), np.bool_)
+        if self._matches_missing:
+            is_match |= match_missing(column)
+        if len(self._seconds) > 0:
+            is_match |= self._match_dates(column)
+        if self._key_count > 0:
+            *spellings, codes = encode_keys(column)
+            for keys in (item for item in spellings if item.null_count < len(item)):
+                indices = self._table.find_categories(keys.fill_null("")) - RESERVED_CATEGORY_COUNT
+                self._is_matched[indices[indices >= 0]] = True
+                is_match |= (indices >= 0)[codes]
+        if is_match.any():
+            self._has_matched = True
+        return is_match
+
+    def add_matches(self, is_matched: Mask) -> None:
+        self._is_matched[self._text_key_codes[is_matched]] = True
+        self._has_matched |= bool(is_matched.any())
+
+    def describe_misses(self) -> str | None:
+        is_missed = np.ones(len(self._values), np.bool_)
+        is_missed[self._key_indices[self._is_matched[self._key_codes]]] = False
+        is_missed[self._date_indices[self._is_matched[self._key_count :]]] = False
+        return describe_misses(self._filter.column, self._values, is_missed, self._has_matched)
+
+    def list_items(self) -> list[StoredExclusion]:
+        items = [StoredExclusion(column=self._name, kind="missing")] * self._matches_missing
+        if len(self._seconds) > 0:
+            items.append(digest_dates(self._name, self._seconds, self._is_day))
+        return items + digest_keys(self._name, self._keys, self._spellings)
+
+    def subtract_stored(self, stored: StoredExclusions) -> ColumnFilter | None:
+        digests = {i.kind: i.digest_array for i in stored.items if i.column == self._name}
+        is_left = np.ones(len(self._values), np.bool_)
+        if "date" in digests:
+            own = digest_dates(self._name, self._seconds, self._is_day).digest_array
+            is_left[self._date_indices] = False
+            is_left[self._date_indices[~np.isin(own, digests["date"])]] = True
+        if "text" in digests:
+            for keys in (self._keys, self._spellings):
+                own = digest_tokens(self._name, "text", keys).digest_array
+                is_left[self._key_indices[np.isin(own, digests["text"])]] = False
+        if is_left.all():
+            return self._filter
+        values = list(itertools.compress(self._values, is_left))
+        return ColumnFilter(column=self._filter.column, values=values) if values else None
+
+    def _read_dates(self, column: Column, is_iso_date: Mask, notation: FixedNotation) -> None:
+        """A date stands for its whole day, and a period for each of its days.
+
+        Outside a column of dates only ISO dates count, because S12020 may be an identifier.
+        """
+        targets: list[tuple[int, float, bool]] = []
+        for index in np.flatnonzero(is_iso_date | (notation.kind == "date")).tolist():
+            text = column.cells[index].as_py()
+            start = read_date(column.spelling, text, column.rules, notation.date_order)
+            if math.isnan(start):
+                if is_iso_date[index] and notation.kind != "text":
+                    parse_date_values([text])  # raises InputError
+            elif ":" in text or start % SECONDS_PER_DAY:
+                targets.append((index, start, False))
+            else:
+                days = range(count_period_days(text, start))
+                targets += [(index, start + day * SECONDS_PER_DAY, True) for day in days]
+        indices, self._seconds, is_day = np.array(targets, np.float64).reshape(-1, 3).T.copy()
+        self._date_indices, self._is_day = indices.astype(np.int64), is_day.astype(np.bool_)
+
+    def _match_dates(self, column: Column) -> Mask:
+        seconds, is_match = parse_date_cells(column), np.zeros(len(column.cells), np.bool_)
+        for values, is_target in (floor_to_days(seconds), self._is_day), (seconds, ~self._is_day):
+            is_match |= np.isin(values, self._seconds[is_target])
+            self._is_matched[self._key_count :][is_target & np.isin(self._seconds, values)] = True
+        return is_match
+
+
+class _RangeMatcher:
+    STATE_FIELDS = ("_has_matched",)
+
+    def __init__(
+        self, column_filter: ColumnFilter, rules: ValueRules, notation: FixedNotation
+    ) -> None:
+        self._filter, self._rules, self._has_matched = column_filter, rules, False
+        self._range = ValueRange(column_filter, rules, notation)
+        self.text_keys = build_text_array([])
+
+    def match_rows(self, column: Column) -> Mask:
+        self.add_matches(is_match := self._range.match_rows(column))
+        return is_match
+
+    def add_matches(self, is_matched: Mask) -> None:
+        if is_matched.any():
+            self._has_matched = True
+
+    def describe_misses(self) -> str | None:
+        return describe_misses(self._filter.column, [], np.zeros(0, np.bool_), self._has_matched)
+
+    def list_items(self) -> list[StoredExclusion]:
+        """A range of one value may be an erasure request, so it is hashed like that value."""
+        name, bounds = normalize_name(self._filter.column), self._range
+        minimum, maximum = bounds.minimum, bounds.maximum
+        is_period = bounds.kind == "date" != classify_values([minimum or ""])
+        if minimum and minimum == maximum and not is_period:
+            point = ColumnFilter(column=name, values=[minimum])
+            return _ValueMatcher(point, self._rules, FixedNotation(bounds.kind)).list_items()
+        return [StoredExclusion(column=name, kind="range", minimum=minimum, maximum=maximum)]
+
+    def subtract_stored(self, stored: StoredExclusions) -> ColumnFilter | None:
+        items = subtract_items(self.list_items(), stored.items)
+        return self._filter if any(item.kind != "shared" for item in items) else None

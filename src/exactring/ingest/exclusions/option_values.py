@@ -1,0 +1,97 @@
+"""Reading the values and the range ends of an exclusion as cells of its column."""
+
+import math
+import re
+from collections.abc import Sequence
+
+import msgspec
+
+from exactring.datasets.manifest import ValueRules
+from exactring.errors import InputError
+from exactring.ingest.options import ColumnFilter, normalize_name
+from exactring.ingest.tables.chunk import Column
+from exactring.ingest.tables.values.dates import DateRules, list_date_formats, parse_date
+from exactring.ingest.tables.values.notation import (
+    FixedNotation,
+    Notation,
+    NumberFormat,
+    build_ambiguous_pattern,
+)
+from exactring.ingest.tables.values.numbers import match_pattern
+from exactring.ingest.tables.values.text import DEFAULT_MISSING_VALUES, build_text_array
+from exactring.ingest.tables.values.text_guards import remove_text_guards
+
+_DAY_OR_MONTH_FIRST = r"^\d\d?[-/]\d\d?[-/]\d{4}"
+_ISO_START = re.compile(r"\d{4}-\d\d-\d\d", re.ASCII)
+
+
+def list_filter_texts(column_filter: ColumnFilter) -> list[str]:
+    """Return the values or the ends, stripped."""
+    bounds = column_filter.minimum, column_filter.maximum
+    return [text.strip() for text in (*(column_filter.values or ()), *bounds) if text is not None]
+
+
+def list_ambiguous_numbers(texts: Sequence[str]) -> list[str]:
+    """Return the texts like 1,234 and 1.234, whose value depends on the decimal mark."""
+    cells = build_text_array(texts)
+    return list(cells.filter(match_pattern(cells, build_ambiguous_pattern(".,"))).to_pylist())
+
+
+def build_value_column(
+    spelling: str, texts: Sequence[str], rules: ValueRules, notation: FixedNotation
+) -> Column:
+    """Return texts as cells of the column spelling. Only an empty one is missing."""
+    rules = msgspec.structs.replace(rules, missing_values=(), literal_values=DEFAULT_MISSING_VALUES)
+    cells = remove_text_guards(build_text_array(texts))
+    return Column(normalize_name(spelling), spelling, cells, rules, notation, lambda _: "exclusion")
+
+
+def read_date(spelling: str, text: str, rules: ValueRules, order: str | None) -> float:
+    """Return the seconds of text, or NaN. Raises InputError if it has two readings."""
+    formats = () if _ISO_START.match(text) else list_date_formats(rules, normalize_name(spelling))
+    orders = [order] if order else ["day-first", "month-first"]
+    readings = (
+        parse_date(text, DateRules(formats, rules.earliest_year or None, o)) for o in orders
+    )
+    if len(seconds := set(filter(math.isfinite, readings))) > 1:
+        raise InputError(
+            f"the exclusion on column {spelling!r} has {text!r}, which is ambiguous about day and "
+            "month; write it as an ISO date, like 2020-01-31"
+        )
+    return seconds.pop() if seconds else math.nan
+
+
+class FilterNotation:
+    """Finds those parts of a column's notation on which the texts of column_filter depend."""
+
+    def __init__(self, column_filter: ColumnFilter) -> None:
+        texts = list_filter_texts(column_filter)
+        cells = build_text_array(texts)
+        self.needs_mark = bool(match_pattern(cells, r"\d[.,]\d").any())
+        self._ambiguous_numbers = list_ambiguous_numbers(texts)[:1]
+        dates = cells.filter(match_pattern(cells, _DAY_OR_MONTH_FIRST))
+        self._ambiguous_dates = dates[:1].to_pylist()
+
+    def find_notation(self, notation: Notation, name: str) -> FixedNotation:
+        kind = notation.get_kind(name)
+        return FixedNotation(
+            kind,
+            notation.find_key_format(name) if self.needs_mark else NumberFormat(),
+            notation.find_date_order(name) if kind == "date" and self._ambiguous_dates else None,
+        )
+
+    def check_notation(
+        self, notation: Notation, name: str, expected: FixedNotation, source_name: str
+    ) -> None:
+        """Raise InputError if a text means another value in notation, that of source_name."""
+        if not (self._ambiguous_numbers or self._ambiguous_dates):
+            return
+        actual = self.find_notation(notation, name)
+        marks = {item.number_format.decimal_mark for item in (actual, expected)}
+        texts = self._ambiguous_numbers * (len(marks) > 1)
+        for text in texts + self._ambiguous_dates * (actual.date_order != expected.date_order):
+            raise InputError(
+                f"{source_name}: column {name!r} has another notation than "
+                f"in the first file, so the exclusion's {text!r} is ambiguous; write a number "
+                "like 2000 or 2.0000, or an ISO date"
+            )

@@ -1,0 +1,121 @@
+"""Which rows lie in an inclusive range, from reader version 4 on."""
+
+import math
+import operator
+import re
+from decimal import Decimal
+
+import numpy as np
+import pyarrow.compute as pc
+
+from exactring.datasets.manifest import ColumnKind, ValueRules
+from exactring.errors import InputError
+from exactring.ingest.exclusions.filters import compare_dates, compare_texts, is_date_bound
+from exactring.ingest.exclusions.option_values import (
+    build_value_column,
+    list_filter_texts,
+    read_date,
+)
+from exactring.ingest.options import ColumnFilter
+from exactring.ingest.tables.arrow_types import has_text_type
+from exactring.ingest.tables.chunk import Column, Mask
+from exactring.ingest.tables.values.dates import build_date_like_pattern
+from exactring.ingest.tables.values.keys import encode_keys
+from exactring.ingest.tables.values.notation import AFFIX, FixedNotation, build_ambiguous_pattern
+from exactring.ingest.tables.values.numbers import (
+    match_pattern,
+    parse_numbers,
+    refuse_ambiguous_marks,
+    remove_decorations,
+)
+from exactring.ingest.tables.values.text import build_text_array
+
+_NUMBER = r"^[-+]?(?:\d+(?:\.\d+)?(?:[eE][-+]?\d{1,3})?|(?i:inf|infinity))$"
+# A fiscal year sorts as text, and no date has 00 or over 31 in the middle, as a sort code may.
+_SORTABLE_CODE = re.compile(r"(?i:[fc]y ?\d+)|\d\d-(?:00|3[2-9]|[4-9]\d)-\d\d")
+_OPERATORS = {"greater_equal": operator.ge, "less_equal": operator.le}
+
+
+class ValueRange:
+    """The range of column_filter, whose ends are written in notation.
+
+    Raises InputError for ends that would be compared as text although they are no texts.
+    """
+
+    def __init__(
+        self, column_filter: ColumnFilter, rules: ValueRules, notation: FixedNotation
+    ) -> None:
+        texts = list_filter_texts(column_filter)
+        self._start = f"the exclusion on column {column_filter.column!r} has the ends {texts}"
+        self.kind: ColumnKind = "date"
+        if not all(map(is_date_bound, texts)):
+            self.kind, texts = self._read_ends(column_filter.column, texts, rules, notation)
+        self.minimum = None if column_filter.minimum is None else texts[0]
+        self.maximum = None if column_filter.maximum is None else texts[-1]
+
+    def match_rows(self, column: Column) -> Mask:
+        bounds = zip(_OPERATORS, (self.minimum, self.maximum), strict=True)
+        ends = {name: end for name, end in bounds if end is not None}
+        if self.kind == "number":
+            return _compare_numbers(column, ends)
+        if self.kind == "text":
+            self._refuse_ordered_cells(column, list(ends.values()))
+        compare = compare_texts if self.kind == "text" else compare_dates
+        is_match: Mask = np.logical_and.reduce([compare(column, *item) for item in ends.items()])
+        return is_match
+
+    def _read_ends(
+        self, spelling: str, texts: list[str], rules: ValueRules, notation: FixedNotation
+    ) -> tuple[ColumnKind, list[str]]:
+        column = build_value_column(spelling, texts, rules, notation)
+        if marks := notation.number_format.ambiguous_marks:
+            is_ambiguous = match_pattern(column.cells, build_ambiguous_pattern(marks))
+            refuse_ambiguous_marks(column, is_ambiguous)
+        keys = encode_keys(column)
+        ends = keys.get_keys().take(keys.codes)
+        are_numbers = bool(match_pattern(ends, _NUMBER).all())
+        # As numbers, 20200131 and 202001 have the order of their dates, and 31012020 has not.
+        if are_numbers and (notation.kind != "date" or _start_with_year(column, texts)):
+            return "number", ends.to_pylist()
+        date_pattern = f"^{build_date_like_pattern(column.notation.reader_version)}$"
+        is_date = match_pattern(column.cells, date_pattern).any()
+        if notation.kind == "date" or (is_date and not any(map(_SORTABLE_CODE.fullmatch, texts))):
+            raise InputError(f"{self._start}; write both as ISO dates, like 2020-01-31")
+        if notation.kind == "number":
+            raise InputError(f"{self._start}; write both as plain numbers, like 1500 or 0.25")
+        return "text", texts
+
+    def _refuse_ordered_cells(self, column: Column, ends: list[str]) -> None:
+        """As text, 900 is after 1k."""
+        if match_pattern(build_text_array(ends), rf"^{AFFIX}\d").any():
+            keys = encode_keys(column)
+            column.refuse_rows(
+                match_pattern(keys.get_keys(), rf"{_NUMBER}|^\d{{4}}-\d\d-\d\d")[keys.codes],
+                f"a number or date, but {self._start}; write both as plain numbers or ISO dates",
+            )
+
+
+def _start_with_year(column: Column, texts: list[str]) -> bool:
+    for text in texts:
+        seconds = read_date(column.spelling, text, column.rules, None)
+        if math.isnan(seconds) or not text.startswith(str(np.datetime64(int(seconds), "s"))[:4]):
+            return False
+    return all(map(str.isdecimal, texts))
+
+
+def _compare_numbers(column: Column, ends: dict[str, str]) -> Mask:
+    """Rounding is monotonic, so only the cells that round to the float of an end need digits."""
+    values, is_match = parse_numbers(column), np.ones(len(column.cells), np.bool_)
+    for name, end in ends.items():
+        with np.errstate(over="ignore"):
+            limit = values.dtype.type(end)
+        mask, tied_rows = _OPERATORS[name](values, limit), np.flatnonzero(values == limit)
+        if len(tied_rows) > 0:
+            keys = encode_keys(column.take_rows(tied_rows))
+            texts = keys.get_keys()
+            if has_text_type(column.cells):  # a key keeps the spelling of CAD12 and 01,5
+                texts = pc.replace_substring(remove_decorations(texts), ",", ".")
+            results = [_OPERATORS[name](Decimal(text), Decimal(end)) for text in texts.to_pylist()]
+            mask[tied_rows] = np.array(results)[keys.codes]
+        is_match &= mask
+    return is_match

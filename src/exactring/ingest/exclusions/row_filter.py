@@ -1,0 +1,140 @@
+"""Which rows of a chunk the exclusions by value of one `prepare` select together."""
+
+import functools
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+
+import numpy as np
+import pyarrow as pa
+
+from exactring.datasets.manifest import ValueRules
+from exactring.datasets.stored_exclusions import VARIANT_KINDS, StoredExclusion, extend_exclusions
+from exactring.ingest.exclusions.carried_exclusions import (
+    StoredMatcher,
+    digest_tokens,
+    match_valid_cells,
+)
+from exactring.ingest.exclusions.matchers import FilterMatcher, build_matcher
+from exactring.ingest.key_variants import VariantMatcher
+from exactring.ingest.options import ColumnFilter, normalize_name
+from exactring.ingest.tables.chunk import Chunk, Column, Mask
+from exactring.ingest.tables.values.notation import FixedNotation, Notation
+from exactring.ingest.tables.values.text import build_text_array
+
+
+class RowFilter:
+    """The result does not depend on the order of the exclusions. Thread-safe.
+
+    notations has that of each of filters. carried are the exclusions of an earlier dataset.
+    """
+
+    STATE_FIELDS = "_filter_matchers", "_variant_matchers"
+
+    def __init__(
+        self,
+        filters: Sequence[ColumnFilter],
+        notations: Sequence[FixedNotation | None],
+        carried: Sequence[StoredExclusion],
+        rules: ValueRules,
+    ) -> None:
+        self._carried, self._rules = carried, rules
+        pairs = zip(filters, notations, strict=True)
+        self._filter_matchers = [build_matcher(item, rules, notation) for item, notation in pairs]
+        self._filter_names = [normalize_name(item.column) for item in filters]
+        # With its column's name, and whether it is a range.
+        self._matchers: list[tuple[str, FilterMatcher | StoredMatcher, bool]] = [
+            (normalize_name(item.column), matcher, item.values is None)
+            for item, matcher in zip(filters, self._filter_matchers, strict=True)
+        ]
+        self._matchers += [
+            (item.column, StoredMatcher(item), item.kind == "range")
+            for item in carried
+            if item.kind not in VARIANT_KINDS
+        ]
+        names = {item.column for item in carried if item.kind == "text"}
+        names |= {name for name in {*self._filter_names} if len(self.list_keys(name)) > 0}
+        self._variant_matchers = [
+            VariantMatcher(name, self.list_keys(name), carried) for name in sorted(names)
+        ]
+
+    def list_keys(self, name: str) -> pa.Array:
+        """Return the keys that filters name in this column."""
+        pairs = zip(self._filter_names, self._filter_matchers, strict=True)
+        parts = [matcher.text_keys for other, matcher in pairs if other == name]
+        return pa.concat_arrays([build_text_array([]), *parts])
+
+    def list_items(self) -> tuple[StoredExclusion, ...]:
+        """Return all exclusions in the form that carries over."""
+        added = [item for matcher in self._filter_matchers for item in matcher.list_items()]
+        added += [
+            digest_tokens(matcher.name, "distinct", build_text_array(matcher.distinct_keys))
+            for matcher in self._variant_matchers
+            if matcher.distinct_keys
+        ]
+        return extend_exclusions(self._carried, added)
+
+    def match_rows(self, chunk: Chunk, is_excluded: Mask, checks_cells: bool) -> Mask:
+        """Return is_excluded with the rows that an exclusion selects.
+
+        If checks_cells is true, a cell that an exclusion cannot compare raises CellError, unless
+        another exclusion selects its row.
+        """
+        get_column = _cache_columns(chunk, self._rules, chunk.notation.get_selection_notation())
+        match_counts, has_value = is_excluded.astype(np.int32), is_excluded.copy()
+        unchecked: list[tuple[str, Callable[[Column], Mask], Mask]] = []
+        for name, matcher, is_range in self._matchers:
+            is_match, is_invalid = match_valid_cells(get_column(name), matcher.match_rows)
+            match_counts += is_match
+            has_value |= is_match & (not is_range)
+            if is_range or is_invalid.any():
+                unchecked.append((name, matcher.match_rows, is_match))
+        rows = np.flatnonzero(~has_value)
+        for variants in self._variant_matchers if chunk.notation.reader_version > 2 else ():
+            column = get_column(variants.name).take_rows(rows)
+            match_counts[rows] += match_valid_cells(column, variants.match_rows)[0]
+        is_excluded = match_counts > 0
+        for name, match_cells, is_match in unchecked if checks_cells else ():
+            if len(rows := np.flatnonzero(match_counts == is_match)) > 0:
+                is_excluded[rows] |= match_cells(get_column(name).take_rows(rows))
+        return is_excluded
+
+    def list_functions(self) -> dict[tuple[str, int], Callable[[Column], Mask]]:
+        """Return what matches each exclusion, by column name and index. Variants come last."""
+        functions = {(item[0], i): item[1].match_rows for i, item in enumerate(self._matchers)}
+        return functions | {(item.name, -1): item.match_rows for item in self._variant_matchers}
+
+    def describe_misses(self) -> list[str]:
+        """Describe the values and ranges without a matching record, and the variants of keys."""
+        by_name = {matcher.name: matcher for matcher in self._variant_matchers}
+        for name, matcher in zip(self._filter_names, self._filter_matchers, strict=True):
+            if len(matcher.text_keys) > 0:
+                matcher.add_matches(by_name[name].match_found_keys(matcher.text_keys))
+        messages = [item.describe_misses() for item in self._filter_matchers]
+        messages += [text for item in self._variant_matchers for text in item.describe_variants()]
+        return list(filter(None, messages))
+
+
+def match_in_any_notation(
+    chunk: Chunk, rules: ValueRules, filters: Sequence[RowFilter], notations: Sequence[Notation]
+) -> Mask:
+    """Return the rows that one exclusion selects in each of notations that can read them.
+
+    filters has the same exclusions, with their values read in each of notations.
+    """
+    getters = [_cache_columns(chunk, rules, notation) for notation in notations]
+    tables = [item.list_functions() for item in filters]
+    is_excluded = np.zeros(chunk.row_count, np.bool_)
+    for key in (key for key in tables[0] if all(key in table for table in tables)):
+        rows = np.flatnonzero(~is_excluded)
+        results = [
+            match_valid_cells(get_column(key[0]).take_rows(rows), table[key])
+            for get_column, table in zip(getters, tables, strict=True)
+        ]
+        is_match, is_invalid = np.array(results).transpose(1, 0, 2)
+        is_excluded[rows] = is_match.any(axis=0) & (is_match | is_invalid).all(axis=0)
+    return is_excluded
+
+
+def _cache_columns(chunk: Chunk, rules: ValueRules, notation: Notation) -> Callable[[str], Column]:
+    chunk = replace(chunk, notation=notation)
+    return functools.cache(lambda name: chunk.get_column(name, rules))

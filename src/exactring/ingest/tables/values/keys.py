@@ -1,0 +1,111 @@
+"""The keys by which exclusions compare cells, and the values of options and jobs.
+
+A cell has its canonical text. If it is a number, it also has that number's exact digits, so that
++7, 7.0 and 7 are one key. No float takes part, so keys of any length stay distinct.
+"""
+
+from decimal import Decimal
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from exactring.ingest.tables.arrow_types import has_text_type
+from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
+from exactring.ingest.tables.values.notation import AFFIX, GROUP_SPACES, build_ambiguous_pattern
+from exactring.ingest.tables.values.numbers import (
+    build_number_pattern,
+    match_pattern,
+    refuse_ambiguous_marks,
+    remove_decorations,
+    remove_grouping,
+)
+from exactring.ingest.tables.values.text import (
+    SPACES,
+    build_text_array,
+    canonicalize_keys,
+    encode_texts,
+)
+from exactring.job.arrays import Int32Array
+
+_DIGITS = rf"[.,]?\d[\d.,_{GROUP_SPACES}]*(?:[eE][-+]?\d{{1,3}})?"
+_CODE = r"^(?:-?\d+|[A-Za-z]+\d+|\d+[A-Za-z]+\d*)$"  # its own key, like 007, CAD12 and 1E5
+_PADDED = r"^[-+]?0\d"
+_SEVERAL_GROUPS = r"^[-+]?\d{1,3}(?:(?:\.\d{3}){2,}|(?:,\d{3}){2,})$"
+
+
+class CellKeys(NamedTuple):
+    """Row i has texts[codes[i]] and numbers[codes[i]]. A missing value has null in both."""
+
+    texts: pa.Array
+    numbers: pa.Array  # null unless the cell is a number that its text may spell otherwise
+    codes: Int32Array
+
+    def get_keys(self) -> pa.Array:
+        """Return for each of texts the key that a value, a digest and a key file hold."""
+        return pc.coalesce(self.numbers, self.texts)
+
+
+def encode_keys(column: Column) -> CellKeys:
+    """Raises CellError for a number like 2.000, unless the column's decimal mark is known."""
+    texts, codes = encode_texts(column)
+    numbers = pa.nulls(len(texts), pa.large_string())
+    if column.notation.reader_version < 4:
+        return CellKeys(texts, numbers, codes)
+    cells = texts
+    if has_text_type(column.cells):
+        rows = np.empty(len(texts), np.int64)
+        rows[codes] = np.arange(len(codes))
+        cells = pc.utf8_trim(column.cells.take(rows), SPACES).cast(pa.large_string())
+    # Among categories, $5 and 5% are different keys, and neither is 5.
+    is_text = column.notation.get_kind(column.name) == "text"
+    pattern = rf"^[-+]?{_DIGITS}$" if is_text else rf"^(?:{AFFIX}{_DIGITS}{AFFIX}|(?i:true|false))$"
+    is_candidate = convert_to_mask(texts.is_valid()) & ~match_pattern(cells, _CODE)
+    if is_candidate.any():
+        is_candidate &= match_pattern(cells, pattern)
+    if not is_candidate.any():
+        return CellKeys(texts, numbers, codes)
+    cells = pc.if_else(is_candidate, cells, None)
+    numbers, is_point_grouped = _convert_numbers(column, cells, codes, is_text)
+    # The canonical text of 2.000 is 2, which is another number if the point groups thousands.
+    is_misleading = is_point_grouped & match_pattern(cells, r"^-?\d+\.000$")
+    return CellKeys(pc.if_else(is_misleading, numbers, texts), numbers, codes)
+
+
+def _convert_numbers(
+    column: Column, cells: pa.Array, codes: Int32Array, is_text: bool
+) -> tuple[pa.Array, Mask]:
+    """Return the exact digits of the distinct cells, and which were read with a decimal comma."""
+    bare = remove_decorations(cells)
+    is_percentage = match_pattern(cells, "%")
+    is_number = ~match_pattern(bare, _PADDED) & ~(is_percentage & (column.rules.percent is None))
+    has_point, has_comma = (is_number & match_pattern(bare, build_number_pattern(m)) for m in ".,")
+    is_ambiguous = is_number & match_pattern(bare, build_ambiguous_pattern(".,"))
+    # Among categories, 1,10 is a number only if the file has decimal commas.
+    needs_mark = has_comma & ~has_point & is_text & ~match_pattern(bare, _SEVERAL_GROUPS)
+    needs_mark |= is_ambiguous
+    has_comma &= ~has_point & ~needs_mark
+    if needs_mark.any() and has_text_type(column.cells):
+        mark, ambiguous_marks = column.notation.find_key_format(column.name)
+        if "." in ambiguous_marks:
+            refuse_ambiguous_marks(column, (is_ambiguous & match_pattern(bare, r"\."))[codes])
+        if mark == ",":
+            has_comma |= needs_mark
+        elif ambiguous_marks:  # 1,234 stays the key that it is written as
+            has_point &= ~(is_ambiguous & match_pattern(bare, ","))
+    with_point = pc.if_else(has_point, remove_grouping(bare, "."), None)
+    with_comma = pc.replace_substring(remove_grouping(bare, ","), ",", ".")
+    numbers = pc.if_else(has_comma, with_comma, with_point)
+    for pattern, replacement in (r"^\+|\.$", ""), (r"^\.", "0."), (r"^-\.", "-0."):
+        numbers = pc.replace_substring_regex(numbers, pattern, replacement)
+    is_percentage = is_percentage & (has_point | has_comma)
+    if column.rules.percent == "fraction" and is_percentage.any():
+        fractions = map(_divide_by_100, numbers.filter(is_percentage).to_pylist())
+        numbers = pc.replace_with_mask(numbers, is_percentage, build_text_array(fractions))
+    return canonicalize_keys(numbers), has_comma
+
+
+def _divide_by_100(text: str) -> str:
+    sign, digits, exponent = Decimal(text).as_tuple()
+    return f"{Decimal((sign, digits, int(exponent) - 2)):f}"

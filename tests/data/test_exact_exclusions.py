@@ -1,0 +1,258 @@
+"""An exclusion selects exactly the named records, in `prepare`, in a job and in later weeks."""
+
+import shutil
+
+import pyarrow as pa
+import pytest
+
+from exactring.datasets.stored_exclusions import (
+    find_dropped_column,
+    read_bundle_exclusions,
+    read_dataset_exclusions,
+)
+from exactring.errors import InputError, MismatchError
+from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
+from exactring.ingest.prepare import prepare_dataset
+from tests.support.exclusions import (
+    exclude_range,
+    exclude_values,
+    list_excluded,
+    list_job_excluded,
+    write_bundle_preprocessing,
+)
+from tests.support.tables import format_csv
+
+LONG_KEYS = [f"{202400000000000000 + index}.0000000000" for index in range(8)]
+COMMA = Dialect(decimal_mark=",")
+
+
+def format_table(cells, separator=",", **columns):
+    count = len(cells)
+    columns |= {"age": range(20, 20 + count), "default": [index % 2 for index in range(count)]}
+    return format_csv({"id": cells, **columns}, separator)
+
+
+def select_rows(preparer, cells, *filters, separator=",", **options):
+    text = format_table(cells, separator)
+    return list_excluded(preparer.prepare_text(text, excluded_filters=filters, **options))
+
+
+def test_unhashed_exclusions_do_not_change_the_records_of_a_job(preparer):
+    cells = ["L1", "L2", "L3", "L4", "L5"]
+    select_rows(preparer, cells, exclude_values("id", "L2"), exclude_range("id", "L4", "L5"))
+    other = preparer.output
+    select_rows(preparer, cells, keys=["id"])
+    shutil.copy(other / "exclusions.json", preparer.output)
+    sections = 'values = ["L2"]', 'values = ["L1", "L2"]', 'minimum = "L4"\nmaximum = "L5"'
+    actual = [list_job_excluded(preparer.output, f'column = "id"\n{item}') for item in sections]
+    assert actual == [[1], [0, 1], [3, 4]]
+
+
+@pytest.mark.parametrize(
+    ("cells", "bounds", "options", "expected"),
+    [
+        (
+            [900, 1000, 5000, 20000],
+            ("1,000", "5,000"),
+            {"dialect": Dialect(decimal_mark=".")},
+            [1, 2],
+        ),
+        ([2, 1000, 5000, 20000], ("1.000", "5.000"), {"dialect": COMMA}, [1, 2]),
+        ([900, 1000, 20000, 100000], ("20000", "inf"), {}, [2, 3]),
+        (["$90", "$100", "$2000"], ("$100", "$500"), {}, [1]),
+        (["3%", "20%", "100%"], ("20%", None), {"percent": "points"}, [1, 2]),
+        (["9.5%", "10.1%", "12.5%"], ("0.101", None), {"percent": "fraction"}, [1, 2]),
+        (["9.5%", "10.1%", "12.5%"], (None, "10.1%"), {"percent": "fraction"}, [0, 1]),
+        (["9,5", "10,5", "100,5"], ("10,5", "99,5"), {}, [1]),
+        (LONG_KEYS, (LONG_KEYS[3], LONG_KEYS[3]), {"keys": ["id"]}, [3]),
+    ],
+)
+def test_range_ends_are_read_like_cells(preparer, cells, bounds, options, expected):
+    assert select_rows(preparer, cells, exclude_range("id", *bounds), **options) == expected
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == expected
+    lifted = {"lifted_exclusions": [f"id={bounds[0] or ''}..{bounds[1] or ''}"]}
+    assert not select_rows(preparer, cells, preprocessing=preparer.output, **lifted)
+
+
+@pytest.mark.parametrize("role", ["numeric", "keys", "ignore"])
+@pytest.mark.parametrize(
+    ("cells", "bounds", "message"),
+    [
+        (["25-01-2020", "02-04-2020"], ("01-03-2020", "30-06-2020"), "ISO dates"),
+        (["2020-01-25", "2020-04-02"], ("Feb-20", "Jun-20"), "ISO dates"),
+        ([900, 2000], ("1k", "5k"), "plain numbers"),
+        ([900, 2000], ("1,000", "5,000"), "decimal or group thousands"),
+    ],
+)
+def test_numbers_and_dates_are_never_compared_as_text(preparer, cells, bounds, message, role):
+    with pytest.raises(InputError, match=message):
+        select_rows(preparer, cells, exclude_range("id", *bounds), **{role: ["id"]})
+
+
+@pytest.mark.parametrize(
+    ("cells", "selection", "expected"),
+    [
+        (["+254700000006", "+254700000007"], "values = [254700000007]", [1]),
+        (["+254700000006", "+254700000007"], 'values = ["+254700000007"]', [1]),
+        (["20.000.006", "20.000.007", "999.000", "999"], 'values = ["20.000.007", 999000]', [1, 2]),
+        (["$1200", "$12.50", "$7"], "values = [1200]", [0]),
+        (LONG_KEYS, f'values = ["{LONG_KEYS[5]}"]', [5]),
+        ([900, 20000, 100000], "minimum = 20000\nmaximum = inf", [1, 2]),
+        (["1.125", "1.5", "1125.5"], "values = [1.125]", [0]),
+        (["2020Q1", "2020Q2", "2020Q3"], 'values = ["2020Q2"]', [1]),
+        (["2020-03", "2020-04", "2020-05"], 'values = ["2020-04"]', [1]),
+        (["2020-03-31", "2020-04-01", "2020-06-30", "2020-07-01"], 'values = ["2020Q2"]', [1, 2]),
+        (["30/01/2020", "31/01/2020"], 'values = ["31/01/2020"]', [1]),
+        (["20-45-77", "10-11-12", "40-47-84"], 'values = ["10-11-12"]', [1]),
+        (["1234.56.78901", "1234.56.78902"], 'values = ["1234.56.78902"]', [1]),
+    ],
+)
+def test_exclusion_of_a_job_selects_the_same_records_next_week(
+    preparer, cells, selection, expected
+):
+    select_rows(preparer, cells, keys=["id"])
+    section = f'column = "id"\n{selection}'
+    assert list_job_excluded(preparer.output, section) == expected
+    bundle = write_bundle_preprocessing(preparer.output, section)
+    assert select_rows(preparer, cells, preprocessing=bundle) == expected
+    assert list_job_excluded(preparer.output, section) == []
+
+
+@pytest.mark.parametrize(
+    "selection", ['values = ["2.000"]', 'values = ["2.001", 2]', 'minimum = "2.001"']
+)
+def test_job_refuses_a_string_with_two_readings(preparer, selection):
+    select_rows(preparer, ["1", "2", "3", "2.000", "2.001"], keys=["id"], dialect=COMMA)
+    with pytest.raises(InputError, match="number without quotes"):
+        list_job_excluded(preparer.output, f'column = "id"\n{selection}')
+
+
+def test_released_dataset_keeps_the_records_of_a_job_but_does_not_pass_them_on(preparer, caplog):
+    select_rows(preparer, [*LONG_KEYS, "7"], keys=["id"], dialect=Dialect(reader_version=3))
+    section = f'column = "id"\nvalues = ["{LONG_KEYS[5]}"]'
+    assert list_job_excluded(preparer.output, section) == list(range(8))
+    assert "run `prepare` again" in caplog.text
+    bundle = write_bundle_preprocessing(preparer.output, section)
+    with pytest.raises(InputError, match="neighbouring key"):
+        select_rows(preparer, LONG_KEYS, preprocessing=bundle)
+    options = {"preprocessing": bundle, "lifted_exclusions": [f"id={LONG_KEYS[5]}"]}
+    assert select_rows(preparer, LONG_KEYS, exclude_values("id", LONG_KEYS[5]), **options) == [5]
+
+
+@pytest.mark.parametrize("role", ["numeric", "categorical", "keys", "ignore"])
+@pytest.mark.parametrize(("value", "expected"), [("2.000", [2]), ("2000", [2]), ("2", [1, 3])])
+def test_point_groups_thousands_with_a_decimal_comma(preparer, role, value, expected):
+    cells, options = ["1", "2", "2.000", "2,0", "3"], {"dialect": COMMA, "separator": ";"}
+    filters = [exclude_values("id", value)]
+    assert select_rows(preparer, cells, *filters, **options, **{role: ["id"]}) == expected
+    parent = preparer.output
+    assert select_rows(preparer, [1, 2, 2000, 2, 3], preprocessing=parent) == expected
+    lifted = {"lifted_exclusions": [f"id={value}"]}
+    assert not select_rows(preparer, cells, preprocessing=parent, **lifted, **options)
+
+
+def test_value_with_another_meaning_in_a_later_file_is_refused(preparer):
+    texts = (format_table(["2", "2000"], ";", rate=[f"1{mark}5"] * 2) for mark in ".,")
+    paths = list(map(preparer.write_file, texts))
+    with pytest.raises(InputError, match=r"'2\.000' is ambiguous"):
+        preparer.prepare_inputs(paths, excluded_filters=[exclude_values("id", "2.000")])
+
+
+def test_repeated_prepare_deletes_a_withdrawn_exclusion(preparer):
+    source, output = preparer.write_file(format_table([1, 2, 3])), preparer.directory / "week-1"
+    for filters in ([exclude_range("id", "4", "5")], []):
+        prepare_dataset(source, output, PrepareOptions(label="default", excluded_filters=filters))
+    assert select_rows(preparer, [1, 2, 3, 4, 5], preprocessing=output) == []
+
+
+@pytest.mark.parametrize("damage", ["missing", "unlisted", "altered", "copied subdirectory"])
+def test_preprocessing_refuses_an_incomplete_or_altered_bundle(preparer, damage):
+    select_rows(preparer, cells := ["a", "b", "c"], exclude_values("id", "b"))
+    lineage = (bundle := write_bundle_preprocessing(preparer.output)) / "lineage.json"
+    assert select_rows(preparer, cells, preprocessing=bundle) == [1]
+    if damage == "altered":
+        lineage.write_text("{}")
+    elif damage == "copied subdirectory":
+        bundle = shutil.copytree(bundle / "preprocessing", preparer.directory / "copy")
+    else:
+        lineage.unlink()
+    if damage == "unlisted":
+        (bundle / "SHA256SUMS").unlink()
+    with pytest.raises((InputError, MismatchError), match=r"lineage\.json|not a bundle"):
+        select_rows(preparer, cells, preprocessing=bundle)
+
+
+def test_lifting_one_value_does_not_permit_dropping_another(preparer):
+    select_rows(
+        preparer, cells := ["L5", "L17", "L9", "L3"], exclude_values("id", "L5"), keys=["id"]
+    )
+    dataset = preparer.output
+    bundle = write_bundle_preprocessing(dataset, 'column = "id"\nvalues = ["L17"]')
+    for parent, lifted, expected in (
+        (dataset, "id=L5", "id"),
+        (bundle, "id=L5", None),
+        (dataset, "id", None),
+    ):
+        select_rows(preparer, cells, preprocessing=parent, lifted_exclusions=[lifted])
+        child = read_dataset_exclusions(preparer.output)
+        assert find_dropped_column(read_bundle_exclusions(bundle), child) == expected
+
+
+@pytest.mark.parametrize(
+    "keys", [("Ab7", "ab7", "aB7"), ("aB7", "AB7", "ab7"), ("AB7", "ab7", "Ab7")]
+)
+def test_variants_stay_excluded_until_the_last_of_their_keys_is_lifted(preparer, keys):
+    first, second, third = sorted(keys)
+    select_rows(preparer, [*keys, "x", "y"], exclude_values("id", first, second), keys=["id"])
+    parent = write_bundle_preprocessing(
+        preparer.output, f'column = "id"\nvalues = ["{third}", "{first}"]'
+    )
+    for key, expected in zip(keys, ([0], [0], []), strict=True):
+        options = {"preprocessing": parent, "lifted_exclusions": [f"id={key}"]}
+        filters = [exclude_values("id", "other")]
+        assert select_rows(preparer, ["ab007", "x", "y"], *filters, **options) == expected
+        parent = preparer.output
+
+
+@pytest.mark.parametrize(
+    ("key", "value"),
+    [("1007", "1007.0"), ("+1007", "1007"), ("2020-03-01", "2020-03-01"), ("L7", "l-007")],
+)
+def test_named_key_loses_its_embedding_row_in_any_spelling(preparer, key, value):
+    select_rows(preparer, ["1005", "1006", key] * 2, categorical=["id"])
+    filters = [exclude_values("id", value)]
+    select_rows(preparer, ["1005", "1006"] * 2, *filters, preprocessing=preparer.output)
+    assert preparer.result.manifest.preprocessing.categorical_columns[0].cardinality == 4
+
+
+@pytest.mark.parametrize(
+    ("cells", "code"),
+    [
+        (["1,5", "", "-9999,00", "2,5"], "-9999"),
+        (["$15", "", "($9999)", "$25"], "-9999"),
+        (["2020-01-01", "", "9999-12-31 23:59:59", "2020-01-02"], "9999-12-31"),
+    ],
+)
+def test_empty_value_excludes_a_declared_code_in_any_notation(preparer, cells, code):
+    options = {"separator": ";", "missing_values": [f"id={code}"]}
+    assert select_rows(preparer, cells, exclude_values("id", ""), **options) == [1, 2]
+    assert select_rows(preparer, cells, separator=";", preprocessing=preparer.output) == [1, 2]
+
+
+@pytest.mark.parametrize("settings", [{"values": "1007"}, {"values": [1007]}, {"minimum": 5}])
+def test_column_filter_refuses_a_single_string_and_other_types(settings):
+    with pytest.raises(InputError, match="string"):
+        ColumnFilter(column="id", **settings)
+
+
+def test_invalid_cell_of_an_excluded_row_is_accepted_in_any_order(preparer):
+    days = ["2020-01-05", "2020-01-06", "2005-01-01", "2020-01-07"]
+    table = pa.table(
+        {"opened": days, "amount": ["40", "70", "legacy", "80"], "default": [0, 1, 0, 0]}
+    )
+    filters = [exclude_range("amount", None, "50"), exclude_range("opened", None, "2009-12-31")]
+    for items in (filters, filters[::-1]):
+        assert list_excluded(preparer.prepare_inputs(table, excluded_filters=items)) == [0, 2]
+    assert list_excluded(preparer.prepare_inputs(table, preprocessing=preparer.output)) == [0, 2]
+    with pytest.raises(InputError, match="'legacy', which is not a number"):
+        preparer.prepare_inputs(table, excluded_filters=filters[:1])
