@@ -27,7 +27,10 @@ def simplify_cells(cells: pa.Array) -> pa.Array:
     """Return cells as text, numbers, booleans, dates or times, if they are any of those."""
     data_type = cells.type
     if isinstance(cells, pa.DictionaryArray):
-        return simplify_cells(cells.dictionary).take(cells.indices)
+        values = simplify_cells(cells.dictionary)
+        if has_text_type(values):  # repeated, they may exceed 32-bit offsets
+            values = values.cast(pa.large_string())
+        return values.take(cells.indices)
     if isinstance(cells, pa.RunEndEncodedArray):
         return simplify_cells(pc.run_end_decode(cells))
     if data_type in _BYTE_TYPES or pa.types.is_fixed_size_binary(data_type):

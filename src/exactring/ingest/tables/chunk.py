@@ -98,6 +98,8 @@ class CsvRows(NamedTuple):
     footer_count: int  # of the non-empty lines that were skipped below it
     probe_names: list[str]  # the columns whose running sums find the summary rows
     amounts: NDArray[np.float64]  # their value and unit, by column and row
+    # Else only a file's first and last rows are checked, so that an earlier dataset rebuilds.
+    searches_all_rows: bool = True
 
 
 @dataclass(frozen=True)

@@ -2,17 +2,21 @@
 
 import codecs
 import contextlib
+import io
 import lzma
+import re
 import zipfile
 from collections.abc import Iterator
-from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
 from exactring.errors import InputError
+from exactring.ingest.options import Dialect
 from exactring.ingest.tables.chunk import allocate_array
+from exactring.ingest.tables.csv.streams import DECOMPRESSORS, MultiStreamReader
+from exactring.ingest.tables.sources import Source
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.object_store import S3Path
@@ -20,7 +24,8 @@ from exactring.object_store import S3Path
 BLOCK_BYTES = 8 << 20  # a block is a chunk: smaller ones need the GIL more often
 MAX_RECORD_BYTES = 16 << 20
 _TAIL_BYTES = 1 << 15  # this scan is sequential, so it tries the end of a block first
-_ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+_SECTOR_BYTES = 512
+_ARROW_CODECS = {".gz": "gzip", ".zst": "zstd", ".lz4": "lz4"}
 _QUOTE, _LINE_FEED, _CARRIAGE_RETURN, _SPACE, _TAB = b'"\n\r \t'
 
 
@@ -29,6 +34,10 @@ class Block(NamedTuple):
     first_line: int
     line_count: int = 0
     is_last: bool = False
+
+    def find_line(self, offset: int) -> int:
+        """Return the number of the line that has the byte at offset."""
+        return self.first_line + len(self.content[: offset + 1].tobytes().splitlines()) - 1
 
 
 @inline_kernel
@@ -107,15 +116,34 @@ def list_record_spans(block: Block, separator: str, skips_blank: bool) -> Int64A
     return spans[: _find_record_spans(block.content, ord(separator), skips_blank, spans)]
 
 
+def check_zero_bytes(block: Block, separator: str, field_count: int, source_name: str) -> None:
+    """Raise InputError for a run of zero bytes that may have overwritten the end of a record.
+
+    Fewer than field_count cannot have. Less than a sector at the end of a field is padding.
+    """
+    if block.content.all():
+        return
+    content, delimiters = block.content.tobytes(), f'{separator}"\r\n'.encode()
+    for run in re.finditer(rb"\0{%d,}" % min(max(2, field_count), _SECTOR_BYTES), content):
+        if len(run[0]) >= _SECTOR_BYTES or content[run.end() : run.end() + 1] not in delimiters:
+            raise InputError(
+                f"{source_name}, line {block.find_line(run.start())} has {len(run[0])} zero bytes, "
+                "as a power loss or an unfinished download leaves; copy or export the file again"
+            )
+
+
 @contextlib.contextmanager
-def open_as_utf8(path: Path, suffix: str, encoding: str) -> Iterator[pa.NativeFile]:
-    """Open path, decompressed according to suffix and transcoded from encoding."""
+def open_as_utf8(source: Source, dialect: Dialect) -> Iterator[pa.NativeFile]:
+    """Open source, decompressed according to its suffix and transcoded from dialect.encoding."""
+    path, suffix = source.path, source.suffix
     with contextlib.ExitStack() as stack:
         # Arrow's own files are read without the GIL.
-        is_native = not isinstance(path, S3Path) and suffix not in (".xz", ".zip")
+        is_native = not isinstance(path, S3Path) and suffix not in (*DECOMPRESSORS, ".zip")
         file = stack.enter_context(pa.OSFile(str(path)) if is_native else path.open("rb"))
-        if suffix == ".xz":
+        if suffix == ".xz" and dialect.reader_version < 4:
             stream = pa.PythonFile(stack.enter_context(lzma.open(file)), "r")
+        elif suffix in DECOMPRESSORS:
+            stream = pa.PythonFile(io.BufferedReader(MultiStreamReader(file, suffix)), "r")
         elif suffix == ".zip":
             archive = stack.enter_context(zipfile.ZipFile(file))
             if len(names := archive.namelist()) != 1:
@@ -123,7 +151,7 @@ def open_as_utf8(path: Path, suffix: str, encoding: str) -> Iterator[pa.NativeFi
             stream = pa.PythonFile(stack.enter_context(archive.open(names[0])), "r")
         else:
             stream = stack.enter_context(pa.input_stream(file, _ARROW_CODECS.get(suffix)))
-        yield pa.transcoding_input_stream(stream, codecs.lookup(encoding).name, "utf-8")
+        yield pa.transcoding_input_stream(stream, codecs.lookup(dialect.encoding).name, "utf-8")
 
 
 def _fill_buffer(stream: pa.NativeFile, buffer: Bytes) -> int:

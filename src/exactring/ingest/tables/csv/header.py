@@ -14,6 +14,7 @@ from exactring.ingest.tables.request import ReadRequest
 HEAD_BYTES = 1 << 20
 _SEPARATORS = ",;\t|"
 _MAX_TITLE_ROWS = 100
+_MAX_FIELD_LENGTH = 1 << 26  # above the size of any block
 
 
 class Header(NamedTuple):
@@ -27,12 +28,10 @@ def iterate_records(content: bytes, separator: str) -> Iterator[tuple[list[str],
     """Yield each record with the count of lines up to its end. Slow; for headers and errors."""
     stream = io.BytesIO(content.removeprefix(codecs.BOM_UTF8))
     lines = io.TextIOWrapper(stream, "utf-8", "surrogateescape", newline="")
+    csv.field_size_limit(max(csv.field_size_limit(), _MAX_FIELD_LENGTH))  # global to the process
     reader = csv.reader(lines, delimiter=separator)
-    try:
-        for fields in reader:
-            yield fields, reader.line_num
-    except csv.Error:  # a field above the module's size limit, which is global to the process
-        return
+    for fields in reader:
+        yield fields, reader.line_num
 
 
 def find_header(head: bytes, request: ReadRequest, source_name: str) -> Header:

@@ -6,20 +6,13 @@ import numpy as np
 
 from exactring.errors import InputError
 from exactring.ingest.tables.csv.blocks import Block
+from exactring.ingest.tables.csv.header import Header
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel
 
 _QUOTE, _BACKSLASH, _LINE_FEED, _CARRIAGE_RETURN, _SPACE = b'"\\\n\r '
-_ESCAPED, _UNCLOSED, _MULTI_LINE = range(3)
+_ESCAPED, _UNCLOSED, _MULTI_LINE, _JOINS_CELLS = range(4)
 _MAX_LINE_BYTES = 1 << 16
-
-
-@compile_kernel("int64(uint8[::1])")
-def _count_escaped_quotes(content: Bytes) -> int:
-    count = np.int32(0)
-    for index in range(len(content) - 1):
-        count = np.int32(count + ((content[index] == _BACKSLASH) & (content[index + 1] == _QUOTE)))
-    return int(count)
 
 
 @compile_kernel("int64(uint8[::1], int64, int64, int64, int64[::1])")
@@ -51,37 +44,55 @@ def _find_suspect_field(
                     return _ESCAPED
                 if has_line_end:
                     return _UNCLOSED
+                if content[index - 1] == separator:  # this quote opens the next field
+                    return _JOINS_CELLS
             elif has_line_end and separator_count >= min_separator_count:
                 return _MULTI_LINE
         index += 1
     return -1
 
 
-def check_quotes(
-    block: Block, separator: str, field_count: int, row_count: int, source_name: str
-) -> None:
-    """Raise InputError if a quote in block joins rows, or is escaped with a backslash.
-
-    row_count is what the parser made of block. If each line became a row, no quote joined any.
-    """
-    if row_count == block.line_count and _count_escaped_quotes(block.content) == 0:
-        return
+def check_quotes(block: Block, header: Header, reader_version: int, source_name: str) -> None:
+    """Raise InputError if a quote in block joins rows or cells, or is escaped with a backslash."""
     content, span = block.content, np.array([0, -1])
+    separator, field_count = header.separator, len(header.names)
     arguments = ord(separator), max(1, field_count - 1), span
     while (fault := _find_suspect_field(content, int(span[1]) + 1, *arguments)) >= 0:
-        if fault == _MULTI_LINE and not _spans_records(content, span, separator, field_count):
+        if fault == _JOINS_CELLS and reader_version < 4:
             continue
-        first, last = (
-            block.first_line + len(content[: offset + 1].tobytes().splitlines()) - 1
-            for offset in span
-        )
+        if fault == _MULTI_LINE and not (
+            _spans_records(content, span, separator, field_count)
+            or (reader_version > 3 and _has_record_layout(content, span, separator, field_count))
+        ):
+            continue
+        first, last = map(block.find_line, span)
         problem = f"a quote is not closed before line {last}, so it would join those rows"
         if fault == _ESCAPED:
             problem = "a quote is escaped with a backslash"
+        elif fault == _JOINS_CELLS:
+            problem = "a quote is escaped with a backslash or not closed, so it would join cells"
         raise InputError(
             f"{source_name}, line {first}: {problem}. In CSV, a value with a quote is itself "
             'quoted and has that quote twice, like "5"" disk"; in Spark, write with escape=\'"\''
         )
+
+
+def _has_record_layout(content: Bytes, span: Int64Array, separator: str, field_count: int) -> bool:
+    """Return whether a quoted field has its separators where records do, whatever their cells."""
+    opening, closing = span.tolist()
+    mark, text = separator.encode(), content[opening + 1 : closing + 1].tobytes()
+    after = content[closing : closing + _MAX_LINE_BYTES].tobytes().splitlines()[0]
+    is_prose = not re.search(re.escape(mark) + rb"[^ \r\n]", text)
+    if field_count == 1 or (is_prose and not after.startswith(b'"%s ' % mark)):
+        return False
+    first, *inner, last = text.splitlines()
+    end_count = first.count(mark) + last.count(mark)
+    if counts := [line.count(mark) for line in inner if line.strip()]:
+        return end_count >= field_count - 1 and 2 * counts.count(field_count - 1) >= len(counts)
+    if field_count == 2 or b'""' in first:  # one separator proves nothing; only a writer escapes
+        return False
+    later_count = re.sub(rb'"[^"]*"', b"", after[1:]).count(mark)  # of the fields after this one
+    return end_count == field_count - 1 and first.count(mark) == later_count
 
 
 def _spans_records(content: Bytes, span: Int64Array, separator: str, field_count: int) -> bool:

@@ -19,7 +19,13 @@ import pyarrow.csv
 from exactring.errors import InputError
 from exactring.ingest.tables.chunk import Chunk, CsvRows, Mask, convert_to_numpy
 from exactring.ingest.tables.csv import fields as csv_fields
-from exactring.ingest.tables.csv.blocks import Block, cut_block, open_as_utf8, split_blocks
+from exactring.ingest.tables.csv.blocks import (
+    Block,
+    check_zero_bytes,
+    cut_block,
+    open_as_utf8,
+    split_blocks,
+)
 from exactring.ingest.tables.csv.header import (
     HEAD_BYTES,
     Header,
@@ -45,9 +51,11 @@ _READ_ERRORS = (OSError, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.erro
 def split_csv_source(source: Source, request: ReadRequest) -> Iterator[Callable[[], Chunk]]:
     """Read source sequentially, and yield for each block a thread-safe function that parses it."""
     try:
-        with open_as_utf8(source.path, source.suffix, request.dialect.encoding) as stream:
+        with open_as_utf8(source, request.dialect) as stream:
             head = stream.read(HEAD_BYTES)
             if len(head) < HEAD_BYTES and not head.decode("utf-8", "replace").strip(SPACES):
+                if request.dialect.reader_version > 3:
+                    check_zero_bytes(Block(np.frombuffer(head, np.uint8), 1), ",", 1, source.name)
                 return
             header = find_header(head, request, source.name)
             parser = _BlockParser(source, request, header)
@@ -74,6 +82,7 @@ class _BlockParser:
         self._selection: Selection = request.select_columns(source, header.names)
         self._field_names = [str(position) for position in range(len(header.names))]
         self._selected_fields = [str(position) for position in self._selection.positions.values()]
+        self._version = request.dialect.reader_version
         self._sample: Block | None = None  # until _plan_blocks has used it
         self._plan_lock = threading.Lock()
         self._probes = self._selected_fields[:1]
@@ -98,6 +107,8 @@ class _BlockParser:
     def parse_block(self, block: Block) -> Chunk:
         separator, field_count = self._header.separator, len(self._header.names)
         is_first = block.first_line == self._header.line_count + 1
+        if self._version > 3:
+            check_zero_bytes(block, separator, field_count, self._source.name)
         self._plan_blocks()
         records, footer_count = BlockRecords(block, separator, field_count), 0
         if block.is_last:
@@ -113,7 +124,7 @@ class _BlockParser:
             table = csv_fields.split_fields(block, separator, self._modes)
         if table is None or self._may_have_non_records(table):
             table = self._read_table(records, footer_count > 0)
-            check_quotes(block, separator, field_count, table.num_rows, self._source.name)
+            check_quotes(block, self._header, self._version, self._source.name)
             kept_rows = range(table.num_rows)
             if self._may_have_non_records(table):
                 kept_rows = np.flatnonzero(~self._find_non_records(block, table))
@@ -127,6 +138,7 @@ class _BlockParser:
                 footer_count,
                 [self._header.names[int(field)].strip() for field in self._probes],
                 read_amounts(table.select(self._probes)),
+                self._version > 3,
             )
             if is_first:
                 _ = records.spans  # on this thread, because the sequential one will need them
@@ -165,7 +177,7 @@ class _BlockParser:
         elif is_utf8(block.content):
             with contextlib.suppress(pa.ArrowInvalid):
                 return self._run_parser(block, _skip_blank_row)
-        check_quotes(block, self._header.separator, len(self._field_names), -1, self._source.name)
+        check_quotes(block, self._header, self._version, self._source.name)
         if self._request.dialect.footer_rows != 0:
             for line in records.remove_headings():
                 self._request.warn(f"{self._source.name}: the text in line {line} is skipped")
@@ -214,15 +226,13 @@ class _BlockParser:
     def _find_non_records(self, block: Block, table: pa.Table) -> Mask:
         """Find repeated headers, as concatenated files have them, and rows of bare separators."""
         is_header, is_blank = self._compare_rows(table)
-        # Without a label, a row with only an identifier is a record whose features are missing.
-        needs_all = self._request.label is None or table.num_columns == 1
-        if (
-            needs_all
-            and table.num_columns < len(self._field_names)
-            and (is_header | is_blank).any()
-        ):
+        # A row with only an identifier is a record. A label and another name prove a header.
+        is_header_certain = self._request.label is not None and table.num_columns > 1
+        is_doubtful = is_blank & (self._version > 3) if is_header_certain else is_header | is_blank
+        if table.num_columns < len(self._field_names) and is_doubtful.any():
             table = self._run_parser(block, _skip_blank_row, reads_all=True)
-            is_header, is_blank = self._compare_rows(table)
+            is_whole_header, is_blank = self._compare_rows(table)
+            is_header = is_header if is_header_certain else is_whole_header
         if len(self._field_names) == 1:  # one cell proves nothing
             return np.zeros(table.num_rows, np.bool_)
         if self._request.label is None and is_blank.any():
@@ -238,10 +248,11 @@ class _BlockParser:
             # By bytes, because an ignored column need not be UTF-8.
             cells = pc.ascii_trim(table[field_name].combine_chunks(), SPACES)
             name = self._header.names[int(field_name)].encode().strip(SPACES.encode())
-            positions = convert_to_numpy(
-                pc.index_in(cells.view(pa.binary()), pa.array([b"", None, name]))
-            )
-            is_header &= positions == 2 if name else positions < 2
+            texts = [b"", None, name]
+            if field_name == "0" and self._version > 3:  # quotes after a byte order mark are text
+                texts.append(b'"%s"' % name)
+            positions = convert_to_numpy(pc.index_in(cells.view(pa.binary()), pa.array(texts)))
+            is_header &= positions >= (2 if name else 0)
             is_blank &= positions < 2
         return is_header, is_blank
 

@@ -12,6 +12,7 @@ from exactring.ingest.tables.csv.header import iterate_records
 
 _SPACE = ord(" ")
 _MAX_NOTE_COUNT = 200
+_MAX_PREFIX_BYTES = 256
 _KEYWORD = re.compile(
     r"(end of \w+|eof|trailer|trl|confidential|notes?|sources?|disclaimer|copyright|generated"
     r"|exported|printed|(record|row) count)\b.*",
@@ -46,13 +47,7 @@ class BlockRecords:
         return [field.strip() for field in next(records, ([], 0))[0]]
 
     def find_line(self, row: int) -> int:
-        before = self.block.content[: self.spans[row, 0]].tobytes()
-        return (
-            self.block.first_line
-            + before.count(b"\n")
-            + before.count(b"\r")
-            - before.count(b"\r\n")
-        )
+        return self.block.find_line(self.spans[row, 0])
 
     def remove_footer(self, dialect: Dialect, source_name: str) -> tuple[int, int]:
         """Blank the lines below the table in a file's last block.
@@ -62,6 +57,8 @@ class BlockRecords:
         row_count = len(self.spans)
         if dialect.footer_rows is None:
             first_row = row_count - self._count_notes(bool(dialect.keeps_padded_notes))
+            if first_row == row_count - 1 and dialect.reader_version > 3:
+                first_row += self._is_truncated_record(first_row)
         else:
             first_row, remaining_count = row_count, dialect.footer_rows
             while remaining_count > 0 and first_row > 0:
@@ -118,6 +115,20 @@ class BlockRecords:
             elif text and is_detached and has_word(text) and self._field_count > 2 and " " in text:
                 return row_count - row
         return 0
+
+    def _is_truncated_record(self, row: int) -> bool:
+        """Return whether a short line directly below the records starts as one of them does."""
+        start, stop = self.spans[row]
+        is_attached = row > 0 and start == self.spans[row - 1, 1]
+        if not is_attached or len(self.read_fields(row)) >= self._field_count:
+            return False
+        line = self.block.content[start:stop].tobytes().rstrip(b"\r\n")
+        prefix = b"".join(line.partition(self._separator.encode())[:2])
+        rows = np.arange(row)
+        for offset, byte in enumerate(prefix[:_MAX_PREFIX_BYTES]):
+            rows = rows[self.block.content[self.spans[rows, 0] + offset] == byte]
+        candidates = map(self.read_fields, rows[:_MAX_NOTE_COUNT])
+        return any(len(fields) == self._field_count and any(fields[1:]) for fields in candidates)
 
     def _join_prose(self, row: int, fields: list[str]) -> str | None:
         """Return the text of a line whose separators are padding or punctuation, else None."""

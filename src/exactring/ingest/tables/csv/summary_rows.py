@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from exactring.ingest.tables.arrow_types import has_text_type
-from exactring.ingest.tables.chunk import CsvRows
+from exactring.ingest.tables.chunk import CsvRows, Mask
 from exactring.ingest.tables.csv.records import has_word
 from exactring.ingest.tables.lines import get_text_buffers
 from exactring.job.arrays import Bytes, Int64Array
@@ -38,11 +38,13 @@ _LAST_ROW_COUNT = 4
 _NEIGHBOUR_COUNT = 12
 _MIN_SUMMED_COUNT = 5  # fewer values could add up to the next one by chance
 _MIN_SUM = 20  # in units of the last digit; smaller counts often add up by chance
-_MAX_MISS_COUNT = 32  # of candidates that were records; then only the last rows are checked
+_MIN_PRECISE_STEP_COUNT = 3000
+_MAX_MISS_COUNT = 32  # of candidates that were records; then only sums and the last rows count
 _ZERO, _NINE, _POINT, _COMMA, _MINUS, _BRACKET, _SLASH = b"09.,-(/"
 _UNITS = 0.1 ** np.arange(20)
-_SUM, _COUNT, _MAXIMUM = range(3)  # the fields of a running state
-_NO_MATCH, _IS_MEAN, _IS_PRECISE_MEAN, _IS_COPY, _IS_SUM = range(5)
+# The fields of a running state. The spread is the largest distance from the first value.
+_SUM, _COUNT, _MAXIMUM, _FIRST, _SPREAD = range(5)
+_NO_MATCH, _IS_MEAN, _IS_PRECISE_MEAN, _IS_COPY, _IS_SUM, _UNREACHABLE = range(6)
 
 
 @inline_kernel
@@ -83,7 +85,9 @@ def _parse_amounts(offsets: Int64Array, content: Bytes, amounts: Float64Array) -
 
 
 @inline_kernel
-def _match_state(value: float, unit: float, total: float, count: float, maximum: float) -> int:
+def _match_state(
+    value: float, unit: float, total: float, count: float, maximum: float, spread: float
+) -> int:
     is_mean = abs(value * count - total) <= 0.51 * unit * count + 1e-9 * abs(total)
     if not (is_mean or abs(value - total) <= 2e-3 * abs(total)):
         return _NO_MATCH
@@ -94,44 +98,54 @@ def _match_state(value: float, unit: float, total: float, count: float, maximum:
             return _IS_SUM if abs(value) >= _MIN_SUM * unit else _IS_COPY
         if count == 1:
             return _IS_COPY
-    if not is_mean or not _MIN_SUM * unit <= abs(value) < maximum:
+    # A record has the mean with a chance of about 1 in step_count: 1 in 12 for months like 202306.
+    step_count = min(abs(value), spread) / (unit + 2e-9 * abs(value)) if is_mean else 0.0
+    if step_count < _MIN_SUM or abs(value) >= maximum:
         return _NO_MATCH
-    is_precise = abs(value) > 3000 * unit and np.rint(abs(value) / unit) % 100 != 0
+    is_precise = step_count > _MIN_PRECISE_STEP_COUNT and np.rint(abs(value) / unit) % 100 != 0
     return _IS_PRECISE_MEAN if is_precise else _IS_MEAN
 
 
-@compile_kernel("int64(float64[:, :, ::1], int64, int64, float64[:, :, ::1], int64[::1], boolean)")
+@compile_kernel("int64(float64[:, :, ::1], int64, int64, float64[:, :, ::1], int64[::1], int64)")
 def _find_candidate(
     amounts: Float64Array,
     start: int,
     stop: int,
     states: Float64Array,
     matches: Int64Array,
-    is_searching: bool,
+    min_match: int,
 ) -> int:
     """Add the rows from start on to states, and return the first candidate, or else stop.
 
     amounts is indexed by probe and row; states by probe, then since the previous summary or since
-    the start of the file. matches receives each probe's match in the returned row.
+    the start of the file. matches receives each probe's match in the returned row. A candidate
+    has min_match or a stronger one.
     """
     for row in range(start, min(stop + 1, amounts.shape[1])):
-        if is_searching or row == stop:
-            match_count, present_count, rare_count = 0, 0, 0
+        if min_match <= _IS_SUM or row == stop:
+            match_count, present_count, rare_count, best_match = 0, 0, 0, _NO_MATCH
             for probe in range(len(amounts)):
                 value, unit = amounts[probe, row, 0], amounts[probe, row, 1]
                 matches[probe] = _NO_MATCH
                 for span in range(2):
                     total, count = states[probe, span, _SUM], states[probe, span, _COUNT]
-                    match = _match_state(value, unit, total, count, states[probe, span, _MAXIMUM])
+                    maximum, spread = states[probe, span, _MAXIMUM], states[probe, span, _SPREAD]
+                    match = _match_state(value, unit, total, count, maximum, spread)
                     matches[probe] = max(matches[probe], match)
+                best_match = max(best_match, matches[probe])
                 present_count += not np.isnan(value)
                 match_count += matches[probe] != _NO_MATCH
                 rare_count += 2 * (matches[probe] == _IS_SUM) + (matches[probe] == _IS_PRECISE_MEAN)
-            if row == stop or rare_count > 1 or 2 * match_count > present_count:
+            is_candidate = rare_count > 1 or 2 * match_count > present_count
+            if row == stop or (is_candidate and best_match >= min_match):
                 return row
         for probe in range(len(amounts)):
             value = amounts[probe, row, 0]
             for span in range(0 if np.isnan(value) else 2):
+                if states[probe, span, _COUNT] == 0:
+                    states[probe, span, _FIRST] = value
+                distance = abs(value - states[probe, span, _FIRST])
+                states[probe, span, _SPREAD] = max(states[probe, span, _SPREAD], distance)
                 states[probe, span, _SUM] += value
                 states[probe, span, _COUNT] += 1
                 states[probe, span, _MAXIMUM] = max(states[probe, span, _MAXIMUM], abs(value))
@@ -156,6 +170,11 @@ def choose_probes(table: pa.Table) -> list[str]:
     is_rising = (np.diff(values) > 0).all(axis=1)
     order = np.lexsort((-np.log1p(values).sum(axis=1), is_rising, ~values.any(axis=1)))
     return [table.column_names[index] for index in order[:_PROBE_COUNT]]
+
+
+def _count_distinct(values: Float64Array, is_selected: Mask) -> int:
+    """Columns that repeat each other, such as the requested and the funded amount, count once."""
+    return len(np.unique(values[is_selected]))
 
 
 class _RowText(NamedTuple):
@@ -200,14 +219,14 @@ class SummaryFinder:
     STATE_FIELDS = "_states", "_captions", "_row_count", "_miss_count"
 
     def __init__(self) -> None:
-        self._states = np.zeros((0, 2, 3))
+        self._states = np.zeros((0, 2, _SPREAD + 1))
         self._captions: set[str] = set()
         self._row_count = self._miss_count = 0
 
     def find_summaries(self, table: pa.Table, rows: CsvRows) -> dict[int, str]:
         """Return for each summary row of table why it is one."""
         if self._row_count == 0:
-            self._states = np.zeros((len(rows.probe_names), 2, 3))
+            self._states = np.zeros((len(rows.probe_names), 2, _SPREAD + 1))
         row_count, amounts = table.num_rows, rows.amounts
         matches, summaries = np.zeros(len(amounts), np.int64), {}
         stops = {0} if self._row_count == 0 else set()
@@ -215,8 +234,9 @@ class SummaryFinder:
         row = 0
         while row < row_count:
             stop = min((item for item in stops if item >= row), default=row_count)
-            is_searching = self._miss_count < _MAX_MISS_COUNT
-            row = _find_candidate(amounts, row, stop, self._states, matches, is_searching)
+            min_match = _IS_MEAN if self._miss_count < _MAX_MISS_COUNT else _IS_SUM
+            min_match = min_match if rows.searches_all_rows else _UNREACHABLE
+            row = _find_candidate(amounts, row, stop, self._states, matches, min_match)
             if row == row_count:
                 break
             if reason := self._explain_row(table, rows, row, amounts[:, row, 0], matches):
@@ -224,7 +244,7 @@ class SummaryFinder:
                 stops.add(row + 1)  # an average often follows a total
             else:
                 self._miss_count += 1
-                _find_candidate(amounts, row, row + 1, self._states, matches, False)
+                _find_candidate(amounts, row, row + 1, self._states, matches, _UNREACHABLE)
             row += 1
         self._row_count += row_count
         return summaries
@@ -268,9 +288,11 @@ class SummaryFinder:
         if _NEVER_A_CATEGORY.fullmatch(text.word):
             return True
         is_unusual = text.is_unique or text.gap_count > 0
-        strong_count = int(np.isin(matches, (_IS_PRECISE_MEAN, _IS_SUM)).sum())
+        strong_count = _count_distinct(values, np.isin(matches, (_IS_PRECISE_MEAN, _IS_SUM)))
         is_majority = 2 * np.count_nonzero(matches) >= np.isfinite(values).sum() > 0
         is_supported = is_majority or text.gap_count > 0 or self._has_many_summands(matches)
+        if _IS_SUM not in matches:  # among thousands of records, some have one column's mean
+            is_supported &= is_at_end or text.gap_count > 0
         if strong_count > 1 or (strong_count == 1 and is_unusual and is_supported):
             return True
         if 2 * np.count_nonzero(matches) > np.isfinite(values).sum() and is_unusual:
@@ -285,7 +307,13 @@ class SummaryFinder:
     ) -> bool:
         """Return whether a row without a known caption has aggregates that cannot be chance."""
         sums = self._states[matches == _IS_SUM, 0 if self._states[:, 0].any() else 1]
-        strong_count = len(sums) + int((matches == _IS_PRECISE_MEAN).sum())
+        is_majority = 2 * np.count_nonzero(matches) > np.isfinite(values).sum()
+        is_strong = matches == _IS_SUM
+        # Unlike a sum, a mean is an ordinary value, which needs all the other evidence.
+        if text.gap_count > 0 and is_majority and _count_distinct(values, matches != _NO_MATCH) > 1:
+            follows_summary = not self._states[:, 0].any()
+            is_strong |= (matches == _IS_PRECISE_MEAN) & (is_last or follows_summary)
+        strong_count = _count_distinct(values, is_strong)
         # Only a word without digits can be a caption, and not an identifier.
         has_caption = text.word and text.is_unique and not re.search(r"\d", text.word)
         if text.word_count > 1 + strong_count // 2 or not (has_caption or text.gap_count > 0):
@@ -295,8 +323,8 @@ class SummaryFinder:
             return bool(is_long or (text.word and text.gap_count > 0))
         is_far_above = (abs(sums[:, _SUM]) > 3 * sums[:, _MAXIMUM]).any()
         # Among thousands of rows, one value matches by chance, such as 1.992 read as 1,992.
-        is_majority = 2 * np.count_nonzero(matches) > np.isfinite(values).sum()
-        return bool(strong_count == 1 and is_long and (is_last or (is_far_above and is_majority)))
+        is_footer = is_last and (text.gap_count > 0 or is_far_above)
+        return bool(strong_count == 1 and is_long and (is_footer or (is_far_above and is_majority)))
 
     def _has_many_summands(self, matches: Int64Array) -> bool:
         return bool(self._states[matches.argmax(), 1, _COUNT] >= _MIN_SUMMED_COUNT)
