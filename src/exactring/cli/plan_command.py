@@ -8,6 +8,8 @@ from typer import Option
 from exactring.cli import options, run_options
 from exactring.cli.output import print_result
 from exactring.cluster.launch.local_cluster import MAX_WORKER_COUNT, choose_machine_count
+from exactring.cluster.run_checks import check_range
+from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION
 
 if TYPE_CHECKING:
     from exactring.job.spec import Job
@@ -49,6 +51,7 @@ def run_plan(
         ),
     ] = None,
     target_worker_count: options.TargetWorkersOption = None,
+    recompute_fraction: run_options.RecomputeFractionOption = DEFAULT_RECOMPUTE_FRACTION,
     as_json: options.JsonOption = False,
 ) -> None:
     """Validate a job, and estimate its memory, disk, traffic and step time."""
@@ -66,6 +69,7 @@ def run_plan(
     from exactring.numerics.optimizer.coefficients import check_min_codes
     from exactring.saved_state.bundle import is_bundle
 
+    check_range("recompute_fraction", recompute_fraction, 0.0, 1)
     job, _ = load_job_or_bundle(job_path)
     layout = Layout(job)
     headroom_bits = prove_bounds(job, layout)
@@ -80,6 +84,7 @@ def run_plan(
         bandwidth_bytes_per_s=None if bandwidth_mb_per_s is None else bandwidth_mb_per_s * 1e6,
         latency_s=latency_ms / 1e3,
         gigaops_per_core=DEFAULT_GIGAOPS_PER_CORE if gigaops_per_core is None else gigaops_per_core,
+        recompute_fraction=recompute_fraction,
     )
     if deadline_hours is not None:
         hardware = find_cheapest_hardware(job, layout, hardware, deadline_hours)

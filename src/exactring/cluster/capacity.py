@@ -46,6 +46,7 @@ _EMBEDDING_SAMPLE_S = 5e-9  # look-up and gradient, per sample
 _EMBEDDING_UPDATE_S = 25e-9
 _WORKER_STEP_S = 3e-3  # the interpreter's share of a step
 _GEMM_OVERHEAD_SHARE = 0.4  # of the forward GEMMs: activations, packing and sampling
+_CHECK_BARRIER_COUNT = 3
 _FRAMES_PER_HOP = 2  # of embedding rows, differences and summaries
 # A hop ends when its slowest machine has handled its frames: after this many mean latencies.
 _LATENCIES_PER_HOP = 4
@@ -74,6 +75,7 @@ class Hardware:
     bandwidth_bytes_per_s: float | None = None  # of a machine to all its peers; None: unlimited
     latency_s: float = 0.0  # one way, between machines
     gigaops_per_core: float = DEFAULT_GIGAOPS_PER_CORE
+    recompute_fraction: float = 0.0
 
     @property
     def core_count(self) -> int:
@@ -134,6 +136,14 @@ def estimate_capacity(job: Job, layout: Layout, hardware: Hardware) -> Capacity:
     hidden_s = min(wire_s - network_s, gemm_s - forward_s)
     if has_early_blocks and not tiling.factor_load.hop_count:
         hidden_s = min((wire_s - network_s) * (1 - _FIRST_WAVE_SHARE), forward_s)
+    # A recomputed step runs forward and backward twice, does not overlap, and has more barriers.
+    fraction = hardware.recompute_fraction
+    second_gemm_s = fraction * forward_s * (1 + backward_share)
+    compute_s += second_gemm_s + fraction * forward_s * _GEMM_OVERHEAD_SHARE
+    gemm_s, hidden_s = gemm_s + second_gemm_s, hidden_s * (1 - fraction)
+    latency_s += (
+        fraction * _CHECK_BARRIER_COUNT * _count_summary_hops(hardware) * hardware.latency_s
+    )
     step_s = (compute_s + wire_s - hidden_s) * _estimate_slowdown(hardware)
     step_s += latency_s * _LATENCIES_PER_HOP
     other_s = compute_s - gemm_s + network_s
@@ -262,9 +272,13 @@ def _count_levels(member_count: int) -> int:
     return math.ceil(math.log(member_count, RING_SIZE) - 1e-9)
 
 
+def _count_summary_hops(hardware: Hardware) -> int:
+    return 2 if hardware.worker_count <= 32 else 4
+
+
 def _count_hops(machine_count: int, hardware: Hardware) -> int:
     """Return the hops between machines on a step's longest path: reduce, copy, gather, summary."""
-    summary_count = 2 if hardware.worker_count <= 32 else 4
+    summary_count = _count_summary_hops(hardware)
     return 2 * _count_levels(machine_count) + (hardware.copy_count > 1) + summary_count
 
 
