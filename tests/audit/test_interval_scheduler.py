@@ -7,6 +7,7 @@ import pytest
 
 from exactring.cluster.intervals.messages import Mismatch
 from exactring.cluster.intervals.progress import MAX_ATTEMPT_COUNT
+from exactring.cluster.intervals.scheduler import Scheduler
 from exactring.cluster.intervals.sizing import is_faster_than_ring
 from tests.audit.simulated_intervals import (
     INTERVAL_STEP_COUNT,
@@ -171,3 +172,14 @@ def test_one_ring_is_preferred_for_few_intervals_and_for_large_steps_on_many_mac
     assert is_faster_than_ring(large_steps, 16, 1)
     assert not is_faster_than_ring(small_steps, 2, 1)
     assert not is_faster_than_ring(large_steps, 16, 64)
+
+
+def test_a_machine_does_not_confirm_its_own_mismatch_after_a_restart():
+    run = build_run(1)
+    scheduler = create_scheduler(run)
+    faulty = SimulatedMachine("faulty", lambda step: Mismatch(step, "differs", "same"))
+    scheduler.progress.intervals[0].record_mismatch("faulty", Mismatch(1, "differs", "same"))
+    restarted = Scheduler(run, scheduler.progress, lambda *_: None)
+    tick = run_ticks(restarted, [faulty], tick_count=3)  # it reconnects first
+    run_ticks(restarted, [faulty, SimulatedMachine("healthy")], tick)
+    assert restarted.describe_state() == ("finished", None, 0)

@@ -223,7 +223,13 @@ def test_a_source_is_found_under_any_name(tmp_path):
     (extra := archive / "notes.json").write_text("{}")
     bundle = build_bundle(tmp_path, source, keys=["id"])
     expected = verify_bundle(bundle).dataset_hash
-    for name in ("loans.csv.gz.2027-01", "loans.txt", "loans.parquet", "loans.json"):
+    for name in (
+        "loans.csv.gz.2027-01",
+        "loans.txt",
+        "loans.parquet",
+        "loans.tmp.csv.gz",
+        "loans.json",
+    ):
         source = source.rename(archive / name)
         for index, inputs in enumerate(([extra, source], archive)):
             output_directory = tmp_path / f"{name}-{index}"

@@ -4,13 +4,17 @@ import json
 import shutil
 from contextlib import ExitStack
 
+import msgspec
 import pytest
 
 from exactring import api
 from exactring.audit.replay import RESULT_NAME, read_replay_result, replay_bundle
 from exactring.audit.report.page import write_report
 from exactring.audit.verify import verify_bundle
+from exactring.cluster.intervals.client import IntervalClient
+from exactring.cluster.intervals.messages import REPORT_PATH, MachineReport
 from exactring.cluster.launch.launcher import run_local_cluster
+from exactring.cluster.record import MachineId
 from exactring.cluster.status import Status
 from exactring.errors import InputError, MismatchError
 from exactring.saved_state.bundle import Bundle
@@ -184,3 +188,24 @@ def test_a_warm_start_without_step_0_does_not_verify(warm_bundle, tmp_path):
     remove_checkpoint(bundle := shutil.copytree(warm_bundle, tmp_path / "bundle"), 0)
     with pytest.raises(MismatchError, match="lacks the checkpoint of step 0"):
         verify_bundle(bundle)
+
+
+def test_a_report_of_another_protocol_version_is_refused(bundle, tmp_path):
+    (port,) = find_free_ports(1)
+    options = "--run-dir", tmp_path / "replay", "--listen", f"127.0.0.1:{port}"
+    report = MachineReport(
+        machine=MachineId("m", "d"), worker_count=1, thread_count=1, memory_bytes=1 << 32, tasks=[]
+    )
+    with start_command("coordinator", bundle, *options, "--parallel-intervals", 2):
+        wait_for_status(url := f"http://127.0.0.1:{port}", lambda _: True)
+        with pytest.raises(InputError, match="protocol version"):
+            IntervalClient(url)._request(url, "POST", REPORT_PATH, msgspec.msgpack.encode(report))
+
+
+def test_the_directory_of_a_follower_is_not_called_a_mismatch(bundle, tmp_path):
+    replay_bundle(bundle, leader := tmp_path / "leader")
+    (follower := tmp_path / "follower").mkdir()
+    for name in ("replay.json", "cluster.json", RESULT_NAME):
+        shutil.copy(leader / name, follower)
+    with pytest.raises(InputError, match="coordinator that led last"):
+        write_report(bundle, tmp_path / "report.html", replay_directories=[follower])

@@ -8,7 +8,13 @@ from typing import NamedTuple
 from exactring.audit.replay import RESULT_NAME, read_replay_result
 from exactring.audit.replay_directory import format_replay_id
 from exactring.cluster.client import UnavailableError
-from exactring.cluster.disk.run_directory import MACHINES_DIRECTORY
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.run_directory import (
+    CLUSTER_FILE,
+    INTERVALS_FILE,
+    MACHINES_DIRECTORY,
+    STORE_FILE,
+)
 from exactring.cluster.record import CheckpointId, History
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.settings import RunSettings
@@ -64,6 +70,11 @@ def read_replay_evidence(
     if step <= from_step:
         return evidence
     has_chunks = (directory / MACHINES_DIRECTORY).is_dir()
+    if not has_chunks and _is_follower_directory(directory, step):
+        raise InputError(
+            f"--replay {directory} lacks the ledger up to step {step}; pass the directory of the "
+            "coordinator that led last"
+        )
     try:
         history = DirectoryReader(directory).read_history(until_step=0)
         bound_hash, earlier_hash = (
@@ -95,6 +106,15 @@ def read_replay_evidence(
         checkpoints=claim.matched_checkpoints if signer else own_checkpoints,
         has_chunks=has_chunks,
     )
+
+
+def _is_follower_directory(directory: Path, step: int) -> bool:
+    """A coordinator with --store writes its leader's verdict, but a ledger only as leader."""
+    has_own_store = any((directory / name).exists() for name in (STORE_FILE, INTERVALS_FILE))
+    if has_own_store or not (directory / CLUSTER_FILE).exists():
+        return False
+    record = HistoryStore(directory).read_published_record()
+    return record is None or record.step < step
 
 
 def _check_chunks(directory: Path, history: History, checkpoints: Sequence[CheckpointId]) -> None:

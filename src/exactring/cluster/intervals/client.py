@@ -1,16 +1,18 @@
 """A machine's requests to the coordinator of an interval replay."""
 
 import msgspec
+from msgspec.structs import replace
 
 from exactring.cluster.client import CoordinatorClient
 from exactring.cluster.intervals import messages
+from exactring.cluster.protocol import PROTOCOL_VERSION
 
 
 class IntervalClient(CoordinatorClient):
     """A client of one URL. Its methods raise UnavailableError at once, and do not retry."""
 
     def send_report(self, report: messages.MachineReport) -> messages.Reply:
-        body = msgspec.msgpack.encode(report)
+        body = msgspec.msgpack.encode(replace(report, protocol_version=PROTOCOL_VERSION))
         content = self._request(self.urls[0], "POST", messages.REPORT_PATH, body)
         return msgspec.msgpack.decode(content, type=messages.Reply)
 

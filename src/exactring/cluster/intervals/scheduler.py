@@ -51,6 +51,7 @@ class Scheduler:
         self.progress, self._log_event = progress, log_event
         self.machines: dict[str, Machine] = {}  # those that report, by disk id
         self._now_s, self._stop_deadline_s = 0.0, math.inf
+        self._started_at_s = math.inf
         self.computed_step_count = 0  # by all machines; a step counts for its leading copy only
         self._leading_steps: dict[Task, int] = {}
         self._advanced_at_s: dict[Task, float] = {}  # when each last made a step or was assigned
@@ -122,7 +123,7 @@ class Scheduler:
 
     def advance_clock(self, now_s: float) -> None:
         """Forget the silent machines, so that their tasks are assigned again."""
-        self._now_s = now_s
+        self._now_s, self._started_at_s = now_s, min(self._started_at_s, now_s)
         timeout_s = self._run.options.failure_timeout_s + 2 * self._get_poll_interval_s()
         for machine in list(self.machines.values()):
             if now_s - machine.reported_at_s > timeout_s:
@@ -203,7 +204,10 @@ class Scheduler:
     def _may_attempt(self, machine: Machine, task: Task, others: list[Machine]) -> bool:
         """A mismatch is confirmed by another machine, if there is one."""
         is_reporter = self._open_tasks[task].mismatch_disk_id == machine.disk_id
-        return not (is_reporter and any(item.slot_count for item in others))
+        # After a restart of the coordinator, the others have a failure timeout to report again.
+        is_starting = self._now_s - self._started_at_s < self._run.options.failure_timeout_s
+        expects_others = is_starting and not self._settings.is_one_host
+        return not (is_reporter and (expects_others or any(item.slot_count for item in others)))
 
     def _is_reserved(self, machine: Machine, task: Task, others: list[Machine]) -> bool:
         """Return whether another machine is about to continue task from its snapshot."""

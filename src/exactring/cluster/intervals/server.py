@@ -28,7 +28,7 @@ from exactring.cluster.intervals import messages
 from exactring.cluster.intervals.progress import ProgressStore
 from exactring.cluster.intervals.scheduler import Scheduler
 from exactring.cluster.network.credentials import load_http_server_context
-from exactring.cluster.protocol import MAX_MESSAGE_BYTES, WORKER_PATH
+from exactring.cluster.protocol import MAX_MESSAGE_BYTES, PROTOCOL_VERSION, WORKER_PATH
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
 from exactring.decoding import DECODE_ERRORS
@@ -162,6 +162,11 @@ class _Server:
 
     async def _post_report(self, request: web.Request) -> web.Response:
         report = await _decode_body(request, messages.MachineReport)
+        if report.protocol_version != PROTOCOL_VERSION:
+            raise web.HTTPBadRequest(
+                text=f"the worker has protocol version {report.protocol_version or 'below 5'}, "
+                f"the coordinator {PROTOCOL_VERSION}"
+            )
         async with self._lock:
             now_s = time.monotonic()
             reply = self._scheduler.handle_report(report, now_s)

@@ -75,9 +75,9 @@ def list_sources(inputs: Inputs, warn: Warn) -> list[Source]:
 
 
 def list_all_files(path: Path) -> list[Source]:
-    """Return the files at or below path whatever their suffix, for restore_name."""
+    """Return the files at or below path for restore_name, also those that `prepare` skips."""
     try:
-        return _list_files(path, lambda _: None, accepts_any_suffix=True)
+        return _list_files(path, lambda _: None, accepts_any_file=True)
     except OSError as error:
         raise InputError(f"cannot read input: {error}") from error
 
@@ -100,32 +100,34 @@ def _convert_to_table(item: object, number: int) -> pa.Table:
         raise InputError(f"input {number} is neither a path nor a table: {error}") from error
 
 
-def _list_files(path: Path, warn: Warn, accepts_any_suffix: bool = False) -> list[Source]:
+def _list_files(path: Path, warn: Warn, accepts_any_file: bool = False) -> list[Source]:
     listings: dict[Path, list[Path]] = {}
     if is_directory := path.is_dir():
         listings = _list_objects(path) if isinstance(path, S3Path) else {}
         root, files = path, list(_walk_directory(path, (), listings))
     elif path.exists() and not path.is_file():
         raise InputError(f"{path} is not a regular file, and inputs are read more than once")
-    elif path.suffix.lower() in _UNSUPPORTED_SUFFIXES and not accepts_any_suffix:
+    elif path.suffix.lower() in _UNSUPPORTED_SUFFIXES and not accepts_any_file:
         raise InputError(f"{path} has an unsupported format; save it as Parquet or CSV")
     else:
         root, files = path.parent, [path.pin_version() if isinstance(path, S3Path) else path]
     outer, sources = _parse_partition_values(_list_outer_partitions(root)), []
     commit_logs = CommitLogs(listings, warn)
     for file in files:
-        if cause := commit_logs.explain_uncommitted_file(file, path):
+        if not accepts_any_file and (cause := commit_logs.explain_uncommitted_file(file, path)):
             warn(f"{file} is skipped: {cause}")
             continue
         is_parquet = _is_parquet(file, file.name)
         is_table = is_parquet or not is_directory or _CSV_NAME.fullmatch(file.name)
-        if is_table or (accepts_any_suffix and file.is_file()):
+        if is_table or (accepts_any_file and file.is_file()):
             inner = _parse_partition_values(file.parts[len(root.parts) : -1])
             source_format: Literal["csv", "parquet"] = "parquet" if is_parquet else "csv"
             partitions = outer | inner, outer.keys() - inner
             sources.append(Source(str(file), source_format, None, *partitions, _read_version(file)))
         else:
             warn(f"{file} is skipped: it is not Parquet, and is not named *.csv or *.tsv")
+    if accepts_any_file:
+        return sources
     if is_directory and not sources:
         raise InputError(f"directory {path} has no Parquet or CSV file that is committed")
     check_table_formats([item.path for item in sources if item.format == "parquet"], listings)
