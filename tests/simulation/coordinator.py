@@ -57,6 +57,8 @@ class Coordinator(Process):
             return
         for action in meter.handle(leader, event, now_s) if meter else leader.handle(event, now_s):
             match action:
+                case events.Send(_, protocol.Peers()):
+                    pass  # only a real supervisor hands over without a leader
                 case events.Send(connection_id, message) if connection_id in self.connections:
                     if isinstance(message, protocol.Commit):
                         self._world.proposals.append(message.record)

@@ -83,7 +83,7 @@ def test_leaving_machines_wait_for_others_that_are_about_to_reconnect():
     assert count_events(world, "handover_finished") == 1
 
 
-@pytest.mark.parametrize("restart_delay_s", [1, 1000])
+@pytest.mark.parametrize("restart_delay_s", [1, 3, 1000])
 def test_leaving_machines_wait_for_a_crashed_one_that_may_be_the_second_to_stay(restart_delay_s):
     world = create_world(5, step_count=2000)
     run_until_step(world, 10)
@@ -92,8 +92,9 @@ def test_leaving_machines_wait_for_a_crashed_one_that_may_be_the_second_to_stay(
         worker.kill()
     run_for(world, 2)
     world.clock.call_later(restart_delay_s, world.start_workers, crashed_name)
-    assert terminate_machines(world, leaving_names) < NOTICE_S - 1
-    assert count_events(world, "handover_finished") == (restart_delay_s == 1)
+    has_exited_early = terminate_machines(world, leaving_names) < NOTICE_S - 1
+    assert has_exited_early == (restart_delay_s < NOTICE_S)
+    assert count_events(world, "handover_finished") == (restart_delay_s < NOTICE_S)
 
 
 def test_shutdown_of_all_machines_hands_nothing_over():

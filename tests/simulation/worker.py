@@ -100,7 +100,7 @@ class Worker(Process):
             )
             self._connection.send(hello)
             if self.is_leaving:
-                self._connection.send(protocol.Leaving())
+                self._connection.send(protocol.Leaving(is_repeated=True))
 
     def _describe_generation(self):
         is_ending = self.start and self.start.generation == self.ending_generation
@@ -163,6 +163,9 @@ class Worker(Process):
                     self.call_later(delay_s, self._use_disk, *arguments)
                 else:
                     self._use_disk(*arguments)
+            case protocol.ConfirmCopies():
+                self._copy_request = message
+                self._use_disk(self._confirm_copies, connection, message)
             case protocol.Release():
                 self.kill()
             case protocol.Refusal(reason):
@@ -304,6 +307,28 @@ class Worker(Process):
         for step, fetch in fetches:
             self.disk.add_chunks(step, self._list_available(fetch, step))
         connection.send(protocol.ChunksCopied())
+
+    def _confirm_copies(self, connection, request):
+        if request is not self._copy_request:
+            return
+        world, published = self._world, self._world.published
+        peers = {peer.machine: world.ports[peer.address[1]] for peer in request.peers}
+        peers = {key: p for key, p in peers.items() if world.can_talk(self, p) and not p.is_leaving}
+        retention, confirmed = published and published.record.retention, set()
+        for step, chunks in self.disk.chunks.items():
+            if retention and step < retention.first_step and step not in retention.steps:
+                continue
+            for chunk in chunks:
+                holders = [key for key, p in peers.items() if chunk in p.disk.chunks.get(step, ())]
+                writable = [key for key in peers if key.name not in world.full_disks]
+                holders = list(dict.fromkeys(holders + writable))[:2]
+                if len(holders) < 2:
+                    self.call_later(world.timeout_s / 8, self._confirm_copies, connection, request)
+                    return
+                confirmed.update(holders)
+                for key in holders:
+                    peers[key].disk.add_chunks(step, [chunk])
+        connection.send(protocol.CopiesConfirmed(request.number, sorted(confirmed)))
 
     def report_failure(self, cause, peer_rank=None, *silent_ranks):
         failure = protocol.GenerationFailed(

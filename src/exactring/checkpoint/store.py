@@ -22,7 +22,7 @@ from exactring.checkpoint.chunk_file import (
     write_chunk_file,
 )
 from exactring.checkpoint.manifest import hash_manifest, split_hashes
-from exactring.files import create_directory, write_durably
+from exactring.files import create_directory, sync_directory, write_durably
 
 _DAMAGED, _UNREADABLE = _MARKER_SUFFIXES = ".damaged", ".unreadable"
 
@@ -56,6 +56,10 @@ class CheckpointStore:
         directory = self._get_step_directory(step)
         create_directory(directory)
         write_durably(directory / f"{hash_manifest(manifest)}.manifest", manifest)
+
+    def sync_step(self, step: int) -> None:
+        """Make step's files durable, whose writer may have died between rename and fsync."""
+        sync_directory(self._get_step_directory(step))
 
     def read_manifest(self, step: int, manifest_hash: str) -> bytes | None:
         try:

@@ -15,6 +15,7 @@ from typing import IO
 STOP_SIGNALS = frozenset({signal.SIGTERM, signal.SIGINT})
 FAILURE_EXIT_CODE = 1
 INTERVAL_REPLAY_EXIT_CODE = 5  # of a worker whose coordinator assigns intervals instead
+UNRELEASED_EXIT_CODE = 6  # of a worker after SIGTERM, if no leader has finished its handover
 STABLE_UPTIME_S = 1.0  # a child that lived this long is not in a crash loop
 MIN_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 10.0
@@ -32,6 +33,7 @@ class Child:
     pid: int | None = None
     start_time_s: float | None = 0.0  # of the running or next process; None: not scheduled
     crash_count: int = 0  # consecutive failures without a stable uptime
+    exit_code: int | None = None  # of the last process that has ended
 
 
 class ProcessGroup:
@@ -80,7 +82,8 @@ class ProcessGroup:
                 uptime_s = time.monotonic() - (child.start_time_s or 0.0)
                 child.crash_count *= uptime_s < STABLE_UPTIME_S
                 child.start_time_s = None
-                exits.append((child, os.waitstatus_to_exitcode(wait_status)))
+                child.exit_code = os.waitstatus_to_exitcode(wait_status)
+                exits.append((child, child.exit_code))
         return exits
 
     def schedule_restart(self, child: Child, exit_code: int) -> None:

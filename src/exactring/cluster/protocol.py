@@ -93,6 +93,14 @@ class MachineRuns(Struct, frozen=True):
     inactive: tuple[StoredRun, ...] = ()
 
 
+class DepartedVoter(Struct, frozen=True):
+    """A machine that has handed a run over while the run was inactive, and so had no leader."""
+
+    disk_id: str  # in that run
+    current_disk_id: str  # in the run that was current then
+    order: tuple[int, int]  # of its newest record
+
+
 class MachineState(Message, frozen=True, kw_only=True):
     promised_epoch: Annotated[int, Meta(ge=0, le=MAX_EPOCH)] = 0
     promised_leader_id: str = ""
@@ -103,6 +111,7 @@ class MachineState(Message, frozen=True, kw_only=True):
     listing: dict[int, bytes] | None = None  # chunk_listing rows by step; answers only a Probe
     runs: MachineRuns = MachineRuns()  # likewise
     free_byte_count: Natural | None = None  # of the disk; None if unknown
+    departed_voters: tuple[DepartedVoter, ...] = ()
 
 
 class HistoryReply(Message, frozen=True):
@@ -312,6 +321,28 @@ class EndUpload(Message, frozen=True):
     """Abandon what is left of the last UploadChunks."""
 
 
+class Peer(Struct, frozen=True, array_like=True):
+    machine: MachineId
+    address: tuple[str, int]
+    zone: str | None
+
+
+class Peers(Message, frozen=True):
+    """Other machines, to which this one hands over if it leaves while there is no leader."""
+
+    machines: list[Peer]
+    lost_count: Natural  # of the machines that were lost without a notice, and may return
+    failure_timeout_s: float
+    is_last: bool = False  # the coordinator has received SIGTERM
+
+
+class ConfirmCopies(Message, frozen=True):
+    """Have two of peers confirm all that the leaving machine holds. Answered by CopiesConfirmed."""
+
+    number: Natural
+    peers: list[Peer]
+
+
 class Release(Message, frozen=True):
     """The answer to Leaving. Without a handover, the worker still waits for a save."""
 
@@ -495,6 +526,17 @@ class HistoryCopied(Message, frozen=True):
 class Leaving(Message, frozen=True):
     """The worker has received SIGTERM. Answered by Release."""
 
+    is_repeated: bool = False  # the signal came before this connection
+
+
+class CopiesConfirmed(Message, frozen=True):
+    number: Natural
+    machines: list[MachineId]  # which have those copies
+
+
+class ListingChanged(Message, frozen=True):
+    """The answer to the last Probe may be outdated."""
+
 
 class DoneReceived(Message, frozen=True):
     """The coordinator may exit without leaving this worker waiting."""
@@ -537,6 +579,8 @@ CoordinatorMessage = (
     | CopyChunks
     | UploadChunks
     | EndUpload
+    | Peers
+    | ConfirmCopies
     | Release
     | Done
 )
@@ -553,6 +597,8 @@ WorkerMessage = (
     | ChunksUploaded
     | HistoryCopied
     | Leaving
+    | CopiesConfirmed
+    | ListingChanged
     | DoneReceived
     | RequestPlan
 )

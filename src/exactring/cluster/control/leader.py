@@ -45,7 +45,7 @@ class Leader:
         self._discovery = self._state.discovery
         self._reads = ReadConfirmer(context, self._roster)
         self._repair = Repair(context, self._roster)
-        self._handover = Handover(context, self._roster)
+        self._handover = Handover(self._state)
         self._history_copies = HistoryCopies(context, self._roster)
         self._statuses: dict[bool, Status] = {}  # by is_confirmed; valid until the next pass
         self._ticked_at_s = self._connected_at_s = self._pass_due_at_s = now_s
@@ -153,6 +153,7 @@ class Leader:
                 self._finish_recording(state.publisher)
             case events.EpochRecorded():
                 self._discovery.finish_recording_epoch()
+                self._reads.finish_store_check()
             case events.ReadRequested(request_id):
                 self._request_read(request_id)
             case events.StopRequested() if state.stop is None or state.is_handing_over:
@@ -190,7 +191,11 @@ class Leader:
             case protocol.RequestPlan() if self._context.relayed_plan:
                 self._context.send(worker.connection_id, self._context.relayed_plan)
             case protocol.Leaving():
-                self._handover.receive_notice(worker)
+                self._handover.receive_notice(worker, message)
+            case protocol.CopiesConfirmed():
+                self._handover.receive_confirmation(machine, message)
+            case protocol.ListingChanged():
+                machine.is_stale = True
             case protocol.ChunksCopied():
                 self._repair.finish_copy(worker)
             case _ if isinstance(message, protocol.GenerationMessage) and self._state.recovery:
@@ -248,25 +253,18 @@ class Leader:
             self._assume_head()
         if state.publisher and state.recovery:
             self._advance_training(state.publisher, state.recovery)
+            self._reads.may_check_store = self._handover.keeps_absent_voters
             self._reads.answer_reads(state.publisher.list_memberships())
             if self._reads.has_failed:
                 self._reads.has_failed = False
-                state.publisher.replace_absent_members()
-        self._advance_handover()
+                if not self._handover.keeps_absent_voters:
+                    state.publisher.replace_absent_members()
+        self._handover.advance_handover()
         if state.publisher or context.failure is None:
             self._discovery.request_promises()
         context.is_pass_due = False
         self._announce_state()
         self._resign_if_isolated()
-
-    def _advance_handover(self) -> None:
-        state = self._state
-        is_active = state.published and not (state.failure or state.is_handing_over)
-        if state.publisher and state.recovery and is_active:
-            is_copied = self._repair.has_replaced_leaving_machines
-            self._handover.advance_handover(state.publisher, state.recovery, is_copied)
-        elif state.publisher is None or state.publisher.is_idle:
-            self._handover.release_workers()
 
     def _resign_if_isolated(self) -> None:
         """Yield to a coordinator that may have the machines or the ledger that this one lacks."""
@@ -350,6 +348,7 @@ class Leader:
             self._context.log("state_changed", state=state, reason=reason)
         # After a SIGTERM or a refused job file, the workers wait for another coordinator.
         self.is_done = state in FINAL_STATES and self._is_idle()
+        self.is_done &= not (self._state.is_handing_over and self._handover.is_under_way)
         if self.is_done and self._state.publisher and not self._state.is_handing_over:
             self._send_done()
 

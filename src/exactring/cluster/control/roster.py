@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from exactring.cluster import protocol
@@ -66,6 +66,7 @@ class Machine:
     pending_request_worker: Worker | None = None  # the worker that owes an answer
     listing: ChunkListing = field(default_factory=ChunkListing)
     copied_order: tuple[int, int] = (0, 0)  # of a record that it has copied since it sent state
+    is_detached: bool = False  # it is leaving, and only its disk still matters
 
     @property
     def published_order(self) -> tuple[int, int]:
@@ -230,8 +231,13 @@ class Roster:
 
     def is_usable(self, machine: Machine) -> bool:
         """Return whether machine is connected, follows this leader and is not quarantined."""
-        is_connected = bool(machine.workers)
+        is_connected = bool(machine.workers) and not machine.is_detached
         return is_connected and self.has_promised(machine) and not self.find_quarantine(machine)
+
+    def set_detached(self, machines: Iterable[Machine], is_detached: bool) -> None:
+        for machine in machines:
+            if machine.is_detached != is_detached:
+                machine.is_detached, self._usable = is_detached, None
 
     def list_usable(self) -> list[Machine]:
         """Return the usable machines by name. The list is shared, so do not mutate it."""

@@ -96,6 +96,9 @@ class HistoryStore:
         self._disk_id = state.disk_id
         return state.disk_id
 
+    def read_disk_id(self) -> str:
+        return self._disk_id or self._read_state().disk_id
+
     def read_promise(self) -> tuple[int, str]:
         state = self._read_state()
         return state.promised_epoch, state.promised_leader_id

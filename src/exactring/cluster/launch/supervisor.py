@@ -4,12 +4,15 @@ import gc
 import os
 import signal
 import sys
+import time
 from collections.abc import Callable, Sequence
 from contextlib import closing
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
+from typing import NoReturn
 
+from exactring.cluster.handover.final_attempts import finish_handover
 from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
 from exactring.cluster.launch.logs import configure_logging
 from exactring.cluster.network.addresses import open_listener, split_url
@@ -17,9 +20,11 @@ from exactring.cluster.network.credentials import (
     check_listen_host,
     is_loopback,
     load_client_context,
+    load_tls_contexts,
 )
 from exactring.cluster.processes import (
     INTERVAL_REPLAY_EXIT_CODE,
+    UNRELEASED_EXIT_CODE,
     Child,
     ProcessGroup,
     raise_open_file_limit,
@@ -44,9 +49,10 @@ def run_supervisor(settings: WorkerSettings) -> None:
     Worker i listens on settings.port + i. Call this in a process that has only one thread.
     """
     _check_settings(settings)
-    # Until a ProcessGroup takes the signal over, no worker runs that could hand anything over.
-    signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
+    signal.signal(signal.SIGTERM, lambda *_: os._exit(0))  # the directory is not yet this one's
     with closing(lock_data_directory(settings.data_directory)) as lock:
+        # Until a ProcessGroup takes the signal over.
+        signal.signal(signal.SIGTERM, lambda *_: _exit_before_start(settings))
         run_worker = load_worker()
         for item in list_worker_settings(settings):
             open_listener(item.host, item.port).close()  # a port in use is a usage error
@@ -63,9 +69,26 @@ def run_supervisor(settings: WorkerSettings) -> None:
             try:
                 is_interval_replay = _supervise_workers(group)
             finally:
+                noticed_at_s = time.monotonic()
                 group.terminate_children(STOP_TIMEOUT_S)
+            if not is_interval_replay and all(child.exit_code != 0 for child in group.children):
+                _finish_handover(settings, noticed_at_s)
             if not is_interval_replay or group.stop_signals or _replay_intervals(settings):
                 return
+
+
+def _finish_handover(settings: WorkerSettings, noticed_at_s: float) -> None:
+    finish_handover(settings.data_directory, load_tls_contexts(settings.credentials), noticed_at_s)
+
+
+def _exit_before_start(settings: WorkerSettings) -> NoReturn:
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    try:
+        _finish_handover(settings, time.monotonic())
+    except ExactringError as error:
+        _print_error(error)
+        os._exit(error.exit_code)
+    os._exit(0)
 
 
 def _replay_intervals(settings: WorkerSettings) -> bool:
@@ -135,7 +158,7 @@ def _supervise_workers(group: ProcessGroup) -> bool:
                 raise InputError(f"worker {child.name} cannot take part, for the reason above")
             if exit_code == INTERVAL_REPLAY_EXIT_CODE:
                 return True
-            if exit_code == 0:
+            if exit_code in (0, UNRELEASED_EXIT_CODE):
                 finished_count += 1
             else:
                 group.schedule_restart(child, exit_code)

@@ -8,6 +8,7 @@ import msgspec
 
 from exactring.checkpoint.chunk_file import MAX_CHUNK_BYTES
 from exactring.checkpoint.manifest import HASH_SIZE, hash_chunk_state
+from exactring.cluster.network.handover_messages import HandoverRequest
 from exactring.cluster.record import Natural
 from exactring.decoding import DECODE_ERRORS
 from exactring.transport.connection import Connection
@@ -82,6 +83,7 @@ PeerRequest = (
     | HistoryRequest
     | PageRequest
     | DatasetRequest
+    | HandoverRequest
     | RecordRequest
 )
 
@@ -117,6 +119,13 @@ def request_chunks(
         expected_hashes = [state_hash for _, state_hash in request.chunks]
     else:
         expected_hashes = [None] * len(request.chunk_indices)
+    yield from receive_chunks(connection, expected_hashes)
+
+
+def receive_chunks(
+    connection: Connection, expected_hashes: Sequence[bytes | None]
+) -> Iterator[bytes | None]:
+    """Yield each state of send_chunks, or None if it differs from its expected or sent hash."""
     for expected_hash in expected_hashes:
         sent_hash = bytes(connection.receive_frame(HASH_SIZE))
         state = bytes(connection.receive_frame(MAX_CHUNK_BYTES))

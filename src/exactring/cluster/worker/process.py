@@ -14,6 +14,7 @@ from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.inactive_runs import enter_directory
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
 from exactring.cluster.network.credentials import load_tls_contexts
+from exactring.cluster.processes import UNRELEASED_EXIT_CODE
 from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.allocator import configure_allocator
@@ -41,6 +42,7 @@ from exactring.errors import InputError
 from exactring.kernels.threads import ThreadPool
 
 BLOCKED_RESTART_TIMEOUT_FACTOR = 60  # failure timeouts; only a new process ends a deadlock
+LISTING_CHECK_INTERVAL = 0.4  # failure timeouts
 LOOP_ALARM_INTERVAL = 2  # failure timeouts
 MAX_LOOP_ALARM_COUNT = 3  # in a row. A suspension of any length causes only one.
 
@@ -48,7 +50,7 @@ _logger = logging.getLogger(__name__)
 
 
 def run_worker(settings: WorkerSettings) -> int:
-    """Return 0 when done or terminated; raise InputError if refused. Threads may remain."""
+    """Return 0 when done or handed over; raise InputError if refused. Threads may remain."""
     failpoints.set_scope(settings.machine, settings.worker_index)
     configure_allocator()
     return asyncio.new_event_loop().run_until_complete(_WorkerProcess(settings).run())
@@ -75,6 +77,7 @@ class _WorkerProcess:
         self._exit_requested = asyncio.Event()
         self._heartbeat_due = asyncio.Event()
         self._refusal: str | None = None
+        self._is_done = False  # it exits because the job has ended
         self._loop_alarm_count = 0
 
     async def run(self) -> int:
@@ -82,14 +85,18 @@ class _WorkerProcess:
         signal.signal(signal.SIGALRM, self._count_loop_alarm)
         connection = maintain_connection(self._resources, self._create_hello, self._open_session)
         # The caller exits the process, so the remaining tasks need no cancellation.
-        timers = self._send_heartbeats(), self._health.measure_suspensions()
+        timers = (
+            self._send_heartbeats(),
+            self._health.measure_suspensions(),
+            self._report_listing_changes(),
+        )
         tasks = map(asyncio.create_task, (connection, *timers, self._wait_for_exit()))
         done, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
         signal.setitimer(signal.ITIMER_REAL, 0)
         done.pop().result()
         if self._refusal is not None:
             raise InputError(f"{self._resources.settings.data_directory}: {self._refusal}")
-        return 0
+        return 0 if self._is_done or self._departure.is_handed_over else UNRELEASED_EXIT_CODE
 
     async def _wait_for_exit(self) -> None:
         await self._exit_requested.wait()
@@ -118,6 +125,16 @@ class _WorkerProcess:
                 )
                 os._exit(RESTART_EXIT_CODE)
             self._promise_thread.submit(lambda: check_directory(resources))
+
+    async def _report_listing_changes(self) -> None:
+        """A peer's handover adds chunks, and a copy whose read failed may be readable again."""
+        resources, reported_count = self._resources, 0
+        while True:
+            await asyncio.sleep(LISTING_CHECK_INTERVAL * resources.failure_timeout_s)
+            count = resources.history.checkpoints.failed_read_count
+            if (count := count + self._training.copy_receiver.write_count) != reported_count:
+                reported_count = count
+                self._send(protocol.ListingChanged())
 
     def _count_loop_alarm(self, *_: object) -> None:
         """The event loop has not run. A signal handler runs even while its thread waits for a lock.
@@ -153,7 +170,7 @@ class _WorkerProcess:
         self._training.cancel_preparation()
         self._uploader.end_upload()
         if self._departure.is_announced:
-            send(protocol.Leaving())
+            send(protocol.Leaving(is_repeated=True))
 
         def receive(message: protocol.CoordinatorMessage) -> None:
             nonlocal entries
@@ -216,6 +233,10 @@ class _WorkerProcess:
                 self._uploader.upload_chunks(message, send)
             case protocol.EndUpload():
                 self._uploader.end_upload()
+            case protocol.Peers():
+                self._departure.receive_peers(message)
+            case protocol.ConfirmCopies():
+                self._departure.confirm_copies(message, send)
             case protocol.Release():
                 self._departure.receive_release(message)
             case protocol.Refusal(refusal):
@@ -227,7 +248,9 @@ class _WorkerProcess:
             case protocol.Done():
                 send(protocol.DoneReceived())
                 self._history_thread.submit(lambda: record_job_end(resources))
+                self._departure.is_leader_exit_planned = True
                 if resources.settings.exit_when_done:
+                    self._is_done = True
                     self._departure.receive_release(protocol.Release(is_handed_over=False))
                     loop, request_exit = asyncio.get_running_loop(), self._exit_requested.set
                     self._history_thread.submit(lambda: loop.call_soon_threadsafe(request_exit))

@@ -1,5 +1,6 @@
 """What a worker process keeps for its whole life."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -26,6 +27,7 @@ class Resources:
     failure_timeout_s: float = DEFAULT_FAILURE_TIMEOUT_S  # the coordinator's, once it has said it
     heartbeat_interval_s: float = HEARTBEAT_INTERVAL * DEFAULT_FAILURE_TIMEOUT_S  # likewise
     is_connected: bool = False  # to a leader
+    contacted_at_s: float = -math.inf  # the last connection's end, or the last follower's answer
     watchdog: Watchdog = field(default_factory=Watchdog)
     hash_thread: SerialThread = field(default_factory=lambda: SerialThread("hash"))
     save_thread: SerialThread = field(default_factory=lambda: SerialThread("save"))

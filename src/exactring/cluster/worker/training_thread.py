@@ -2,6 +2,7 @@
 
 from exactring import failpoints
 from exactring.cluster import protocol
+from exactring.cluster.handover.receiver import CopyReceiver
 from exactring.cluster.network.chunk_transfer import (
     DatasetRequest,
     DeltaRequest,
@@ -13,6 +14,7 @@ from exactring.cluster.network.chunk_transfer import (
     receive_request,
     send_chunks,
 )
+from exactring.cluster.network.handover_messages import HandoverRequest
 from exactring.cluster.worker.checked_records import serve_records
 from exactring.cluster.worker.engine import Engine, create_engine
 from exactring.cluster.worker.generation import WorkerGeneration
@@ -43,6 +45,7 @@ class TrainingThread:
         self.generation: WorkerGeneration | None = None
         self.plan_relay = PlanRelay(resources)
         settings = resources.settings
+        self.copy_receiver = CopyReceiver(settings.data_directory, resources.history.read_disk_id())
         self.endpoint = Endpoint(settings.host, settings.port, resources.tls, self._serve_chunks)
 
     @property
@@ -123,6 +126,8 @@ class TrainingThread:
         resources, request = self._resources, receive_request(connection)
         if isinstance(request, PlanRequest):
             self.plan_relay.serve_plan(connection, request)
+        elif isinstance(request, HandoverRequest):
+            self.copy_receiver.serve_request(connection, request)
         elif isinstance(request, HistoryRequest):
             serve_history(resources, connection, request)
         elif isinstance(request, PageRequest | DatasetRequest):

@@ -168,6 +168,12 @@ class Discovery:
         self.memberships = memberships = (
             quorum.list_live_memberships(self.newest, published) if self.newest else ()
         )
+        if departed := _find_departed_disk_ids(states, self.newest, published):
+            departed -= {machine.id.disk_id for machine in machines}
+            remaining = (
+                tuple(m for m in item if m.disk_id not in departed) for item in memberships
+            )
+            self.memberships = memberships = tuple(filter(None, remaining))
         if self._is_waiting_for_expected(machines):
             return None
         if self.newest is None:
@@ -255,6 +261,22 @@ def describe_missing_quorum(machine_names: list[str]) -> str:
         f"too few machines of the last membership answer; missing: {', '.join(machine_names)}. "
         "Start them, or declare them gone with `exactring retire`"
     )
+
+
+def _find_departed_disk_ids(
+    states: list[MachineState], newest: CommitRecord | None, published: list[CommitRecord]
+) -> set[str]:
+    """Return the voters that handed the inactive run over, and knew no record after newest.
+
+    A publication of a later epoch means that the run was resumed since, possibly with them.
+    """
+    epoch = max((record.epoch for record in published), default=0)
+    return {
+        voter.disk_id
+        for state in states
+        for voter in state.departed_voters
+        if newest and (epoch, 0) <= voter.order <= newest.order
+    }
 
 
 def _is_intact(history: History) -> bool:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from exactring.cluster import protocol
 from exactring.cluster.control.commit.quorum import is_confirmation_quorum
 from exactring.cluster.control.context import Context
-from exactring.cluster.control.events import AnswerRead, Resign
+from exactring.cluster.control.events import AnswerRead, RecordEpoch, Resign
 from exactring.cluster.control.roster import Roster, Worker
 from exactring.cluster.record import MachineId, Membership
 
@@ -31,6 +31,14 @@ class ReadConfirmer:
         self._round_number = 0
         self._confirmed_by: set[MachineId] = set()
         self.has_failed = False  # a read was not confirmed; the caller resets it
+        # A fenced write shows that no newer leader shares the store, as if that were exclusive.
+        self.may_check_store = False
+        self._store_round_number: int | None = None  # of the write that is under way
+        self._is_store_checked = False  # in this round
+
+    def finish_store_check(self) -> None:
+        self._is_store_checked = self._store_round_number == self._round_number
+        self._store_round_number = None
 
     def add_read(self, request_id: int) -> None:
         context = self._context
@@ -51,23 +59,28 @@ class ReadConfirmer:
         context, reads = self._context, self._reads
         if not reads:
             return
-        is_confirmed = self._is_quorum(memberships, self._confirmed_by)
+        is_confirmed = self._is_quorum(memberships, self._confirmed_by, self._is_store_checked)
         while is_confirmed and reads and reads[0].round_number <= self._round_number:
             context.actions.append(AnswerRead(reads.popleft().request_id, True))
         members = (member for membership in memberships for member in membership)
         voters = {m.id: m for m in map(self._roster.find_machine, members) if m}
-        is_possible = self._is_quorum(memberships, voters.keys() | self._confirmed_by)
+        reachable = voters.keys() | self._confirmed_by
+        is_possible = self._is_quorum(memberships, reachable, self.may_check_store)
         while reads and (not is_possible or reads[0].deadline_s <= context.now_s):
             context.actions.append(AnswerRead(reads.popleft().request_id, False))
             self.has_failed = True
         if reads and reads[0].round_number > self._round_number:
             self._round_number, self._confirmed_by = self._round_number + 1, set()
-            request = protocol.ConfirmEpoch(self._round_number)
+            self._is_store_checked, request = False, protocol.ConfirmEpoch(self._round_number)
             for machine in voters.values():
                 context.send(machine.choose_worker().connection_id, request)
+        needs_store = reads and not self._is_quorum(memberships, reachable, self._is_store_checked)
+        if needs_store and self._store_round_number is None:
+            self._store_round_number = self._round_number
+            context.actions.append(RecordEpoch(context.epoch))
 
     def _is_quorum(
-        self, memberships: tuple[Membership, ...], machines: Collection[MachineId]
+        self, memberships: tuple[Membership, ...], machines: Collection[MachineId], has_store: bool
     ) -> bool:
-        is_exclusive = self._context.term.is_exclusive
+        is_exclusive = self._context.term.is_exclusive or has_store
         return all(is_confirmation_quorum(m, machines, is_exclusive) for m in memberships)

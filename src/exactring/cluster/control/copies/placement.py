@@ -82,12 +82,13 @@ def place_copies(
     copy_count: int,
     spare_machines: Collection[str] = (),
     other_chunks: Collection[int] = (),
+    skipped_chunks: Collection[int] = (),
 ) -> dict[str, list[int]]:
     """Return the chunks of a checkpoint that each machine must copy; present has those on disks.
 
     A chunk needs copy_count copies, in two failure domains. Those beyond replica_count go to
     spare_machines that depend only on its owner, so M machines still form at most M sets.
-    other_chunks can be copied from machines outside present.
+    other_chunks can be copied from machines outside present. skipped_chunks get no copy.
     """
     names, domains = list(present), list(map(map_failure_domains(zones).__getitem__, present))
     holders = _list_holders(layout, present.values())
@@ -98,7 +99,7 @@ def place_copies(
         if (len(machines) < copy_count and (machines or chunk in other_chunks))
         or (is_zoned and len({domains[m] for m in machines}) == 1)
     ]
-    if not incomplete:
+    if not (incomplete := [chunk for chunk in incomplete if chunk not in skipped_chunks]):
         return {}
     groups = place_on_machines(layout, present, zones, replica_count)
     indices = {name: index for index, name in enumerate(names)}

@@ -49,10 +49,6 @@ class Repair:
     def is_idle(self) -> bool:
         return not self._copying and self._prompt_round_count == 0
 
-    @property
-    def has_replaced_leaving_machines(self) -> bool:
-        return self.is_idle and self._leaving_machines == self._context.leaving_machines
-
     def finish_copy(self, worker: Worker) -> None:
         self._copying.discard(worker)
         self._overdue.discard(worker)
@@ -144,7 +140,8 @@ class Repair:
         self, checkpoint: CheckpointId, manifest: bytes, spare_machines: Collection[Machine]
     ) -> list[tuple[Machine, protocol.Fetch]]:
         context, machines, leaving = self._context, self._machines, self._leaving_machines
-        on_disk = list_disk_chunks(machines, checkpoint, manifest)
+        sources = [m for m in self._roster.machines.values() if self._roster.has_promised(m)]
+        on_disk = list_disk_chunks(sources, checkpoint, manifest)
         zones = {m.id.name: m.zone for m in machines if m.id.name not in leaving}
         if len(zones) < MIN_HOLDER_COUNT:
             return []
@@ -158,7 +155,8 @@ class Repair:
             # A notice is short, so only the copies that cannot wait are made within it.
             copy_count=MIN_HOLDER_COUNT if leaving else replica_count + spare_count,
             spare_machines={machine.id.name for machine in spare_machines},
-            other_chunks=set().union(*(on_disk.get(name, ()) for name in leaving)),
+            other_chunks=set().union(*(on_disk[name] for name in on_disk.keys() - zones.keys())),
+            skipped_chunks=set().union(*(on_disk.get(name, ()) for name in leaving)),
         )
         planner = FetchPlanner(manifest)
         if external := context.external_checkpoints.find_copy(checkpoint, context.now_s):
@@ -167,9 +165,13 @@ class Repair:
             planner.add_source(Source("origin", path=external.directory), absent)
             for chunk in sorted(absent):
                 missing.setdefault(machines[chunk % len(machines)].id.name, []).append(chunk)
-        for machine in machines if missing else ():
+        usable_chunks = set().union(*(on_disk[m.id.name] for m in machines if missing))
+        for machine in dict.fromkeys(machines + sources) if missing else ():
             source = Source("disk", machine.id.name, machine.choose_worker().address)
-            planner.add_source(source, on_disk[machine.id.name])
+            chunks = on_disk[machine.id.name]
+            if not self._roster.is_usable(machine):  # its disk may be full, but readable
+                chunks = [chunk for chunk in chunks if chunk not in usable_chunks]
+            planner.add_source(source, chunks)
         return [
             (self._roster.machines[name], fetch)
             for name, chunks in missing.items()

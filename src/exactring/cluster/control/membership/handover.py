@@ -1,83 +1,223 @@
 """Planned leaves: a machine hands over its vote, its chunks and its checkpoints before it exits.
 
-It stays a member meanwhile, so it can serve its chunks from memory (journal/handover.md).
+It stays a member until its chunks have moved, so it can serve them from memory
+(journal/handover.md). It confirms the copies of its disk itself, with handover/sender.py.
 """
+
+import itertools
+from dataclasses import dataclass, field
 
 from exactring.cluster import protocol
 from exactring.cluster.control.commit.publisher import Publisher
-from exactring.cluster.control.context import Context
+from exactring.cluster.control.commit.quorum import count_write_quorum
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.membership.generation import Generation
-from exactring.cluster.control.membership.recovery import Recovery
-from exactring.cluster.control.roster import Roster, Worker
+from exactring.cluster.control.membership.peer_lists import PeerLists, describe_peer
+from exactring.cluster.control.roster import Machine, Worker
+from exactring.cluster.control.term_state import TermState
+from exactring.cluster.record import MachineId
 
 BATCH_WAIT_IN_TIMEOUTS = 0.1  # for the notices of a machine's other workers, and of other machines
 RECONNECT_WAIT_IN_TIMEOUTS = 1  # after a join or a loss, before too few machines are taken to stay
-RESTART_WAIT_IN_TIMEOUTS = 4  # for a lost machine that would be the second to stay
+QUORUM_WAIT_IN_TIMEOUTS = 4  # after a notice, for the voters without which no vote can move
+
+
+@dataclass
+class _Leave:
+    """One machine's progress. The numbers are those of its ConfirmCopies requests."""
+
+    receivers: list[Machine] = field(default_factory=list)  # of the last request
+    final_number: int | None = None  # the first since which no generation has written to its disk
+    confirmed_number: int = -1
+    holders: list[Machine] = field(default_factory=list)  # that the confirmation relies on
+
+    @property
+    def is_confirmed(self) -> bool:
+        return self.final_number is not None and self.confirmed_number >= self.final_number
 
 
 class Handover:
     """Maintains Context.leaving_machines, which placement, repair and the voters avoid."""
 
-    def __init__(self, context: Context, roster: Roster) -> None:
-        self._context, self._roster = context, roster
+    def __init__(self, state: TermState) -> None:
+        self._state, self._context, self._roster = state, state.context, state.roster
+        self._peer_lists = PeerLists(state)
         self._workers: set[Worker] = set()  # those that have asked to leave, and have no answer
-        self._noticed_at_s = context.now_s
-        self._ending: tuple[Generation, set[Worker]] | None = None  # its end releases the workers
+        self._leaves: dict[Machine, _Leave] = {}
+        self._noticed_machines: set[MachineId] = set()
+        self._numbers = itertools.count()
+        self._noticed_at_s = state.context.now_s
+        self._has_earlier_notice = False  # a worker received SIGTERM before it reached this leader
+        self._is_training = False  # or it was, until this coordinator received SIGTERM
+        self._ending: tuple[Generation, list[Machine]] | None = None  # its end detaches them
 
-    def receive_notice(self, worker: Worker) -> None:
+    @property
+    def is_under_way(self) -> bool:
+        """A coordinator that exits now would leave the votes of leaving machines in place."""
+        has_receivers = self._leaves and len(self._list_staying()) >= MIN_HOLDER_COUNT
+        return bool(has_receivers) and not self._is_overdue()
+
+    @property
+    def keeps_absent_voters(self) -> bool:
+        """The run is idle, some voters are absent, and each of those has given notice."""
+        published, recovery, roster = self._state.published, self._state.recovery, self._roster
+        if not (published and recovery and (recovery.is_complete or recovery.pause_reason)):
+            return False
+        absent = {member for member in published.record.members if not roster.find_machine(member)}
+        return bool(absent) and absent <= self._noticed_machines
+
+    def receive_notice(self, worker: Worker, notice: protocol.Leaving) -> None:
         worker.is_leaving, self._noticed_at_s = True, self._context.now_s
+        self._has_earlier_notice |= notice.is_repeated
         self._workers.add(worker)
+        self._noticed_machines.add(worker.hello.machine)
 
-    def release_workers(self, waits_for_others: bool = True) -> None:
-        """Let the leaving workers exit without a handover, unless others may be reconnecting."""
-        context = self._context
-        since_s = self._roster.unplanned_change_at_s if waits_for_others else context.started_at_s
-        wait_s = RECONNECT_WAIT_IN_TIMEOUTS * context.timeout_s
-        if context.now_s < since_s + wait_s:
-            return
-        for worker in sorted(self._workers, key=lambda worker: worker.connection_id):
-            context.send(worker.connection_id, protocol.Release(is_handed_over=False))
-        self._workers, self._ending, context.leaving_machines = set(), None, frozenset()
+    def receive_confirmation(self, machine: Machine, message: protocol.CopiesConfirmed) -> None:
+        if leave := self._leaves.get(machine):
+            receivers = {receiver.id: receiver for receiver in leave.receivers}
+            if receivers.keys() >= set(message.machines):
+                leave.confirmed_number = message.number
+                leave.holders = [receivers[machine_id] for machine_id in message.machines]
+                for holder in leave.holders:
+                    holder.is_stale = True
 
-    def advance_handover(self, publisher: Publisher, recovery: Recovery, is_copied: bool) -> None:
-        """is_copied says that no retained checkpoint needs Context.leaving_machines any more."""
+    def advance_handover(self) -> None:
         context, roster = self._context, self._roster
-        generation = None if recovery.is_complete else recovery.generation
-        if self._ending and self._ending[0] is not generation:
-            self._finish_handover(publisher, self._ending[1])
         self._workers = set(filter(roster.is_connected, self._workers))
+        machines = sorted({roster.get_machine(w) for w in self._workers}, key=lambda m: m.id)
+        leaves = {m: self._leaves.get(m) or _Leave() for m in machines if m.is_leaving}
+        roster.set_detached(self._leaves.keys() - leaves.keys(), False)
+        self._leaves = leaves
+        self._record_earlier_losses()
+        self._peer_lists.send_changes()
+        if not leaves:
+            context.leaving_machines, self._ending = frozenset(), None
+        if not self._state.is_handing_over:
+            self._is_training = self._get_generation() is not None
         if not self._workers:
-            context.leaving_machines = frozenset()
             return
-        machines = {roster.get_machine(worker) for worker in self._workers}
-        names = {machine.id.name for machine in machines if machine.is_leaving}
-        staying = [m for m in roster.list_usable() if not m.is_leaving]
-        is_batch_complete = (
-            context.now_s >= self._noticed_at_s + BATCH_WAIT_IN_TIMEOUTS * context.timeout_s
-        )
-        if len(staying) < MIN_HOLDER_COUNT or publisher.missing_machines:
-            if not len(staying) < MIN_HOLDER_COUNT <= len(staying) + self._count_recent_losses():
-                self.release_workers()
-        elif not is_batch_complete:
+        remaining = [machine for machine in roster.machines.values() if not machine.is_leaving]
+        if len(self._list_staying()) < MIN_HOLDER_COUNT <= len(remaining):
+            roster.lift_optional_quarantines()
+        staying = self._list_staying()
+        if len(staying) < MIN_HOLDER_COUNT:
+            self._advance_without_holders(remaining)
+        elif context.now_s < self._noticed_at_s + BATCH_WAIT_IN_TIMEOUTS * context.timeout_s:
             return
-        elif not names:  # single workers of machines that stay
-            self.release_workers(waits_for_others=False)
-        elif names != context.leaving_machines:
-            if not context.leaving_machines.issuperset(names):
-                context.log("handover_started", machines=sorted(names))
-                recovery.cancel_preparation()
-                if generation:  # an idle run keeps its voters, or a shutdown would leave only two
-                    publisher.amend()
-            context.leaving_machines = frozenset(names)
-        elif generation and self._has_chunks_to_move(generation):
-            generation.has_deferred_moves = True
-        elif is_copied and publisher.is_idle:
-            self._end_membership(publisher, recovery, generation)
+        elif leaves:
+            self._advance_leaves(staying)
+        elif context.now_s >= context.started_at_s + RECONNECT_WAIT_IN_TIMEOUTS * context.timeout_s:
+            self._dismiss_workers()  # single workers of machines that stay
 
-    def _count_recent_losses(self) -> int:
-        oldest_s = self._context.now_s - RESTART_WAIT_IN_TIMEOUTS * self._context.timeout_s
-        return sum(lost_at_s > oldest_s for lost_at_s in self._roster.lost_at_s.values())
+    def _list_staying(self) -> list[Machine]:
+        return [machine for machine in self._roster.list_usable() if not machine.is_leaving]
+
+    def _get_generation(self) -> Generation | None:
+        recovery = self._state.recovery
+        return None if recovery is None or recovery.is_complete else recovery.generation
+
+    def _is_overdue(self) -> bool:
+        context = self._context
+        return context.now_s >= self._noticed_at_s + QUORUM_WAIT_IN_TIMEOUTS * context.timeout_s
+
+    def _record_earlier_losses(self) -> None:
+        """The previous leader may have been waiting for the voters that this one has not seen."""
+        if self._has_earlier_notice and self._state.discovery.memberships:
+            self._has_earlier_notice = False
+            for member in self._state.list_known_machines():
+                is_retired = member.disk_id in self._context.retired_disk_ids
+                if not (is_retired or self._roster.find_machine(member)):
+                    self._roster.lost_at_s.setdefault(member.name, self._context.started_at_s)
+
+    def _advance_without_holders(self, remaining: list[Machine]) -> None:
+        """Fewer than two usable machines stay. It is a shutdown, unless others may come back."""
+        context, roster = self._context, self._roster
+        context.leaving_machines, self._ending = frozenset(), None
+        roster.set_detached(self._leaves, False)
+        publisher, wait_s = self._state.publisher, RECONNECT_WAIT_IN_TIMEOUTS * context.timeout_s
+        is_stopping = self._state.is_handing_over and publisher and not publisher.is_idle
+        if len(remaining) + self._peer_lists.count_recent_losses() >= MIN_HOLDER_COUNT:
+            self._request_confirmations(remaining)
+        elif context.now_s >= roster.unplanned_change_at_s + wait_s and not is_stopping:
+            self._dismiss_workers()
+
+    def _advance_leaves(self, staying: list[Machine]) -> None:
+        publisher, generation = self._state.publisher, self._get_generation()
+        if self._ending and self._ending[0] is not generation:
+            self._detach_machines([m for m in self._ending[1] if m in self._leaves])
+            self._ending = None
+        self._request_confirmations(staying)
+        if publisher and publisher.published:
+            self._start_handover()
+            if self._move_votes(publisher, staying) and not publisher.missing_machines:
+                if generation:
+                    self._end_membership(generation, staying)
+                if publisher.is_idle:
+                    self._finish_handover(list(filter(self._may_release, self._leaves)))
+                return
+        is_blocked = publisher is None or publisher.latest is None or publisher.missing_machines
+        has_votes = publisher.latest if publisher else self._state.discovery.newest
+        is_confirmed = all(leave.confirmed_number >= 0 for leave in self._leaves.values())
+        if is_blocked and is_confirmed and (self._is_overdue() or not has_votes):
+            self._dismiss_workers()
+
+    def _request_confirmations(self, receivers: list[Machine]) -> None:
+        generation, request = self._get_generation(), None
+        for machine, leave in self._leaves.items():
+            is_final = not _is_member(machine, generation)
+            if not is_final:
+                leave.final_number = None
+            if leave.receivers == receivers and is_final == (leave.final_number is not None):
+                continue
+            if request is None:
+                peers = list(map(describe_peer, receivers))
+                request = protocol.ConfirmCopies(next(self._numbers), peers)
+            if not set(receivers).issuperset(leave.holders):
+                leave.confirmed_number, leave.holders = -1, []
+            if is_final and leave.final_number is None:
+                leave.final_number = request.number
+            leave.receivers = receivers
+            self._context.send(machine.workers[min(machine.workers)].connection_id, request)
+
+    def _start_handover(self) -> None:
+        context, names = self._context, frozenset(machine.id.name for machine in self._leaves)
+        if not context.leaving_machines.issuperset(names) and self._state.recovery:
+            context.log("handover_started", machines=sorted(names))
+            self._state.recovery.cancel_preparation()
+        context.leaving_machines = names
+
+    def _move_votes(self, publisher: Publisher, staying: list[Machine]) -> bool:
+        """Return whether no vote is left to move.
+
+        An idle run keeps its voters, or a shutdown would leave only two. They go if machines have
+        joined to replace them, or if those that remain could never admit a replacement.
+        """
+        assert publisher.published is not None
+        record, names = publisher.published.record, self._context.leaving_machines
+        remaining_count = sum(member.name not in names for member in record.members)
+        is_replacement = len(staying) + len(names) > record.machine_count
+        keeps_quorum = remaining_count >= count_write_quorum(len(record.members))
+        is_due = self._is_training or is_replacement or not keeps_quorum
+        if remaining_count == len(record.members) or not is_due:
+            return True
+        if publisher.is_caught_up:
+            publisher.amend()
+        return False
+
+    def _end_membership(self, generation: Generation, staying: list[Machine]) -> None:
+        if self._has_chunks_to_move(generation):
+            generation.has_deferred_moves = True
+            return
+        # With --replicas all no chunk moves, but the machines that stay may still be joining.
+        holder_count = sum(_is_member(machine, generation) for machine in staying)
+        if holder_count < MIN_HOLDER_COUNT:
+            return
+        members = [machine for machine in self._leaves if _is_member(machine, generation)]
+        if generation.is_training:
+            self._detach_machines([machine for machine in self._leaves if machine not in members])
+        if members and generation.save_count and not generation.saves.is_saving:
+            self._ending = generation, members
+            generation.request_end()
 
     def _has_chunks_to_move(self, generation: Generation) -> bool:
         pairs = zip(generation.members, generation.held_chunks, strict=True)
@@ -85,30 +225,37 @@ class Handover:
             chunks and member.machine in self._context.leaving_machines for member, chunks in pairs
         )
 
-    def _end_membership(
-        self, publisher: Publisher, recovery: Recovery, generation: Generation | None
-    ) -> None:
-        names = self._context.leaving_machines
-        workers = {worker for worker in self._workers if worker.hello.machine.name in names}
-        if generation is None:
-            if recovery.is_complete or recovery.pause_reason:
-                self._finish_handover(publisher, workers)
-        elif generation.save_count and not generation.saves.is_saving:
-            if workers.isdisjoint(generation.ranks):
-                self._finish_handover(publisher, workers)
-            else:
-                self._ending = generation, workers
-                generation.request_end()
+    def _detach_machines(self, machines: list[Machine]) -> None:
+        """Keep machines out of later generations, and out of the status's missing machines."""
+        assert self._state.publisher is not None
+        self._roster.set_detached(machines, True)
+        for machine in machines:
+            self._state.publisher.known_machines.pop(machine.id.name, None)
 
-    def _finish_handover(self, publisher: Publisher, workers: set[Worker]) -> None:
-        context, self._ending = self._context, None
-        connected = sorted(
-            filter(self._roster.is_connected, workers), key=lambda w: w.connection_id
-        )
-        names = sorted({worker.hello.machine.name for worker in connected})
-        for worker in connected:
-            context.send(worker.connection_id, protocol.Release(is_handed_over=True))
+    def _may_release(self, machine: Machine) -> bool:
+        state, leave, is_usable = self._state, self._leaves[machine], self._roster.is_usable
+        assert state.recovery is not None
+        is_idle = state.failure or state.recovery.is_complete or state.recovery.pause_reason
+        is_memory_needed = is_usable(machine) and not is_idle
+        is_listed = all(holder.is_current for holder in leave.holders if is_usable(holder))
+        return leave.is_confirmed and is_listed and not is_memory_needed
+
+    def _finish_handover(self, machines: list[Machine]) -> None:
+        """Machines that leave together are released together, unless one of them is late."""
+        if not machines or (len(machines) < len(self._leaves) and not self._is_overdue()):
+            return
+        self._detach_machines(machines)
+        for worker in [worker for machine in machines for worker in machine.workers.values()]:
+            self._context.send(worker.connection_id, protocol.Release(is_handed_over=True))
             self._roster.disconnect(worker)
-        for name in names:
-            publisher.known_machines.pop(name, None)  # the status does not report it as missing
-        context.log("handover_finished", machines=names)
+        self._context.log("handover_finished", machines=[machine.id.name for machine in machines])
+
+    def _dismiss_workers(self) -> None:
+        """This leader has nothing more to do. Their supervisors confirm the copies without it."""
+        for worker in sorted(self._workers, key=lambda worker: worker.connection_id):
+            self._context.send(worker.connection_id, protocol.Release(is_handed_over=False))
+        self._workers, self._ending, self._context.leaving_machines = set(), None, frozenset()
+
+
+def _is_member(machine: Machine, generation: Generation | None) -> bool:
+    return generation is not None and any(w in generation.ranks for w in machine.workers.values())

@@ -9,6 +9,7 @@ import contextlib
 import logging
 import os
 import random
+import time
 from collections.abc import Callable
 from http import HTTPStatus
 from typing import NoReturn
@@ -83,6 +84,8 @@ class _Dialer:
                 except (aiohttp.ClientError, OSError) as error:
                     if getattr(error, "status", None) == HTTPStatus.CONFLICT:
                         os._exit(INTERVAL_REPLAY_EXIT_CODE)  # the supervisor takes over
+                    if isinstance(error, aiohttp.WSServerHandshakeError):
+                        self._resources.contacted_at_s = time.monotonic()
                     # A longer wait for a paused coordinator would delay the failover of a ring.
                     may_wait_longer = len(urls) == 1 or not self._get_ring_size()
                     if isinstance(error, TimeoutError) and may_wait_longer:
@@ -159,6 +162,7 @@ class _Connection:
 
     async def close(self) -> None:
         self._is_open = self._resources.is_connected = False
+        self._resources.contacted_at_s = time.monotonic()
         self._reader.cancel()
         self._writer.cancel()
         await self._close_socket(self._socket)

@@ -1,27 +1,56 @@
-"""What a worker waits for between SIGTERM and its exit: a save, and the leader's release."""
+"""What a worker does between SIGTERM and its exit: a save, its copies, and the leader's release."""
 
 import asyncio
+import contextlib
+import logging
+import threading
 import time
 
 from exactring.cluster import protocol
+from exactring.cluster.handover.final_attempts import (
+    RETRY_INTERVAL_S,
+    compute_handover_timeout_s,
+    describe_shortfall,
+    read_peers,
+    write_peers,
+)
+from exactring.cluster.handover.held_runs import restore_returned_voters
+from exactring.cluster.handover.peer_client import PeerClient
+from exactring.cluster.handover.sender import CopySender
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.saving import SaveFlags
+from exactring.cluster.worker.threads import SerialThread
 from exactring.cluster.worker.training_thread import TrainingThread
 
 SAVE_TIMEOUT_IN_TIMEOUTS = 4
-HANDOVER_TIMEOUT_S = 25.0  # within the 30 s of notice that the shortest-lived spot instances get
+SUCCESSOR_WAIT_IN_TIMEOUTS = 0.4  # for another coordinator, after the leader's planned exit
+MAX_DURATION_S = 110.0  # before the supervisor would kill the worker; it copies the rest itself
 _POLL_INTERVAL_S = 0.02
+
+_logger = logging.getLogger(__name__)
 
 
 class Departure:
     def __init__(self, resources: Resources, training: TrainingThread) -> None:
         self._resources, self._training = resources, training
+        self._directory = resources.settings.data_directory
         self.is_announced = False  # each leader is sent a Leaving message
+        self.is_leader_exit_planned = False
         self._is_released = False
         self._is_handed_over = asyncio.Event()
+        self._peers = read_peers(self._directory)
+        self._has_staying_peer = True
+        self._sender = CopySender(self._directory, resources.tls)
+        self._is_superseded: threading.Event | None = None  # of the last ConfirmCopies
+        self._copy_thread, self._peer_thread = SerialThread("handover"), SerialThread("peers")
+
+    @property
+    def is_handed_over(self) -> bool:
+        return self._is_handed_over.is_set()
 
     def announce(self, send: Send) -> None:
         """A worker that exits because the job is done is released already."""
+        self._training.copy_receiver.is_leaving = True
         if not self._is_released:
             self.is_announced = True
             send(protocol.Leaving())
@@ -31,15 +60,85 @@ class Departure:
         if release.is_handed_over:
             self._is_handed_over.set()
 
+    def receive_peers(self, peers: protocol.Peers) -> None:
+        self._peers, self.is_leader_exit_planned = peers, peers.is_last
+        if self._resources.settings.worker_index == 0:
+            self._peer_thread.submit(self._store_peers)
+
+    def confirm_copies(self, request: protocol.ConfirmCopies, send: Send) -> None:
+        if self._is_superseded:
+            self._is_superseded.set()
+        self._is_superseded = is_superseded = threading.Event()
+        self._copy_thread.submit(lambda: self._repeat_attempts(request, send, is_superseded))
+
     async def wait_until_released(self) -> None:
         waits = self._wait_for_save_and_leader(), self._is_handed_over.wait()
         await asyncio.wait(list(map(asyncio.create_task, waits)), return_when="FIRST_COMPLETED")
+        deadline_s = time.monotonic() + self._resources.failure_timeout_s
+        while self._peer_thread.is_busy and time.monotonic() < deadline_s:
+            await asyncio.sleep(_POLL_INTERVAL_S)  # the supervisor reads the peers from the disk
+
+    def _store_peers(self) -> None:
+        peers = {peer.machine.disk_id: peer for peer in self._peers.machines}
+        with contextlib.suppress(OSError):  # the previous list stays
+            write_peers(self._directory, self._peers)
+            restore_returned_voters(
+                self._directory, lambda key: key in peers and bool(self._is_staying(peers[key]))
+            )
+
+    def _is_staying(self, peer: protocol.Peer) -> bool | None:
+        """Return None if peer neither answers nor refuses the connection."""
+        client = PeerClient(peer, self._resources.tls, self._resources.failure_timeout_s)
+        try:
+            return not client.read_listing([]).is_leaving
+        except OSError as error:
+            return False if isinstance(error, ConnectionError) else None
+
+    def _poll_peers(self) -> None:
+        answers = map(self._is_staying, self._peers.machines)
+        self._has_staying_peer = any(answer is not False for answer in answers)
+        if self._has_staying_peer:
+            time.sleep(RETRY_INTERVAL_S)
+
+    def _repeat_attempts(
+        self, request: protocol.ConfirmCopies, send: Send, is_superseded: threading.Event
+    ) -> None:
+        timeout_s = self._resources.failure_timeout_s
+        warning_due_at_s = time.monotonic() + timeout_s
+        while not is_superseded.is_set():
+            result = self._sender.confirm_copies(request.peers, timeout_s)
+            if result.is_complete:
+                send(protocol.CopiesConfirmed(request.number, sorted(result.machines)))
+                return
+            if time.monotonic() >= warning_due_at_s:  # SIGKILL may come before the last message
+                _logger.warning("the handover goes on: %s", describe_shortfall(result))
+                warning_due_at_s = time.monotonic() + timeout_s
+            is_superseded.wait(RETRY_INTERVAL_S)
+
+    def _expects_leader(self) -> bool:
+        """While there is no leader, copy without one. Return whether one may still come."""
+        resources, timeout_s = self._resources, self._resources.failure_timeout_s
+        if resources.is_connected:
+            return True
+        wait_s = compute_handover_timeout_s(timeout_s)
+        if self.is_leader_exit_planned:
+            wait_s = SUCCESSOR_WAIT_IN_TIMEOUTS * timeout_s
+        if not self._has_staying_peer or time.monotonic() > resources.contacted_at_s + wait_s:
+            return False
+        if not self._peer_thread.is_busy:
+            self._peer_thread.submit(self._poll_peers)
+        if resources.settings.worker_index == 0 and self._is_superseded is None:
+            self.confirm_copies(protocol.ConfirmCopies(0, self._peers.machines), lambda _: None)
+        return True
 
     async def _wait_for_save_and_leader(self) -> None:
         resources, requested_at_s = self._resources, time.monotonic()
         save_deadline_s = requested_at_s + SAVE_TIMEOUT_IN_TIMEOUTS * resources.failure_timeout_s
-        deadline_s, is_saved = max(save_deadline_s, requested_at_s + HANDOVER_TIMEOUT_S), False
-        while (now_s := time.monotonic()) < deadline_s:
+        timeout_s, is_saved = compute_handover_timeout_s(resources.failure_timeout_s), False
+        while (now_s := time.monotonic()) < min(
+            max(requested_at_s, self._sender.advanced_at_s) + timeout_s,
+            requested_at_s + MAX_DURATION_S,
+        ):
             generation = self._training.generation
             is_training = False
             if generation and not generation.has_ended:
@@ -50,7 +149,8 @@ class Departure:
                 else:
                     generation.extra_flags |= SaveFlags.OVERDUE
             waits_for_leader = self.is_announced and not self._is_released
-            waits_for_leader &= is_training or resources.is_connected
-            if not (waits_for_leader or (is_training and not is_saved)):
+            if not (
+                (waits_for_leader and self._expects_leader()) or (is_training and not is_saved)
+            ):
                 return
             await asyncio.sleep(_POLL_INTERVAL_S)

@@ -17,6 +17,7 @@ from exactring.cluster.disk.inactive_runs import (
     request_switch,
 )
 from exactring.cluster.disk.ledger_spool import LedgerSpool
+from exactring.cluster.handover.held_runs import read_departed_voters
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.threads import RESTART_EXIT_CODE
 
@@ -94,5 +95,10 @@ def _perform_request(
             return protocol.HistoryReply(history.record, history.job, history.manifests)
         case protocol.Probe():
             runs = describe_runs(resources.settings.data_directory)
-            return replace(store.read_machine_state(has_listing=True), runs=runs)
-    return store.read_machine_state()
+            return replace(_read_state(resources, has_listing=True), runs=runs)
+    return _read_state(resources, has_listing=False)
+
+
+def _read_state(resources: Resources, has_listing: bool) -> protocol.MachineState:
+    state = resources.history.read_machine_state(has_listing=has_listing)
+    return replace(state, departed_voters=read_departed_voters(resources.settings.data_directory))

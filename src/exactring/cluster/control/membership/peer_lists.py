@@ -1,0 +1,65 @@
+"""Telling each machine of some others, to which it can hand over while there is no leader."""
+
+import math
+from weakref import WeakKeyDictionary
+
+from exactring.cluster.control.copies.placement import sort_into_holder_order
+from exactring.cluster.control.roster import Machine, Worker
+from exactring.cluster.control.term_state import TermState
+from exactring.cluster.protocol import Peer, Peers
+
+# Up to 64 machines, each knows all. In a larger cluster, a change concerns only a few others.
+TOTAL_PEER_COUNT = 64 * 64
+MIN_PEER_COUNT = 24
+# Durations, as multiples of the failure timeout.
+QUIET_PERIOD = 0.1
+MAX_DELAY = 2
+RESTART_WAIT = 12  # in which a machine that was lost without a notice is expected back
+MIN_RESTART_WAIT_S = 30.0
+
+
+def describe_peer(machine: Machine) -> Peer:
+    return Peer(machine.id, machine.workers[min(machine.workers)].address, machine.zone)
+
+
+class PeerLists:
+    def __init__(self, state: TermState) -> None:
+        self._state, self._context, self._roster = state, state.context, state.roster
+        self._peers: dict[str, Peer] = {}  # by name, of the connected and the recently lost
+        self._sent: WeakKeyDictionary[Worker, Peers] = WeakKeyDictionary()
+        self._sent_inputs: tuple[float, int, bool] | None = None
+        self._sent_at_s = -math.inf
+
+    def count_recent_losses(self) -> int:
+        return len(self._list_recent_losses())
+
+    def _list_recent_losses(self) -> list[str]:
+        context = self._context
+        oldest_s = context.now_s - max(MIN_RESTART_WAIT_S, RESTART_WAIT * context.timeout_s)
+        return [name for name, at_s in self._roster.lost_at_s.items() if at_s > oldest_s]
+
+    def send_changes(self) -> None:
+        context, roster, is_last = self._context, self._roster, self._state.is_handing_over
+        lost_names = self._list_recent_losses()
+        inputs = roster.changed_at_s, len(lost_names), is_last
+        if inputs == self._sent_inputs or context.run.expected_machines:
+            return
+        is_quiet = context.now_s >= roster.changed_at_s + QUIET_PERIOD * context.timeout_s
+        is_overdue = context.now_s >= self._sent_at_s + MAX_DELAY * context.timeout_s
+        if not (is_quiet or is_overdue or is_last):
+            return
+        self._sent_inputs, self._sent_at_s = inputs, context.now_s
+        self._peers = {name: self._peers[name] for name in lost_names if name in self._peers}
+        self._peers |= {name: describe_peer(machine) for name, machine in roster.machines.items()}
+        ring = [self._peers[name] for name in sort_into_holder_order(self._peers)] * 2
+        count = max(MIN_PEER_COUNT, TOTAL_PEER_COUNT // max(1, len(self._peers)))
+        count = min(count, len(self._peers) - 1)
+        for index, peer in enumerate(ring[: len(self._peers)], start=1):
+            message = Peers(
+                ring[index : index + count], len(lost_names), context.timeout_s, is_last
+            )
+            machine = roster.machines.get(peer.machine.name)
+            for worker in machine.workers.values() if machine else ():
+                if self._sent.get(worker) != message:
+                    self._sent[worker] = message
+                    context.send(worker.connection_id, message)

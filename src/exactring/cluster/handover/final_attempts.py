@@ -1,0 +1,83 @@
+"""The end of a handover that no leader has completed. The supervisor runs it after its workers."""
+
+import logging
+import time
+from pathlib import Path
+
+import msgspec
+
+from exactring.cluster.handover.sender import REQUIRED_COPY_COUNT, Confirmation, CopySender
+from exactring.cluster.protocol import Peers
+from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S
+from exactring.decoding import DECODE_ERRORS
+from exactring.errors import IncompleteCopyError
+from exactring.files import write_durably
+from exactring.transport.endpoint import TlsContexts
+
+HANDOVER_TIMEOUT_S = 25.0  # within the 30 s of notice that the shortest-lived spot instances get
+HANDOVER_TIMEOUT_FACTOR = 4  # failure timeouts, if that is longer
+RETRY_INTERVAL_S = 0.25
+MAX_NAMED_PART_COUNT = 50
+_PEERS_FILE = "peers.json"
+
+_logger = logging.getLogger(__name__)
+
+
+def compute_handover_timeout_s(failure_timeout_s: float) -> float:
+    """Return for how long a handover goes on without progress."""
+    return max(HANDOVER_TIMEOUT_S, HANDOVER_TIMEOUT_FACTOR * failure_timeout_s)
+
+
+def write_peers(directory: Path, peers: Peers) -> None:
+    write_durably(directory / _PEERS_FILE, msgspec.json.encode(peers))
+
+
+def read_peers(directory: Path) -> Peers:
+    """Return the machines that a leader named last."""
+    try:
+        return msgspec.json.decode((directory / _PEERS_FILE).read_bytes(), type=Peers)
+    except (OSError, *DECODE_ERRORS):
+        return Peers([], 0, DEFAULT_FAILURE_TIMEOUT_S)
+
+
+def finish_handover(directory: Path, tls: TlsContexts | None, noticed_at_s: float) -> None:
+    """Return once the copies are confirmed, or the whole cluster shuts down.
+
+    A shutdown of one machine after the other ends with one peer, which then gets everything.
+    """
+    peers, sender = read_peers(directory), CopySender(directory, tls)
+    deadline_s = noticed_at_s + compute_handover_timeout_s(peers.failure_timeout_s)
+    while True:
+        started_at_s = time.monotonic()
+        result = sender.confirm_copies(peers.machines, peers.failure_timeout_s)
+        if result.is_complete:
+            return
+        if result.staying_count == 0 and not result.is_isolated:
+            _logger.warning(
+                "no other machine runs; keep %s, which has %s",
+                directory,
+                _format_parts(result.list_parts()),
+            )
+            return
+        if result.staying_count == 1 and not (result.list_parts(1) or peers.lost_count):
+            _logger.warning("only one other machine runs, and has copies of %s", directory)
+            return
+        if time.monotonic() >= deadline_s and sender.advanced_at_s < started_at_s:
+            raise IncompleteCopyError(
+                f"the handover is incomplete: {describe_shortfall(result)}. Keep {directory}, "
+                "and start this machine again when two others can take its data"
+            )
+        time.sleep(RETRY_INTERVAL_S)
+
+
+def describe_shortfall(result: Confirmation) -> str:
+    if parts := result.list_parts(1):
+        return f"no remaining machine has confirmed {_format_parts(parts)}"
+    parts = result.list_parts(REQUIRED_COPY_COUNT)
+    return f"only one remaining machine has confirmed {_format_parts(parts)}"
+
+
+def _format_parts(parts: list[str]) -> str:
+    omitted_count = len(parts) - MAX_NAMED_PART_COUNT
+    suffix = f" and {omitted_count} more" if omitted_count > 0 else ""
+    return ", ".join(parts[:MAX_NAMED_PART_COUNT]) + suffix

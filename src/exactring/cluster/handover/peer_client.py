@@ -1,0 +1,71 @@
+"""The leaving machine's side of each request to a peer. Every failure raises OSError."""
+
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing, contextmanager
+from typing import TypeVar
+
+import msgspec
+
+from exactring.cluster.network.chunk_transfer import send_chunks, send_request
+from exactring.cluster.network.handover_messages import (
+    MAX_FRAME_BYTES,
+    ChunkKey,
+    ChunkOffer,
+    HandoverRequest,
+    HistoryOffer,
+    ListingRequest,
+    PeerListing,
+    RunKey,
+)
+from exactring.cluster.protocol import Peer
+from exactring.cluster.record import History
+from exactring.decoding import DECODE_ERRORS
+from exactring.transport.connection import Connection
+from exactring.transport.endpoint import TlsContexts, open_request_connection
+
+REPLY_TIMEOUT_FACTOR = 2  # failure timeouts; a reply may wait for an fsync
+
+Value = TypeVar("Value")
+
+
+def send_value(connection: Connection, value: object) -> None:
+    connection.send_frame(msgspec.msgpack.encode(value))
+
+
+def receive_value(connection: Connection, value_type: type[Value]) -> Value:
+    try:
+        return msgspec.msgpack.decode(connection.receive_frame(MAX_FRAME_BYTES), type=value_type)
+    except DECODE_ERRORS as error:
+        raise ConnectionError(f"malformed handover frame: {error}") from error
+
+
+class PeerClient:
+    def __init__(self, peer: Peer, tls: TlsContexts | None, timeout_s: float) -> None:
+        self.peer, self._tls, self._timeout_s = peer, tls, timeout_s
+
+    def read_listing(self, runs: list[RunKey]) -> PeerListing:
+        with self._open_request(ListingRequest(self.peer.machine.disk_id, runs)) as connection:
+            return receive_value(connection, PeerListing)
+
+    def offer_chunks(
+        self, offer: ChunkOffer, read_states: Callable[[list[ChunkKey]], Iterable[bytes | None]]
+    ) -> set[ChunkKey]:
+        """Return the keys of offer of which the peer has no intact, durable copy afterwards."""
+        with self._open_request(offer) as connection:
+            send_chunks(connection, read_states(receive_value(connection, list[ChunkKey])))
+            return receive_value(connection, set[ChunkKey])
+
+    def offer_history(self, offer: HistoryOffer, read_history: Callable[[], History]) -> bool:
+        """Return whether the peer has the offered history, or a later one, afterwards."""
+        with self._open_request(offer) as connection:
+            if receive_value(connection, bool):
+                send_value(connection, read_history())
+            return receive_value(connection, bool)
+
+    @contextmanager
+    def _open_request(self, request: HandoverRequest) -> Iterator[Connection]:
+        peer, timeout_s = self.peer, self._timeout_s
+        with closing(open_request_connection(*peer.address, self._tls, timeout_s)) as connection:
+            connection.socket.settimeout(REPLY_TIMEOUT_FACTOR * timeout_s)
+            send_request(connection, request)
+            yield connection

@@ -1,0 +1,138 @@
+"""A remaining machine's side of a handover: it verifies its copies, and stores those it lacks."""
+
+import secrets
+import shutil
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from exactring.checkpoint.chunk_file import ChunkState
+from exactring.cluster.disk.history import HistoryDelta, HistoryStore
+from exactring.cluster.disk.inactive_runs import RUNS_DIRECTORY
+from exactring.cluster.handover.held_runs import (
+    find_run_directory,
+    read_departed_voters,
+    summarize_run,
+    write_departed_voters,
+)
+from exactring.cluster.handover.peer_client import receive_value, send_value
+from exactring.cluster.network.chunk_transfer import receive_chunks
+from exactring.cluster.network.handover_messages import (
+    ChunkOffer,
+    HandoverRequest,
+    HistoryOffer,
+    ListingRequest,
+    PeerListing,
+    RunKey,
+    RunListing,
+)
+from exactring.cluster.protocol import Promise
+from exactring.cluster.record import History
+from exactring.job.spec import hash_job
+from exactring.ledger.entry import encode_entries, find_broken_link
+from exactring.transport.connection import Connection
+
+
+class CopyReceiver:
+    def __init__(self, directory: Path, disk_id: str) -> None:
+        self._directory, self._disk_id = directory, disk_id
+        self._history_lock = threading.Lock()
+        self.is_leaving = False
+        self.write_count = 0  # only its changes matter, so a lost increment is harmless
+
+    def serve_request(self, connection: Connection, request: HandoverRequest) -> None:
+        if request.disk_id != self._disk_id:
+            return
+        if isinstance(request, ListingRequest):
+            free_byte_count = shutil.disk_usage(self._directory).free
+            runs = list(map(self._list_run, request.runs))
+            send_value(connection, PeerListing(self.is_leaving, free_byte_count, runs))
+        elif self.is_leaving:
+            return
+        elif isinstance(request, ChunkOffer):
+            self._receive_chunks(connection, request)
+        else:
+            self._receive_history(connection, request)
+
+    def _list_run(self, run: RunKey) -> RunListing:
+        if (path := find_run_directory(self._directory, run)) is None:
+            return RunListing()
+        states = HistoryStore(path).checkpoints.list_states()
+        return replace(summarize_run(path), chunks={s: set(keys) for s, keys in states.items()})
+
+    def _open_run(self, run: RunKey) -> Path:
+        """Return run's directory, which is created as an inactive run if there is none."""
+        with self._history_lock:
+            if path := find_run_directory(self._directory, run):
+                return path
+            prefix = run.run_id if run.run_id and run.run_id.isalnum() else "unknown"
+            path = self._directory / RUNS_DIRECTORY / f"{prefix}-{secrets.token_hex(4)}"
+            store = HistoryStore(path)
+            try:
+                store.open_for_writing()
+                store.store_promise(Promise(1, "", run.settings_hash))
+            except OSError:
+                shutil.rmtree(path, ignore_errors=True)
+                raise
+            return path
+
+    def _receive_chunks(self, connection: Connection, offer: ChunkOffer) -> None:
+        store, step = HistoryStore(self._open_run(offer.run)).checkpoints, offer.step
+        stored = zip(offer.keys, store.read_chunks(step, offer.keys), strict=True)
+        missing = [key for key, state in stored if state is None]
+        if len(missing) < len(offer.keys):
+            store.sync_step(step)
+        send_value(connection, missing)
+        states = receive_chunks(connection, [state_hash for _, state_hash in missing])
+        chunks = [ChunkState(*key, s) for key, s in zip(missing, states, strict=True) if s]
+        unconfirmed = set(missing)
+        if chunks:
+            with suppress(OSError):  # the sender tries another machine
+                store.write_chunks(step, chunks)
+                unconfirmed -= {chunk[:2] for chunk in chunks}
+                self.write_count += 1
+        self._send_confirmation(connection, unconfirmed)
+
+    def _receive_history(self, connection: Connection, offer: HistoryOffer) -> None:
+        path = self._open_run(offer.run)
+        store = HistoryStore(path)
+        is_needed = not _has_intact_history(store, offer.order)
+        send_value(connection, is_needed)
+        history = receive_value(connection, History) if is_needed else None
+        with self._history_lock:
+            if history and path == self._directory:  # only as its leader's commit would be stored
+                delta = HistoryDelta(
+                    history.record, history.job, [*history.manifests.values()], b""
+                )
+                store.store_delta(
+                    replace(delta, ledger=encode_entries(history.entries)), store.read_promise()[1]
+                )
+            elif history and _is_consistent(history):
+                store.store_promise(Promise(*offer.promise))
+                if summarize_run(path).stored_order < history.record.order:
+                    store.store_published(history)
+            if offer.departed_voters:
+                voters = {v.disk_id: v for v in read_departed_voters(path) + offer.departed_voters}
+                write_departed_voters(path, tuple(voters.values()))
+        self._send_confirmation(
+            connection, not is_needed or _has_intact_history(store, offer.order)
+        )
+
+    def _send_confirmation(self, connection: Connection, reply: object) -> None:
+        """After this machine's own notice, its handover may have listed the disk already."""
+        if not self.is_leaving:
+            send_value(connection, reply)
+
+
+def _has_intact_history(store: HistoryStore, order: tuple[int, int]) -> bool:
+    history = store.read_history(is_published=False, is_head_only=True)  # verifies the checksums
+    return history is not None and history.record.order >= order
+
+
+def _is_consistent(history: History) -> bool:
+    entries, record = history.entries, history.record
+    has_head = bool(entries) and entries[-1].chain_hash == record.chain_hash
+    has_job = hash_job(history.job) == record.job_hashes[-1]
+    return has_head and has_job and find_broken_link(None, entries) is None

@@ -1,0 +1,265 @@
+"""The release condition of a leaving machine (journal/handover-confirmation.md).
+
+Two remaining machines must have verified or written each retained chunk on its disk, and the
+history of each run. That needs no leader, so it is the same in every state of the job.
+"""
+
+import itertools
+import math
+import time
+import zlib
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from exactring.cluster.disk.blobs import DamagedHistoryError
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.handover.held_runs import (
+    map_run_directories,
+    read_departed_voters,
+    summarize_run,
+)
+from exactring.cluster.handover.peer_client import PeerClient
+from exactring.cluster.network.handover_messages import (
+    ChunkKey,
+    ChunkOffer,
+    HistoryOffer,
+    PeerListing,
+    RunKey,
+    RunListing,
+)
+from exactring.cluster.protocol import DepartedVoter, Peer
+from exactring.cluster.record import History, MachineId
+from exactring.transport.endpoint import TlsContexts
+
+REQUIRED_COPY_COUNT = 2
+MAX_OFFER_BYTES = 8 << 20
+MAX_PARALLEL_REQUESTS = 16
+RESERVED_BYTES = 1 << 20  # of a receiver's disk, for its commit records
+
+
+@dataclass
+class Confirmation:
+    """The result of one attempt. A part is a run's history or one of its checkpoints."""
+
+    copy_counts: dict[str, int] = field(default_factory=dict)  # by the part's description
+    machines: set[MachineId] = field(default_factory=set)  # which confirmed those copies
+    staying_count: int = 0  # of the peers that answered
+    is_isolated: bool = False  # no peer answered or refused the connection
+
+    def list_parts(self, below_copy_count: int = REQUIRED_COPY_COUNT) -> list[str]:
+        return [part for part, count in self.copy_counts.items() if count < below_copy_count]
+
+    @property
+    def is_complete(self) -> bool:
+        return not self.list_parts()
+
+
+@dataclass(eq=False)
+class _Receiver:
+    client: PeerClient
+    runs: dict[Path, RunListing]  # by the run's directory on this machine
+    free_byte_count: int
+    # By run and step. It outlives an attempt, as far as the next listing still has the keys.
+    confirmed: defaultdict[tuple[Path, int], set[ChunkKey]]
+    has_failed: bool = False
+
+
+class CopySender:
+    def __init__(self, directory: Path, tls: TlsContexts | None) -> None:
+        self._directory, self._tls = directory, tls
+        self._confirmed: dict[Peer, defaultdict[tuple[Path, int], set[ChunkKey]]] = {}
+        self._runs: dict[Path, RunKey] = {}
+        self._unreadable: set[ChunkKey] = set()  # on this disk, in the current attempt
+        self.advanced_at_s = -math.inf  # when a peer last confirmed a chunk
+
+    def confirm_copies(self, peers: Sequence[Peer], timeout_s: float) -> Confirmation:
+        """Make one attempt, in which other peers take the place of those that fail."""
+        result, self._unreadable = Confirmation(), set()
+        with ThreadPoolExecutor(MAX_PARALLEL_REQUESTS, "handover") as executor:
+            try:
+                self._runs = map_run_directories(self._directory)
+            except OSError as error:
+                self._runs, result.copy_counts[f"unreadable runs ({error})"] = {}, 0
+            peers = sorted(peers, key=lambda peer: peer.machine)
+            clients = [PeerClient(peer, self._tls, timeout_s) for peer in peers]
+            replies = dict(zip(clients, executor.map(self._read_listing, clients), strict=True))
+            listings = {c: reply for c, reply in replies.items() if isinstance(reply, PeerListing)}
+            receivers = [self._create_receiver(*item) for item in listings.items()]
+            staying = [item for item in receivers if not listings[item.client].is_leaving]
+            result.staying_count = len(staying)
+            result.is_isolated = bool(peers) and not any(
+                isinstance(reply, PeerListing | ConnectionError) for reply in replies.values()
+            )
+            for path in self._runs:
+                try:
+                    known = [summarize_run(path), *(item.runs[path] for item in receivers)]
+                    newest = max(known, key=lambda listing: listing.published_order)
+                    if self._runs[path].is_current or not newest.is_exported:
+                        self._confirm_run(path, newest, staying, executor, result)
+                except OSError as error:
+                    result.copy_counts[f"{self._describe_run(path)} ({error})"] = 0
+        return result
+
+    def _read_listing(self, client: PeerClient) -> PeerListing | OSError:
+        try:
+            return client.read_listing(list(self._runs.values()))
+        except OSError as error:
+            return error
+
+    def _create_receiver(self, client: PeerClient, listing: PeerListing) -> _Receiver:
+        runs = dict(zip(self._runs, listing.runs, strict=True))
+        confirmed = self._confirmed.setdefault(client.peer, defaultdict(set))
+        for (path, step), keys in confirmed.items():
+            keys.intersection_update(runs[path].chunks.get(step, ()) if path in runs else ())
+        return _Receiver(client, runs, listing.free_byte_count - RESERVED_BYTES, confirmed)
+
+    def _describe_run(self, path: Path) -> str:
+        is_current = self._runs[path].is_current
+        return "the current run" if is_current else str(path.relative_to(self._directory))
+
+    def _confirm_run(
+        self,
+        path: Path,
+        newest: RunListing,
+        receivers: list[_Receiver],
+        executor: ThreadPoolExecutor,
+        result: Confirmation,
+    ) -> None:
+        name = self._describe_run(path)
+        if (holders := self._confirm_history(path, receivers)) is not None:
+            result.copy_counts[f"the ledger of {name}"] = len(holders)
+            result.machines.update(item.client.peer.machine for item in holders)
+        steps = _list_retained_chunks(path, newest)
+        while offers := self._plan_offers(path, steps, receivers):
+            list(executor.map(self._send_offers, itertools.repeat(path), offers, offers.values()))
+        for step, sizes in steps.items():
+            counts = dict.fromkeys(sizes or (), 0)
+            for receiver in receivers:
+                for key in counts.keys() & receiver.confirmed.get((path, step), ()):
+                    counts[key] += 1
+                    result.machines.add(receiver.client.peer.machine)
+            result.copy_counts[f"step {step} of {name}"] = min(counts.values(), default=0)
+
+    def _confirm_history(self, path: Path, receivers: list[_Receiver]) -> list[_Receiver] | None:
+        """Return the receivers that confirm the published history; None if there is none."""
+        store, run, own = HistoryStore(path), self._runs[path], summarize_run(path)
+        if own.retention is None:
+            return None
+        promise, voters = store.read_promise(), read_departed_voters(path)
+        if not run.is_current:  # it has no leader that could replace this voter
+            current_disk_id = HistoryStore(self._directory).read_disk_id()
+            voters += (DepartedVoter(store.read_disk_id(), current_disk_id, own.stored_order),)
+
+        def read_history() -> History:
+            if (history := store.read_history(is_published=True)) is None:
+                raise DamagedHistoryError(f"the history in {path} is damaged")
+            return history
+
+        holders: list[_Receiver] = []
+        # Those that have the history come first, and then those with the most room.
+        for receiver in sorted(
+            receivers,
+            key=lambda r: (r.runs[path].stored_order < own.published_order, -r.free_byte_count),
+        ):
+            if len(holders) < REQUIRED_COPY_COUNT and not receiver.has_failed:
+                disk_id = receiver.client.peer.machine.disk_id
+                offer = HistoryOffer(disk_id, run, own.published_order, promise, voters)
+                try:
+                    holders += (
+                        [receiver] if receiver.client.offer_history(offer, read_history) else []
+                    )
+                except OSError as error:
+                    receiver.has_failed = isinstance(error, TimeoutError)
+        return holders
+
+    def _plan_offers(
+        self, path: Path, steps: dict[int, dict[ChunkKey, int] | None], receivers: list[_Receiver]
+    ) -> dict[_Receiver, list[ChunkOffer]]:
+        offers: defaultdict[_Receiver, list[ChunkOffer]] = defaultdict(list)
+        for step, sizes in steps.items():
+            byte_counts: dict[_Receiver, int] = {}
+            for receiver, key, size in self._assign_chunks(path, step, sizes or {}, receivers):
+                if byte_counts.get(receiver, MAX_OFFER_BYTES) >= MAX_OFFER_BYTES:
+                    disk_id, byte_counts[receiver] = receiver.client.peer.machine.disk_id, 0
+                    offers[receiver].append(ChunkOffer(disk_id, self._runs[path], step, []))
+                offers[receiver][-1].keys.append(key)
+                byte_counts[receiver] += size
+        return offers
+
+    def _assign_chunks(
+        self, path: Path, step: int, sizes: dict[ChunkKey, int], receivers: list[_Receiver]
+    ) -> Iterator[tuple[_Receiver, ChunkKey, int]]:
+        """Yield the receivers that must confirm each chunk, with its key and its size."""
+        listed: defaultdict[ChunkKey, list[_Receiver]] = defaultdict(list)
+        for receiver in receivers:
+            for key in sizes.keys() & receiver.runs[path].chunks.get(step, ()):
+                listed[key].append(receiver)
+        working = [receiver for receiver in receivers if not receiver.has_failed]
+        for key, size in sizes.items() if working else ():
+            holders = [r for r in listed[key] if key in r.confirmed.get((path, step), ())]
+            # Machines that leave together choose the same receivers for a chunk.
+            start = zlib.crc32(key[0].to_bytes(8)) % len(working)
+            others = [] if key in self._unreadable else working[start:] + working[:start]
+            while len(holders) < REQUIRED_COPY_COUNT:
+                candidates = itertools.chain(
+                    (r for r in listed[key] if not r.has_failed),
+                    (r for r in others if r.free_byte_count >= size),
+                )
+                if (chosen := _choose_receiver(candidates, holders)) is None:
+                    break
+                chosen.free_byte_count -= 0 if chosen in listed[key] else size
+                holders.append(chosen)
+                yield chosen, key, size
+
+    def _send_offers(self, path: Path, receiver: _Receiver, offers: list[ChunkOffer]) -> None:
+        """Each failure rules out a chunk, a receiver or its free space, so that planning ends."""
+        try:
+            for offer in offers:
+                self._send_offer(path, receiver, offer)
+        except OSError:
+            receiver.has_failed = True
+
+    def _send_offer(self, path: Path, receiver: _Receiver, offer: ChunkOffer) -> None:
+        def read_states(keys: list[ChunkKey]) -> Iterator[bytes | None]:
+            states = HistoryStore(path).checkpoints.read_chunks(offer.step, keys)
+            for key, state in zip(keys, states, strict=True):
+                if state is None:
+                    self._unreadable.add(key)
+                yield state
+
+        missing = receiver.client.offer_chunks(offer, read_states)
+        listed = receiver.runs[path].chunks.setdefault(offer.step, set())
+        listed -= missing
+        if confirmed := set(offer.keys) - missing:
+            listed |= confirmed
+            receiver.confirmed[path, offer.step] |= confirmed
+            self.advanced_at_s = time.monotonic()
+        if not missing <= self._unreadable:
+            receiver.free_byte_count = 0
+
+
+def _list_retained_chunks(path: Path, newest: RunListing) -> dict[int, dict[ChunkKey, int] | None]:
+    """Return each chunk's size by step, newest first; None for a step that cannot be listed."""
+    held, retention = HistoryStore(path).checkpoints.list_held_chunks(), newest.retention
+    return {
+        step: None
+        if items is None
+        else {(c.chunk_index, c.state_hash): c.byte_count for c in items}
+        for step, items in sorted(held.items(), reverse=True)
+        if items != []
+        and (not retention or step >= retention.first_step or step in retention.steps)
+    }
+
+
+def _choose_receiver(candidates: Iterator[_Receiver], holders: list[_Receiver]) -> _Receiver | None:
+    """Return the first of candidates outside the zones of holders, or else outside holders."""
+    zones, fallback = {holder.client.peer.zone for holder in holders} - {None}, None
+    for candidate in candidates:
+        if candidate not in holders:
+            if candidate.client.peer.zone not in zones:
+                return candidate
+            fallback = fallback or candidate
+    return fallback

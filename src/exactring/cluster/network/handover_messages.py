@@ -1,0 +1,61 @@
+"""The requests of a leaving machine to its peers, and their replies."""
+
+from msgspec import Struct
+
+from exactring.cluster.protocol import DepartedVoter
+from exactring.cluster.record import Hash, Natural, Retention
+
+ChunkKey = tuple[Natural, bytes]  # chunk index and state hash
+MAX_FRAME_BYTES = 1 << 32  # a history has the whole ledger and every archive's manifest
+
+
+class RunKey(Struct, frozen=True):
+    settings_hash: Hash
+    run_id: str | None  # None until the directory has a record
+    is_current: bool  # on the leaving machine
+
+
+class RunListing(Struct, frozen=True):
+    stored_order: tuple[int, int] = (0, 0)
+    published_order: tuple[int, int] = (0, 0)
+    retention: Retention | None = None  # of the published record
+    is_exported: bool = False  # likewise
+    chunks: dict[Natural, set[ChunkKey]] = {}  # by step
+
+
+class ListingRequest(Struct, frozen=True, tag=True):
+    """Answered by a PeerListing."""
+
+    disk_id: str  # of the addressee, whose port another process may have by now
+    runs: list[RunKey]
+
+
+class PeerListing(Struct, frozen=True):
+    is_leaving: bool
+    free_byte_count: Natural
+    runs: list[RunListing]  # in the order of the request
+
+
+class ChunkOffer(Struct, frozen=True, tag=True):
+    """The peer reads its copies, and answers with the keys that are not intact.
+
+    It is sent their states, and answers with the keys of which it still has no durable copy.
+    """
+
+    disk_id: str
+    run: RunKey
+    step: Natural
+    keys: list[ChunkKey]
+
+
+class HistoryOffer(Struct, frozen=True, tag=True):
+    """The peer answers whether it needs the History, is sent it, and answers whether it has it."""
+
+    disk_id: str
+    run: RunKey
+    order: tuple[int, int]
+    promise: tuple[Natural, str]  # epoch and leader id
+    departed_voters: tuple[DepartedVoter, ...]
+
+
+HandoverRequest = ListingRequest | ChunkOffer | HistoryOffer
