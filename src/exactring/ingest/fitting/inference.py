@@ -20,10 +20,12 @@ from exactring.ingest.tables.values.dates import (
     STRPTIME_EARLIEST_YEAR,
     DateRules,
     build_date_like_pattern,
+    lacks_leading_zero,
     list_date_formats,
     parse_date,
 )
 from exactring.ingest.tables.values.notation import ACCOUNTING_ZERO, AFFIX, CURRENCY, GROUP_SPACES
+from exactring.ingest.tables.values.numbers import QUOTED_PATTERN
 from exactring.job.arrays import Int32Array
 
 _DIGIT = r"[0-9\x{660}-\x{669}\x{ff10}-\x{ff19}]"
@@ -45,6 +47,7 @@ _QUANTITIES = (
 )
 _MAGNITUDES = {"k", "m", "mm", "mn", "mio", "b", "bn", "cr", "dr"}
 _MAX_LENGTH = 64
+_PLAUSIBLE_YEARS = range(1900, 2100)
 _MIN_MONTH_COUNT = 3
 _MIN_SHORT_PERIOD_COUNT = 9  # fewer may be bands, like 01-05 and 06-10
 _MIN_QUANTITY_COUNT = 16  # fewer distinct quantities, like "36 months", work well as categories
@@ -76,8 +79,10 @@ def _list_classes(reader_version: int) -> list[tuple[str, tuple[str, ...]]]:
         (rf"0(?:{PACKED_DATE_PATTERN})", ("number", "digits", "code", "packed date")),
         (PACKED_DATE_PATTERN, ("number", "digits", "packed date")),
     ]
+    integers = [("[01]", ("number", "digits", "flag")), (r"-0\d+", ("number", "padded negative"))]
     rare_dates = [(RARE_DATE_PATTERN, ("rare date",)), (SHORT_PERIOD_PATTERN, ("short period",))]
     return [
+        *(integers if reader_version > 3 else ()),
         *(packed_dates if reader_version > 2 else ()),
         *(unpadded_months if reader_version > 1 else ()),
         # Without 10.2020, which may be a month.
@@ -129,8 +134,13 @@ class KindProfiles:
         self._add_counts("all", columns)
         if formats := list_date_formats(self._rules, None):
             is_date = _match_formats(texts, formats)
+            if self._reader_version > 3:
+                is_date, lacks_zero = _remove_amounts(texts, is_date, formats)
+                self._add_counts("unpadded date", columns[lacks_zero])
             self._add_counts("date", columns[is_date])
             texts, columns = texts.filter(~is_date), columns[~is_date]
+        if self._reader_version > 3 and pc.any(pc.starts_with(texts, '"')).as_py():
+            texts = pc.replace_substring_regex(texts, QUOTED_PATTERN, r"\1")
         # Most keys fail this one pattern at their first characters, and need no other.
         is_kept = convert_to_mask(pc.less_equal(pc.binary_length(texts), _MAX_LENGTH))
         is_kept = is_kept & _match_texts(texts, _build_any_pattern(self._reader_version))
@@ -164,7 +174,10 @@ class KindProfiles:
         """
         counts, units = self.get_counts(name), self._units[self.names.index(name)]
         if self._has_plain_dates(name):
-            return "date"
+            may_be_amounts = counts["unpadded date"] == counts["date"] and not self._has_format(
+                name
+            )
+            return "number" if is_declared_numeric and may_be_amounts else "date"
         # Months like 1.2024 would be out of order as numbers. Few such fractions may be chance.
         is_monthly = counts["month"] + counts["date"] == counts["all"]
         month_count = counts["later month"] + min(counts["early month"], counts["last month"])
@@ -174,9 +187,9 @@ class KindProfiles:
             return "date"
         if counts["segments"] == counts["all"] > 0:  # a code like 101_001
             return "text"
-        if counts["boolean"] == counts["all"]:
+        if counts["boolean"] + counts["flag"] == counts["all"]:
             return "number"
-        if counts["code"] > 0 and counts["fraction"] == 0:
+        if counts["code"] > 0 and counts["fraction"] + counts["padded negative"] == 0:
             return "text"
         number_count = counts["number"]
         has_unit = len(units) == 1 or units.keys() <= _MAGNITUDES
@@ -190,8 +203,13 @@ class KindProfiles:
 
     def _has_plain_dates(self, name: str) -> bool:
         counts = self.get_counts(name)
-        has_format = list_date_formats(self._rules, name) != list_date_formats(self._rules, None)
-        return has_format or 2 * counts["date"] > counts["all"]
+        return self._has_format(name) or 2 * counts["date"] > counts["all"]
+
+    def _has_format(self, name: str) -> bool:
+        if self._reader_version > 3:  # even if it equals the one for every column
+            items = self._rules.other_date_formats or ()
+            return any("=" in item and item.rpartition("=")[0] == name for item in items)
+        return list_date_formats(self._rules, name) != list_date_formats(self._rules, None)
 
     def _add_units(self, units: list[str], columns: Int32Array) -> None:
         with self._lock:
@@ -223,6 +241,21 @@ def _match_texts(texts: pa.Array, pattern: str) -> Mask:
     if len(texts) == 0:  # compiling the pattern can take milliseconds
         return np.zeros(0, np.bool_)
     return convert_to_mask(pc.match_substring_regex(texts, f"^(?:{pattern})$"))
+
+
+def _remove_amounts(texts: pa.Array, is_date: Mask, formats: tuple[str, ...]) -> tuple[Mask, Mask]:
+    """Return is_date without numbers like 15000, which %m%Y would read as January 5000.
+
+    Also return which of the others are dates only with a leading zero that they lack.
+    """
+    rows = np.flatnonzero(is_date & _match_texts(texts, r"\d+([.,]\d+)?"))
+    numbers, rules = texts.take(rows).to_pylist(), DateRules(formats, STRPTIME_EARLIEST_YEAR)
+    seconds = np.array([parse_date(text, rules) for text in numbers], np.int64)
+    years = seconds.astype("datetime64[s]").astype("datetime64[Y]").astype(np.int64) + 1970
+    is_date, lacks_zero = is_date.copy(), np.zeros_like(is_date)
+    lacks_zero[rows] = [any(lacks_leading_zero(text, item) for item in formats) for text in numbers]
+    is_date[rows] = np.isin(years, _PLAUSIBLE_YEARS) | ((years == 9999) & ~lacks_zero[rows])
+    return is_date, lacks_zero & is_date
 
 
 def _match_formats(texts: pa.Array, formats: tuple[str, ...]) -> Mask:

@@ -129,7 +129,7 @@ class Schema:
             warn(f"column {self.spellings[name]!r} {problem} and is ignored")
         for name in (name for name in self._inferred_names if self.features[name] == "text"):
             counts = self._surveys.get(name, self._head).get_counts(name)
-            if counts["digits"] == counts["all"]:
+            if counts["code"] > 0 and counts["number"] == counts["all"]:
                 warn(
                     f"column {self.spellings[name]!r} has leading zeros or over 15 digits and is "
                     "read as categories; pass --numeric COLUMN if it holds amounts"

@@ -86,9 +86,10 @@ _MORE_PERIODS = (
     rf"{_RECENT_YEAR}-(?P<day_of_year>\d{{3}})",
     rf"{_YEAR}-(?P<month>\d\d)-(?P<day>\d\d) (?:to|-) \d{{4}}-\d\d-\d\d",
 )
+_DAY_WITH_ZONE = rf"{_YEAR}-(?P<month>\d\d)-(?P<day>\d\d)(?:z|[-+][01]\d:[034][05])"  # XML Schema
 _PATTERNS = [
     re.compile(spelling + _TIME, re.ASCII | re.IGNORECASE)
-    for spelling in (*_SPELLINGS, *_PERIODS, *_MORE_PERIODS)
+    for spelling in (*_SPELLINGS, *_PERIODS, *_MORE_PERIODS, _DAY_WITH_ZONE)
 ]
 QUARTER_SPELLINGS = [
     (str(number), roman, word)
@@ -161,6 +162,8 @@ def build_date_like_pattern(reader_version: int) -> str:
     spellings: tuple[str, ...] = (*_SPELLINGS, *_OTHER_SPELLINGS)
     if reader_version > 1:
         spellings += (*_PERIODS, *_OTHER_PERIODS)
+    if reader_version > 3:
+        spellings += _DAY_WITH_ZONE, rf"[1-9]-{_MONTH}"
     return re.sub(
         r"\?P<\w+>",
         "?:",
@@ -173,6 +176,7 @@ class DateRules(NamedTuple):
     formats: tuple[str, ...] = ()  # strptime patterns
     earliest_year: int | None = None
     order: str | None = None  # "day-first" or "month-first"
+    follows_format_order: bool = True  # else, as in reader version 3, 03.01.2020 is always January
 
 
 def list_date_formats(rules: ValueRules, column_name: str | None) -> tuple[str, ...]:
@@ -186,7 +190,9 @@ def list_date_formats(rules: ValueRules, column_name: str | None) -> tuple[str, 
 def parse_dates(column: Column) -> FloatArray:
     """Return the values of column. Raises InputError for the first cell that is no date."""
     rules = DateRules(
-        list_date_formats(column.rules, column.name), column.rules.earliest_year or None
+        list_date_formats(column.rules, column.name),
+        column.rules.earliest_year or None,
+        follows_format_order=column.notation.reader_version > 3,
     )
     if has_date_type(column.cells):
         seconds: FloatArray = convert_typed_dates(column.cells)
@@ -260,8 +266,36 @@ def parse_date(text: str, rules: DateRules) -> float:
     for pattern in _PATTERNS:
         if match := pattern.fullmatch(text):
             with contextlib.suppress(ValueError):
-                return _convert_to_seconds(_build_datetime(match.groupdict(), rules.order))
+                fields = match.groupdict()
+                if rules.follows_format_order and _is_order_reversed(text, rules.formats):
+                    fields |= {"day": fields.get("month"), "month": fields.get("day")}
+                return _convert_to_seconds(_build_datetime(fields, rules.order))
     return _INFINITIES.get(text, math.nan)
+
+
+def _is_order_reversed(text: str, formats: tuple[str, ...]) -> bool:
+    """Return whether formats like %m.%d.%Y or %Y-%d-%m override the usual order of text.
+
+    Raises ValueError if they disagree, and the order matters.
+    """
+    if match := re.match(r"(?P<first>\d\d?)\.(?P<second>\d\d?)\.\d{4}", text):
+        reversed_start, usual_start = "%m.%d", "%d.%m"
+    elif match := re.match(r"\d{4}([-/.])(?P<first>\d\d?)[-/.](?P<second>\d\d?)", text):
+        reversed_start, usual_start = (
+            f"%Y{match[1]}%{a}{match[1]}%{b}" for a, b in (("d", "m"), ("m", "d"))
+        )
+    else:
+        return False
+    is_reversed = any(item.startswith(reversed_start) for item in formats)
+    is_usual = any(item.startswith(usual_start) for item in formats)
+    if is_reversed and is_usual and int(match["first"]) != int(match["second"]):
+        raise ValueError(f"formats {formats} give {text} both orders of day and month")
+    return is_reversed
+
+
+def lacks_leading_zero(text: str, date_format: str) -> bool:
+    """Return whether text is a digit shorter than date_format, as a date stored as a number is."""
+    return text.isdecimal() and len(text) + 1 == _PACKED_LENGTHS.get(date_format)
 
 
 def count_period_days(text: str, start_seconds: float) -> int:
@@ -294,8 +328,8 @@ def _apply_format(text: str, date_format: str, earliest_year: int | None) -> flo
                 if seconds is not None:
                     return seconds
         return None
-    if text.isdecimal() and len(text) + 1 == _PACKED_LENGTHS.get(date_format):
-        text = f"0{text}"  # a number has lost it
+    if lacks_leading_zero(text, date_format):
+        text = f"0{text}"
     for spelling in (text, f"{text} 00:00:00", f"{text}T00:00:00"):  # canonical text lacks midnight
         with contextlib.suppress(ValueError, re.error):
             moment = datetime.strptime(spelling, date_format)

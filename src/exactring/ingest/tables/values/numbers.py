@@ -26,7 +26,13 @@ from exactring.ingest.tables.values.text import build_type_error, list_missing_v
 FloatArray = NDArray[np.floating]
 
 _SPACES = r"[\s\x{a0}\x{202f}]*"
+QUOTED_PATTERN = r'^"(.+)"$'  # after a space, the quotes of a CSV field are part of its cell
+# Removing these would change the value: 12€50 and 12K€.
+_MISPLACED_CURRENCY = (
+    rf"\d.*(?:{CURRENCY}).*\d|(?:(?:^|[^A-Z])(?:K|M[MND]?|BN)|\d{_SPACES}[BGT])\p{{Sc}}|[A-Z]€"
+)
 _DECORATIONS = (
+    (QUOTED_PATTERN, r"\1"),
     (r"\x{2212}", "-"),
     (f"^(?:{ACCOUNTING_ZERO})$", "0"),
     (rf"{_SPACES}(?:{CURRENCY}){_SPACES}|{_SPACES}%(\)?)$", r"\1"),
@@ -190,6 +196,8 @@ def _parse_decorated(column: Column) -> FloatArray:
     cells = trim_cells(column)
     texts = remove_decorations(cells)
     decimal_mark, ambiguous_marks = _find_number_format(column)
+    if column.notation.reader_version > 3:
+        column.refuse_rows(match_pattern(cells, _MISPLACED_CURRENCY), _NOT_A_NUMBER, "number")
     _check_syntax(column, texts, decimal_mark)
     if ambiguous_marks:
         is_ambiguous = match_pattern(texts, build_ambiguous_pattern(ambiguous_marks))
