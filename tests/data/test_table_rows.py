@@ -115,18 +115,6 @@ def test_transactional_hive_table_is_refused(preparer, name):
         preparer.prepare_inputs(root.parent)
 
 
-@pytest.mark.parametrize(
-    ("names", "warning_count"), [(("a.pq", "a (1).pq"), 1), (("k=1/a.pq", "k=2/a.pq"), 0)]
-)
-def test_copy_of_a_file_in_the_same_partition_is_named(preparer, names, warning_count):
-    root = preparer.directory / "table"
-    for name in names:
-        (root / name).parent.mkdir(parents=True, exist_ok=True)
-        pq.write_table(TABLE, root / name)
-    warnings = preparer.prepare_inputs(root).warnings
-    assert sum("has the same bytes as" in warning for warning in warnings) == warning_count
-
-
 def test_partition_columns_do_not_depend_on_the_named_path(preparer, monkeypatch):
     table = TABLE.drop_null().sort_by([("grade", "ascending"), ("secured", "ascending")])
     root = preparer.directory / "run=7" / "loans"

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Annotated
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from exactring.datasets.regular_files import read_regular_file
 from exactring.decoding import DECODE_ERRORS
@@ -16,18 +16,31 @@ from exactring.job.spec import Spec
 
 DISTRIBUTIONS_NAME = "distributions.json"
 BIN_COUNT = 256
+_FLOAT32_MAX = 3.4028234663852886e38
 
 BinIndex = Annotated[int, Meta(ge=0, lt=BIN_COUNT)]
-BinCount = Annotated[int, Meta(ge=1, lt=2**31)]
+BinCount = Annotated[int, Meta(ge=1, lt=2**48)]
+Float32 = Annotated[float, Meta(ge=-_FLOAT32_MAX, le=_FLOAT32_MAX)]
+RareKeys = Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(max_length=BIN_COUNT)]
+
+
+class ValueSummary(Spec, frozen=True, kw_only=True):
+    minimum: Float32
+    maximum: Float32
+    # The mean of the values other than 0 in octaves, with 127 for 1.0; 0 if there is none.
+    magnitude: Annotated[float, Meta(ge=0, le=255)]
 
 
 class StoredDistributions(Spec, frozen=True, kw_only=True):
-    """Counts of an even sample of the included records. docs/data-formats.md defines the bins."""
+    """Counts of the included records. docs/data-formats.md defines the bins."""
 
     dataset_hash: str
     columns: dict[str, Annotated[dict[BinIndex, BinCount], Meta(min_length=1)]]
     # By column of calendar time: the first and last value of all included records.
     time_ranges: dict[str, tuple[str, str]] = {}  # noqa: RUF012
+    # Earlier releases wrote neither of these, and counted a sample.
+    values: dict[str, ValueSummary] | UnsetType = UNSET  # by numeric column that has a value
+    rare_keys: dict[str, RareKeys] | UnsetType = UNSET  # a sample of the last bin's categories
 
 
 def encode_distributions(distributions: StoredDistributions) -> bytes:

@@ -30,7 +30,7 @@ Result = TypeVar("Result")
 CHECKPOINT_NAME = "checkpoint"
 # The interval is a quarter of the time so far, so a short command pays for few checkpoints.
 MIN_INTERVAL_S, MAX_INTERVAL_S = 4.0, 60.0
-_LAYOUT_VERSION = 1  # of the states
+_LAYOUT_VERSION = 2  # of the states
 _DIGEST_BYTES = 32
 
 

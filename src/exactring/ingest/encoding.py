@@ -29,7 +29,7 @@ from exactring.datasets.stored_notation import StoredNotation, copy_date_rules, 
 from exactring.errors import InputError
 from exactring.ingest.distributions.drift import DriftCheck
 from exactring.ingest.distributions.histograms import read_histograms
-from exactring.ingest.distributions.time_window import TimeWindow
+from exactring.ingest.distributions.training_statistics import TrainingStatistics
 from exactring.ingest.features import FeatureParser, Features
 from exactring.ingest.fitting.quantiles import LevelTables
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
@@ -70,7 +70,7 @@ class Encoder:
         drift_check: DriftCheck | None = None,
     ) -> None:
         self._tables = LevelTables(preprocessing.numeric_columns)
-        self.time_window: TimeWindow | None = None  # if set, it receives the rows too
+        self.statistics: TrainingStatistics | None = None  # if set, it receives the rows too
         self._vocabularies, self._drift_check = Vocabularies(vocabularies), drift_check
         names = [column.name for column in preprocessing.categorical_columns]
         self._hashed_names = build_text_array(names) if are_hashed else None
@@ -98,7 +98,7 @@ class Encoder:
                 features._replace(keys=_canonicalize_keys(features.keys)), aliased
             )
             np.copyto(batch.categories, aliased, where=batch.categories == OTHER_CATEGORY)
-        for collector in (self._drift_check, self.time_window):
+        for collector in (self._drift_check, self.statistics):
             if collector is not None:
                 collector.add_rows(features, batch)
         return batch
@@ -190,6 +190,7 @@ class InputEncoder:
         with_labels: bool,
         with_weights: bool = False,
         copied_names: Sequence[str] = (),
+        keeps_text_guards: bool = False,
         dialect: Dialect | None = None,
         warn: Warn = _logger.warning,
         allow_unknown: Sequence[str] | None = (),
@@ -230,7 +231,7 @@ class InputEncoder:
                 batch.weights[:] = parse_weights(chunk.get_column(name, rules))
             names = map(normalize_name, copied_names)
             notation = copy.copy(chunk.notation)
-            notation.removes_text_guards = False  # an output key must join with its input row
+            notation.removes_text_guards &= not keeps_text_guards
             raw_chunk = dataclasses.replace(chunk, notation=notation)
             return EncodedRows(batch, [raw_chunk.get_column(name, rules) for name in names])
 

@@ -17,7 +17,7 @@ import numpy as np
 from exactring.datasets.stored_lineage import DatasetLineage, SourceRecord, redact_source
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
-from exactring.ingest.tables.sources import Inputs, Source, Warn, list_sources
+from exactring.ingest.tables.sources import Inputs, Source, list_sources
 
 _HASH_THREAD_COUNT = 2
 _READ_BYTES = 8 << 20
@@ -42,15 +42,6 @@ class LineageRecorder:
     def list_records(self) -> list[SourceRecord]:
         """Wait for the hashes, and return one record for each source."""
         return [future.result() for future in self._records]
-
-    def warn_of_copies(self, warn: Warn) -> None:
-        """Wait for the hashes, and name a file that repeats another one of its partition."""
-        names: dict[tuple[object, ...], str] = {}
-        for source, record in zip(self._sources, self.list_records(), strict=True):
-            key = record.sha256, *source.partition_values.items()
-            if record.sha256 and (first_name := names.setdefault(key, source.name)) != source.name:
-                warn(f"{source.name} has the same bytes as {first_name}, so any rows are repeated")
-                return
 
     def encode_lineage(self, dataset_hash: str, options: PrepareOptions, dialect: Dialect) -> bytes:
         """Wait for the hashes, and return the content of LINEAGE_NAME."""

@@ -29,8 +29,7 @@ from exactring.files import write_durably
 from exactring.ingest.checkpoints import Checkpoints, compute_fingerprint
 from exactring.ingest.dataset_output import STAGED_DATASET_NAME, stage_dataset
 from exactring.ingest.distributions.drift import DriftCheck
-from exactring.ingest.distributions.histograms import summarize_sample
-from exactring.ingest.distributions.time_window import TimeWindow
+from exactring.ingest.distributions.training_statistics import TrainingStatistics
 from exactring.ingest.encoding import Encoder, get_reading_rules, load_encoder
 from exactring.ingest.fitting.checks.diagnosis import diagnose_input
 from exactring.ingest.fitting.checks.kind_checks import UncertainKindError
@@ -47,6 +46,7 @@ from exactring.ingest.lineage import LineageRecorder
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name, resolve_dialect
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import CellError
+from exactring.ingest.tables.duplicate_files import check_duplicate_files
 from exactring.ingest.tables.sources import Inputs, list_sources
 from exactring.ingest.tables.values.dates import STRPTIME_EARLIEST_YEAR
 from exactring.ingest.tables.values.text import THOUSANDS_OR_INTEGER, canonicalize_text
@@ -120,6 +120,8 @@ def prepare_dataset(
         OrderedPool(worker_count) as pool,
         LineageRecorder(sources if format_version > 1 else ()) as recorder,
     ):
+        if dialect.reader_version > 3 and original is None:
+            check_duplicate_files(sources, options.label, dialect, pool)
         directory = root / STAGED_DATASET_NAME
         reused = stored and (stored.preprocessing, stored.notation)
         rebuilt = original and (original.dataset_hash, original.row_form)
@@ -146,7 +148,6 @@ def prepare_dataset(
         manifest = _write_dataset(data, schema, stored, checkpoints, root)
         selector.finish_dataset(hash_manifest(manifest), directory)
         if format_version > 1:
-            recorder.warn_of_copies(warnings.add)
             lineage = recorder.encode_lineage(hash_manifest(manifest), options, dialect)
             write_durably(directory / LINEAGE_NAME, lineage)
     return PrepareResult(
@@ -203,8 +204,8 @@ def _write_dataset(
         )
     else:
         encoder = Encoder(preprocessing, fitted.vocabularies)
-    window = encoder.time_window = TimeWindow(preprocessing)
-    checkpoints.track_state("time window", window)
+    statistics = encoder.statistics = TrainingStatistics(preprocessing)
+    checkpoints.track_state("statistics", statistics)
     writer = DatasetWriter(passes, preprocessing, encoder, fitted.record_count, directory)
     manifest = writer.write_files()
     _check_label_counts(data, manifest)
@@ -224,8 +225,8 @@ def _write_dataset(
             exclusion_readings=data.selector.describe_readings(schema.notation) or UNSET,
         )
         write_durably(directory / NOTATION_NAME, encode_notation(notation))
-        if distributions := summarize_sample(manifest, sample, window.describe_ranges()):
-            write_durably(directory / DISTRIBUTIONS_NAME, encode_distributions(distributions))
+        distributions = statistics.build_distributions(hash_manifest(manifest), sample)
+        write_durably(directory / DISTRIBUTIONS_NAME, encode_distributions(distributions))
     write_durably(directory / MANIFEST_NAME, encode_manifest(manifest))
     return manifest
 

@@ -10,9 +10,11 @@ from exactring.datasets.batches import allocate_batch
 from exactring.datasets.manifest import (
     MISSING_CATEGORY,
     RESERVED_CATEGORY_COUNT,
+    CategoricalColumn,
     Preprocessing,
 )
 from exactring.ingest.distributions.histograms import MISSING_BIN, RARE_KEY_BIN, ColumnHistograms
+from exactring.ingest.distributions.training_statistics import RARE_KEY_SAMPLE_COUNT
 from exactring.job.arrays import MISSING_LEVEL, Batch, Int64Array
 from exactring.job.layout import INT8_LIMIT
 from exactring.kernels.threads import ThreadPool
@@ -21,12 +23,17 @@ from exactring.numerics.model.inference import Predictor
 
 # An eighth in log odds. A smaller effect must not turn the typical value into a reason.
 MIN_MATERIAL_EFFECT = 1 << LOGIT_FRACTION - 3
-_RARE_KEY_SAMPLE_COUNT = 128
 
 
 class Baseline(NamedTuple):
     row: Batch  # its values stand in for the columns outside a coalition
     mean_effects: Int64Array  # by column: the logit of training's average value minus that of row
+
+
+class _KeyWeights(NamedTuple):
+    categories: Int64Array
+    weights: Int64Array  # proportional to their counts in training
+    typical_key: int
 
 
 def build_baseline(
@@ -44,24 +51,44 @@ def build_baseline(
     numeric_count = histograms.numeric_count
     row = allocate_batch(1, numeric_count, len(preprocessing.categorical_columns))
     row.levels[0] = list(map(_find_typical_level, histograms.counts[:numeric_count]))
-    row.categories[0] = histograms.counts[numeric_count:, :RARE_KEY_BIN].argmax(axis=1)
+    level_weights = [
+        (np.flatnonzero(counts) + MISSING_LEVEL, counts[counts > 0])
+        for counts in histograms.counts[:numeric_count]
+    ]
+    key_weights = [
+        _compute_key_weights(column, counts, histograms.rare_keys.get(column.name))
+        for column, counts in zip(
+            preprocessing.categorical_columns, histograms.counts[numeric_count:], strict=True
+        )
+    ]
+    row.categories[0] = [item.typical_key for item in key_weights]
     mean_effects = np.zeros(len(histograms.counts), np.int64)
-    for column, counts in enumerate(histograms.counts):
-        values = np.flatnonzero(counts)
-        weights = counts[values]
-        if column < numeric_count:
-            values += MISSING_LEVEL
-        elif counts[RARE_KEY_BIN]:
-            cardinality = preprocessing.categorical_columns[column - numeric_count].cardinality
-            stride = -(-(cardinality - RARE_KEY_BIN) // _RARE_KEY_SAMPLE_COUNT)
-            rare_keys = np.arange(RARE_KEY_BIN, cardinality, stride)
-            values = np.concatenate([values[:-1], rare_keys])
-            weights = np.concatenate(
-                [weights[:-1] * len(rare_keys), [weights[-1]] * len(rare_keys)]
-            )
+    for column, (values, weights) in enumerate([*level_weights, *(k[:2] for k in key_weights)]):
         effects = _compute_effects(predictor, row, column, values, pool)
-        mean_effects[column] = effects @ weights // weights.sum()
+        # As Python integers, because the weights count all records.
+        mean_effects[column] = effects.astype(object) @ weights // int(weights.sum())
     return Baseline(row, np.where(abs(mean_effects) < MIN_MATERIAL_EFFECT, 0, mean_effects))
+
+
+def _compute_key_weights(
+    column: CategoricalColumn, counts: Int64Array, sampled_keys: Sequence[int] | None
+) -> _KeyWeights:
+    """After a warm start the vocabulary is not sorted, so RARE_KEY_BIN may hide a frequent key.
+
+    Without sampled_keys, the keys of that bin are taken as equally frequent.
+    """
+    keys = np.flatnonzero(counts[:RARE_KEY_BIN])
+    typical_key, weights = int(counts[:RARE_KEY_BIN].argmax()), counts[keys]
+    if counts[RARE_KEY_BIN]:
+        stride = -(-(column.cardinality - RARE_KEY_BIN) // RARE_KEY_SAMPLE_COUNT)
+        sample = sampled_keys or range(RARE_KEY_BIN, column.cardinality, stride)
+        rare_keys, rare_counts = np.unique(sample, return_counts=True)
+        keys = np.concatenate([keys, rare_keys])
+        weights = np.concatenate([weights * len(sample), rare_counts * counts[RARE_KEY_BIN]])
+        # Any key may be drawn once.
+        if (rare_counts.max() - 1) * counts[RARE_KEY_BIN] > counts[typical_key] * len(sample):
+            typical_key = int(rare_keys[rare_counts.argmax()])
+    return _KeyWeights(keys, weights, typical_key)
 
 
 def _find_typical_level(counts: Int64Array) -> int:

@@ -106,7 +106,11 @@ class Model:
         schema = self.describe_output(reason_count)
         feature_names = self.preprocessing.list_feature_names() if reason_count else []
         for (batch, columns), probabilities in self.score_rows(
-            inputs, with_labels=False, copied_names=[*key_names, *feature_names], **options
+            inputs,
+            with_labels=False,
+            copied_names=[*key_names, *feature_names],
+            keeps_text_guards=True,  # an output key must join with its input row
+            **options,
         ):
             reasons = []
             if reason_count:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from contextlib import ExitStack
+from decimal import Decimal
 from pathlib import Path
 
 import msgspec
@@ -70,9 +71,17 @@ def write_predictions(
 
 def _cast_key(column: Column) -> pa.Array:
     try:
-        return column.cells.cast(pa.string())
+        texts = column.cells.cast(pa.string())
     except pa.ArrowException as error:
         raise InputError(f"--key {column.spelling} cannot be written as CSV: {error}") from error
+    if pa.types.is_floating(column.cells.type) or pa.types.is_decimal(column.cells.type):
+        return pa.array(map(_remove_exponent, texts.to_pylist()), pa.string())
+    return texts
+
+
+def _remove_exponent(text: str | None) -> str | None:
+    """Arrow prints the identifier 120000000000.0 as 1.2e+11."""
+    return f"{Decimal(text):f}" if text and "e" in text.lower() else text
 
 
 def _escape_formulas(texts: pa.Array) -> pa.Array:

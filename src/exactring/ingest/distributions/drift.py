@@ -23,14 +23,22 @@ from exactring.ingest.distributions.histograms import (
     allocate_histograms,
     find_spike,
 )
+from exactring.ingest.distributions.value_statistics import (
+    BELOW_MAXIMUM,
+    FAR,
+    NONZERO,
+    OUTSIDE,
+    allocate_statistics,
+    compute_magnitudes,
+    measure_values,
+)
 from exactring.ingest.features import Features, Float32Array
 from exactring.ingest.fitting.checks.sentinels import find_outside_code
 from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.request import build_missing_column_error
 from exactring.ingest.tables.sources import Warn
-from exactring.ingest.training_profile import MAX_CHECKED_SHARE, OCTAVE, TrainingProfile
-from exactring.job.arrays import MISSING_LEVEL, Batch, Int32Array, Int64Array
-from exactring.kernels.jit import compile_kernel
+from exactring.ingest.training_profile import MAX_CHECKED_SHARE, TrainingProfile
+from exactring.job.arrays import MISSING_LEVEL, Batch
 
 Float64Array = NDArray[np.float64]
 
@@ -43,32 +51,6 @@ _MIN_DIVERGENCE = math.log(1000)  # by Chernoff's bound, chance then explains un
 _MIN_UNIT_OCTAVES = 3  # a factor of 8: a month for a year has 12
 _MIN_ESTIMATED_UNIT_OCTAVES = 5  # without histograms, the magnitude of training is approximate
 _MAX_INSPECTED_KEY_COUNT = 64
-_MAGNITUDE_SHIFT = 15  # keeps the sum of 2**47 magnitudes in an int64
-# The rows of the statistics of numeric columns
-_OUTSIDE, _FAR, _BELOW_MAXIMUM, _NONZERO, _MAGNITUDE_SUM = range(5)
-
-
-@compile_kernel("void(float32[:, ::1], int32[:, ::1], float32[:, ::1], int64[:, ::1])")
-def _add_values(
-    values: Float32Array, bits: Int32Array, limits: Float32Array, statistics: Int64Array
-) -> None:
-    """bits is a view of values. A row of limits has the far and the known range, low to high."""
-    for column in range(len(values)):
-        far_low, low, high, far_high = limits[column]
-        outside_count = far_count = below_count = nonzero_count = magnitude_sum = 0
-        for row in range(values.shape[1]):
-            value = values[column, row]  # NaN fails every comparison
-            outside_count += (value < low) | (value > high)
-            far_count += (value < far_low) | (value > far_high)
-            below_count += value < high
-            is_nonzero = abs(value) > 0
-            nonzero_count += is_nonzero
-            magnitude_sum += is_nonzero * ((bits[column, row] & 0x7FFFFFFF) >> _MAGNITUDE_SHIFT)
-        statistics[_OUTSIDE, column] += outside_count
-        statistics[_FAR, column] += far_count
-        statistics[_BELOW_MAXIMUM, column] += below_count
-        statistics[_NONZERO, column] += nonzero_count
-        statistics[_MAGNITUDE_SUM, column] += magnitude_sum
 
 
 class _Finding(NamedTuple):
@@ -118,7 +100,7 @@ class DriftCheck:
         self.negative_labels = labels if isinstance(labels, tuple) and not allows_labels else None
         self._histograms = allocate_histograms(preprocessing)
         numeric_count = self._numeric_count = self._histograms.numeric_count
-        self._statistics = np.zeros((_MAGNITUDE_SUM + 1, numeric_count), np.int64)
+        self._statistics = allocate_statistics(numeric_count)
         self._first_values = np.full(numeric_count, np.nan, np.float32)
         self._is_varied = np.zeros(numeric_count, np.bool_)
         # Row 0 has each column's negated minimum and row 1 its maximum, if outside the known range
@@ -134,15 +116,14 @@ class DriftCheck:
         """batch has the records of features."""
         histograms, values = allocate_histograms(self._profile.preprocessing), features.values
         histograms.add_rows(batch)
-        statistics = np.zeros_like(self._statistics)
-        _add_values(values, values.view(np.int32), self._profile.limits, statistics)
+        statistics = measure_values(values, self._profile.limits)
         unknown_counts = histograms.counts[self._numeric_count :, OTHER_CATEGORY]
         for column in np.flatnonzero(self._has_only_new_periods & (unknown_counts > 0)):
             codes = features.codes[column][batch.categories[:, column] == OTHER_CATEGORY]
             keys = features.keys.take(np.unique(codes)[:_MAX_INSPECTED_KEY_COUNT])
             if not are_period_keys(keys.to_pylist()):
                 self._has_only_new_periods[column] = False
-        for column in np.flatnonzero(self._profile.is_sparse_time | (statistics[_OUTSIDE] > 0)):
+        for column in np.flatnonzero(self._profile.is_sparse_time | (statistics[OUTSIDE] > 0)):
             self._count_extremes(column, values[column])
         with self._lock:
             self._histograms.counts += histograms.counts
@@ -265,7 +246,7 @@ class DriftCheck:
         if column < self._numeric_count:
             rank = int(np.searchsorted(bins, spike.bin_index))
             # The first and last level also have the values outside the range.
-            excess_count -= self._statistics[_OUTSIDE, column] * (rank in (0, len(bins) - 1))
+            excess_count -= self._statistics[OUTSIDE, column] * (rank in (0, len(bins) - 1))
             starts = profile.limits[column, 1], *profile.preprocessing.numeric_columns[column].edges
             state = "about one time" if is_calendar else f"{starts[rank]:g} or slightly more"
         return _FillValue(int(counts[spike.bin_index]), excess_count, state, spike.bin_index)
@@ -331,7 +312,7 @@ class DriftCheck:
     def _compare_unknown_shares(self) -> Iterator[tuple[int, _Finding]]:
         counts, statistics = self._histograms.counts, self._statistics
         unknown_counts = np.concatenate(
-            [statistics[_OUTSIDE], counts[self._numeric_count :, OTHER_CATEGORY]]
+            [statistics[OUTSIDE], counts[self._numeric_count :, OTHER_CATEGORY]]
         )
         for column in np.flatnonzero(unknown_counts).tolist():
             count, share = int(unknown_counts[column]), self._profile.unknown_shares[column]
@@ -344,8 +325,8 @@ class DriftCheck:
                 finding = self._compare_share(count, total, share, state)
             else:
                 # A count of periods, such as months 37 to 42 after 1 to 36
-                far_count = int(statistics[_FAR, column])
-                is_later = not (far_count or statistics[_BELOW_MAXIMUM, column])
+                far_count = int(statistics[FAR, column])
+                is_later = not (far_count or statistics[BELOW_MAXIMUM, column])
                 is_later &= bool(self._is_varied[column]) or self._has_unit_step(column)
                 finding = self._compare_share(count, total, share, "outside the range of training")
                 state = "far outside the range of training"
@@ -375,13 +356,13 @@ class DriftCheck:
 
     def _compare_magnitudes(self) -> Iterator[tuple[int, _Finding]]:
         """Compare the geometric means of the values other than 0, which a unit multiplies."""
-        profile, counts = self._profile, np.maximum(1, self._statistics[_NONZERO])
-        octaves = self._statistics[_MAGNITUDE_SUM] / counts / (OCTAVE >> _MAGNITUDE_SHIFT)
-        octaves -= profile.magnitudes
+        profile, counts = self._profile, np.maximum(1, self._statistics[NONZERO])
+        octaves = compute_magnitudes(self._statistics)
+        octaves -= np.clip(octaves, profile.min_magnitudes, profile.max_magnitudes)
         limits = 4 * profile.magnitude_deviations / np.sqrt(counts)
         limits += _MIN_UNIT_OCTAVES if profile.histograms else _MIN_ESTIMATED_UNIT_OCTAVES
         for column in np.flatnonzero((abs(octaves) > limits) & self._is_varied).tolist():
-            count = int(self._statistics[_NONZERO, column])
+            count = int(self._statistics[NONZERO, column])
             ratio = float(f"{2 ** abs(octaves[column]):.2g}")
             text = (
                 f"{count} of {self._row_count} values are on average about {ratio:g} times "
@@ -389,7 +370,7 @@ class DriftCheck:
             )
             # A smaller unit also scales the largest values. An even sweep of a skewed column has
             # a far higher mean than training too, but stays inside its range.
-            is_sweep = octaves[column] > 0 and not self._statistics[_OUTSIDE, column]
+            is_sweep = octaves[column] > 0 and not self._statistics[OUTSIDE, column]
             yield column, _Finding(text, count >= MIN_REFUSED_COUNT and not is_sweep)
 
     def _compare_histograms(self) -> Iterator[tuple[int, _Finding]]:

@@ -17,7 +17,7 @@ from exactring.datasets.manifest import (
 from exactring.datasets.stored_distributions import (
     BIN_COUNT,
     DISTRIBUTIONS_NAME,
-    StoredDistributions,
+    ValueSummary,
     read_distributions,
 )
 from exactring.errors import InputError
@@ -60,6 +60,9 @@ class ColumnHistograms:
     def __init__(self, numeric_count: int, categorical_count: int) -> None:
         self.numeric_count = numeric_count
         self.counts = np.zeros((numeric_count + categorical_count, BIN_COUNT), np.int64)
+        # These fields of StoredDistributions, if the histograms were read from one
+        self.values: dict[str, ValueSummary] = {}
+        self.rare_keys: dict[str, tuple[int, ...]] = {}
 
     def add_rows(self, batch: Batch) -> None:
         _count_bins(batch.levels, batch.categories, self.counts)
@@ -112,7 +115,7 @@ def find_spike(training: Int64Array, counts: Int64Array, bins: Int64Array) -> Sp
     index = int((counts[bins] - expected_counts).argmax())
     count, expected_count = int(counts[bins[index]]), float(expected_counts[index])
     rest_count, training_rest = int(rest_counts[index]), float(training_rests[index])
-    if 2 * rest_count * training.sum() < training_rest * counts.sum():
+    if 2 * rest_count * int(training.sum()) < training_rest * counts.sum():
         return None
     # The variance of the log odds ratio
     variance = sum(
@@ -120,23 +123,6 @@ def find_spike(training: Int64Array, counts: Int64Array, bins: Int64Array) -> Sp
     )
     is_significant = count > expected_count * math.exp(_SPIKE_DEVIATION_COUNT * math.sqrt(variance))
     return Spike(int(bins[index]), count - expected_count) if is_significant else None
-
-
-def summarize_sample(
-    manifest: Manifest, sample: Batch, time_ranges: dict[str, tuple[str, str]]
-) -> StoredDistributions | None:
-    """Return the histograms of sample, which has records of manifest, or None if it is empty."""
-    histograms = allocate_histograms(manifest.preprocessing)
-    histograms.add_rows(sample)
-    names = manifest.preprocessing.list_feature_names()
-    columns = {
-        name: {index: count for index, count in enumerate(counts) if count}
-        for name, counts in zip(names, histograms.counts.tolist(), strict=True)
-    }
-    distributions = StoredDistributions(
-        dataset_hash=hash_manifest(manifest), columns=columns, time_ranges=time_ranges
-    )
-    return distributions if len(sample.labels) > 0 else None
 
 
 def read_histograms(directory: Path, manifest: Manifest) -> ColumnHistograms | None:
@@ -147,6 +133,7 @@ def read_histograms(directory: Path, manifest: Manifest) -> ColumnHistograms | N
     if stored.columns.keys() != set(names):
         raise InputError(f"{directory / DISTRIBUTIONS_NAME} has other columns than the manifest")
     histograms = allocate_histograms(manifest.preprocessing)
+    histograms.values, histograms.rare_keys = stored.values or {}, stored.rare_keys or {}
     for counts, name in zip(histograms.counts, names, strict=True):
         counts[list(stored.columns[name])] = list(stored.columns[name].values())
     for counts, column in zip(
@@ -154,7 +141,11 @@ def read_histograms(directory: Path, manifest: Manifest) -> ColumnHistograms | N
         manifest.preprocessing.categorical_columns,
         strict=True,
     ):
-        if counts[min(column.cardinality, RARE_KEY_BIN + 1) :].any():
+        last_key = max(histograms.rare_keys.get(column.name, ()), default=0)
+        if (
+            last_key >= column.cardinality
+            or counts[min(column.cardinality, RARE_KEY_BIN + 1) :].any()
+        ):
             raise InputError(
                 f"{directory / DISTRIBUTIONS_NAME} counts keys that column {column.name!r} lacks"
             )

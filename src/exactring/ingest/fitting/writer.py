@@ -62,9 +62,10 @@ class DatasetWriter:
         self._positive_count = 0
         self._weight_sums = np.zeros(2, np.int64)
         self._samples: list[Batch] = []
+        self._sample_indices = _choose_sample_indices(record_count)
 
     def get_sample(self) -> Batch:
-        """Return evenly spaced ones of the included records that were written."""
+        """Return a sample of the included records that were written."""
         return Batch._make(map(np.concatenate, zip(*self._samples, strict=True)))
 
     def write_files(self) -> Manifest:
@@ -125,8 +126,8 @@ class DatasetWriter:
         batch = self._encoder.encode_features(rows.features)
         batch = batch._replace(labels=rows.labels, weights=rows.weights)
         records = pack_records(self._layout, batch)
-        stride = self._layout.record_count // SAMPLE_ROW_COUNT | 1
-        sample = np.arange(-rows.first_index % stride, len(rows.is_included), stride)
+        sample = self._sample_indices - rows.first_index
+        sample = sample[slice(*np.searchsorted(sample, [0, len(rows.is_included)]))]
         if len(records) < len(rows.is_included):  # excluded rows keep their index and nothing else
             included_records = records
             records = np.zeros((len(rows.is_included), self._layout.record_bytes), np.uint8)
@@ -141,6 +142,15 @@ class DatasetWriter:
             np.bincount(rows.labels, rows.weights, 2).astype(np.int64),
             Batch._make(array[sample] for array in batch),
         )
+
+
+def _choose_sample_indices(record_count: int) -> Int64Array:
+    """Return a pseudorandom index of each interval. A fixed stride may match a table's period."""
+    stride = max(1, record_count // SAMPLE_ROW_COUNT)
+    starts = np.arange(0, record_count, stride)
+    bits = np.frombuffer(hashlib.shake_128().digest(8 * len(starts)), "<i8")
+    indices: Int64Array = starts + bits % stride
+    return indices
 
 
 def _hash_file(path: Path) -> "hashlib._Hash":

@@ -45,7 +45,7 @@ from exactring.job.arrays import Int64Array
 _SAMPLE_BYTES = 1 << 15
 _MIN_SPLIT_FACTOR = 16  # a chunk of its own costs as much as parsing that many samples as text
 _LINE = re.compile(rb"[^\r\n]*(?:\r\n?|\n|\Z)")
-_READ_ERRORS = (OSError, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.error, RuntimeError)
+READ_ERRORS = (OSError, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.error, RuntimeError)
 
 
 def split_csv_source(source: Source, request: ReadRequest) -> Iterator[Callable[[], Chunk]]:
@@ -68,7 +68,7 @@ def split_csv_source(source: Source, request: ReadRequest) -> Iterator[Callable[
                     yield functools.partial(parser.parse_block, part)
     except UnicodeError as error:
         raise build_encoding_error(source.name, request) from error
-    except _READ_ERRORS as error:
+    except READ_ERRORS as error:
         raise InputError(f"cannot read {source.name}: {error}") from error
 
 

@@ -1,0 +1,58 @@
+"""The keys of reason codes, segments and prediction files."""
+
+import csv
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from exactring import api
+from exactring.ingest.options import PrepareOptions
+from exactring.scoring.prediction_files import write_predictions
+
+SERVICERS = [f"{index:03}" for index in range(200)]
+
+
+def draw_rows(servicers, default_odds):
+    generator = np.random.default_rng(1)
+    is_late = generator.random(len(servicers)) < 0.3
+    odds = default_odds * (1 + is_late)
+    labels = generator.random(len(servicers)) < odds / (1 + odds)
+    return pa.table({"servicer": servicers, "is_late": is_late, "default": labels})
+
+
+@pytest.fixture(scope="module")
+def run_directory(tmp_path_factory):
+    """A run whose most frequent and safest servicer is the last key of a reused vocabulary."""
+    directory, old_rows = tmp_path_factory.mktemp("keys"), draw_rows(SERVICERS * 150, 0.4)
+    api.prepare(old_rows, directory / "old", label="default")
+    options = PrepareOptions(label="default", preprocessing=directory / "old")
+    api.prepare([old_rows, draw_rows(["NEW"] * 70_000, 0.02)], directory / "new", label=options)
+    (directory / "job.toml").write_text(
+        'steps = 400\nglobal_batch_size = 512\ndata.path = "new"\nmodel.hidden_sizes = [16]\n'
+    )
+    api.train(directory / "job.toml", directory / "run", threads=1)
+    return directory / "run"
+
+
+def test_reasons_compare_with_a_frequent_new_key(run_directory):
+    rows = pa.table({"servicer": SERVICERS, "is_late": [True] * len(SERVICERS)})
+    with api.load_model(run_directory, threads=1) as model:
+        reasons = model.predict_reasons(rows, 1)["reason_1"].to_pylist()
+    assert reasons == ["servicer"] * len(SERVICERS)
+
+
+def test_segments_have_no_text_guards(run_directory):
+    rows = draw_rows(["007", '="007"', "'008", "008"] * 20, 1)
+    segments = api.evaluate(run_directory, rows, by="servicer").segments
+    assert {item.value: item.row_count for item in segments} == {"007": 40, "008": 40}
+
+
+def test_keys_of_a_prediction_file_keep_their_digits(run_directory, tmp_path):
+    keys = pa.array([120000000000.0, -100000000007.0, 2.5, None])
+    pq.write_table(draw_rows(["007"] * 4, 1).append_column("id", keys), tmp_path / "a.parquet")
+    with api.load_model(run_directory, threads=1) as model:
+        write_predictions(model, [tmp_path / "a.parquet"], tmp_path / "b.csv", key_names=["id"])
+    rows = csv.DictReader((tmp_path / "b.csv").read_text().splitlines())
+    assert [row["id"] for row in rows] == ["120000000000", "-100000000007", "2.5", ""]
