@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import json
 import os
 import random
 import shutil
@@ -26,6 +27,7 @@ from tests.support.commands import (
     wait_for_status,
     write_job_file,
 )
+from tests.support.s3_server import BUCKET, S3Server, requires_s3
 
 ARCHIVE_STEPS = [8, 16, 24, 32, 40]
 
@@ -135,6 +137,30 @@ def test_a_failed_archive_is_reported_and_retried_after_the_end(backup, tmp_path
     assert [
         item.step for item in open_run(new_backup).read_history().record.archives
     ] == ARCHIVE_STEPS
+
+
+@pytest.mark.parametrize("has_checksum", [False, True])
+def test_an_altered_archive_step_in_a_manifest_loses_no_archive(backup, tmp_path, has_checksum):
+    for path in backup.glob("manifests/step-000000040-*"):
+        manifest = json.loads(path.read_bytes())
+        manifest["record"]["archives"][1]["step"] += 1
+        path.write_text(json.dumps(manifest if has_checksum else manifest | {"record_hash": None}))
+    train_job(backup, tmp_path / "run", "--backup", backup, "--archive-interval", 8)
+    assert set(api.export(backup, tmp_path / "bundle").checkpoint_steps) >= set(ARCHIVE_STEPS)
+
+
+@requires_s3
+def test_a_denied_deletion_holds_up_no_archive(original, tmp_path, monkeypatch):
+    url = f"s3://{BUCKET}/backup"
+    with S3Server(tmp_path / "s3") as server:
+        server.configure_clients(monkeypatch)
+        server.inject_fault = lambda item: (403, "AccessDenied") if item.kind == "DELETE" else None
+        for step in (5, 10, 40):
+            options = "--backup", url, "--archive-interval", 8, "--until-step", step
+            train_job(original / "job.toml", tmp_path / "run", *options)
+        assert set(open_run(url).read_history().manifests) >= {
+            item.manifest_hash for item in open_run(tmp_path / "run").read_history().record.archives
+        }
 
 
 def test_an_emptied_backup_regains_its_archives(tmp_path):

@@ -75,6 +75,19 @@ def test_a_new_run_resumes_from_a_backup_with_the_same_ledger(directory, backup,
     assert run_json_command("status", backup)["chain_hash"] == expected.chain_hash
 
 
+def test_damaged_preprocessing_files_are_replaced_from_the_dataset(backup, tmp_path):
+    for path in backup.glob("preprocessing/" + "?" * 64):
+        path.write_bytes(b"damaged")
+    assert train(backup, tmp_path / "run", "--backup", backup)["backup_step"] == 40
+    assert api.export(backup, tmp_path / "bundle").step == 40
+
+
+def test_an_outdated_run_directory_gets_the_archives_of_its_backup(directory, backup, tmp_path):
+    train(directory / "job.toml", tmp_path / "run", "--until-step", 5)
+    train(backup, tmp_path / "run")
+    assert api.export(tmp_path / "run", tmp_path / "bundle").checkpoint_steps == [8, 16, 24, 30, 40]
+
+
 def test_a_run_that_resumes_a_bundle_keeps_its_archives(backup, tmp_path):
     api.export(backup, tmp_path / "first")
     train(tmp_path / "first", tmp_path / "run")

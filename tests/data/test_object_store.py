@@ -221,9 +221,9 @@ def test_machines_cache_their_share_and_survive_damage_and_outages(server, direc
         def list_cached_bytes():
             return [sum(path.stat().st_size for path in list_shards(d)) for d in directories]
 
-        wait_until(lambda: sum(list_cached_bytes()) == record_bytes)
+        wait_until(lambda: sum(list_cached_bytes()) == 2 * record_bytes)
         wait_for_progress(url)
-        assert max(list_cached_bytes()) < record_bytes / 2
+        assert max(list_cached_bytes()) < sum(list_cached_bytes()) / 2
         assert server.count_read_bytes("records.bin") == record_bytes
 
         server.is_down = True  # full caches need no store, also after a restart
@@ -233,15 +233,17 @@ def test_machines_cache_their_share_and_survive_damage_and_outages(server, direc
         start_machine(stack, url, directories[1])
         wait_for_progress(url)
 
-        damaged_path, lost_path = list_shards(directories[0])[0], list_shards(directories[2])[0]
+        damaged_path = list_shards(directories[0])[0]
+        lost_path = next(p for p in list_shards(directories[2]) if p.name != damaged_path.name)
         content = damaged_path.read_bytes()
         damaged_path.write_bytes(bytes(len(content)))
         lost_path.unlink()
-        wait_until(lambda: not damaged_path.exists())
-        assert wait_for_status(url, lambda _: True).state != "failed"
-        server.is_down = False
-        wait_until(lambda: lost_path.exists() and damaged_path.exists())
-        assert damaged_path.read_bytes() == content
+
+        def is_repaired():
+            with suppress(FileNotFoundError):
+                return lost_path.exists() and damaged_path.read_bytes() == content
+
+        wait_until(is_repaired)
         wait_for_progress(url)
         run_command("stop", url)
         check_ledger(url, directory, tmp_path)
@@ -260,23 +262,43 @@ def test_machines_restart_and_join_during_an_outage(server, directory, tmp_path)
         url, directories, machines = start_cluster(stack, tmp_path, min_workers=2)
         wait_for_status(url, lambda status: status.worker_count == MACHINE_COUNT)
 
-        def has_each_shard_once():
-            return count_cached_bytes(directories) == record_bytes
+        def has_each_shard_twice():
+            return count_cached_bytes(directories) == 2 * record_bytes
 
-        wait_until(has_each_shard_once)
+        wait_until(has_each_shard_twice)
         server.is_down = True
-        machines[1].kill()
-        machines[1].wait()
+        names = [path.name for path in directories]
+        holders = [assign_shards(names, 1, copy_index)[0] for copy_index in range(2)]
+        for index in holders:
+            machines[index].kill()
         wait_for_status(url, lambda status: "dataset pages" in (status.reason or ""))
-        start_machine(stack, url, directories[1])
+        for index in holders:
+            machines[index].wait()
+            start_machine(stack, url, directories[index])
         wait_for_progress(url)
         directories.append(tmp_path / "machine-new")
         start_machine(stack, url, directories[-1])
-        wait_until(has_each_shard_once)
+        wait_until(has_each_shard_twice)
         assert wait_for_progress(url).worker_count == MACHINE_COUNT + 1
         run_command("stop", url)
         assert not list_quarantined(tmp_path)
         check_ledger(url, directory, tmp_path)
+
+
+@requires_s3
+@pytest.mark.slow
+def test_a_lost_machine_does_not_stall_training_during_an_outage(server, directory, tmp_path):
+    record_bytes = (directory / "dataset" / "records.bin").stat().st_size
+    with ExitStack() as stack:
+        url, directories, machines = start_cluster(stack, tmp_path, min_workers=2)
+        wait_for_status(url, lambda status: status.worker_count == MACHINE_COUNT)
+        for _ in range(2):
+            wait_until(lambda: count_cached_bytes(directories) == 2 * record_bytes)
+            server.is_down = True
+            machines.pop().kill()
+            directories.pop()
+            wait_for_status(url, lambda status: status.worker_count == len(machines))
+            wait_for_progress(url)
 
 
 @requires_s3
@@ -291,7 +313,7 @@ def test_a_coordinator_restarts_during_an_outage(server, directory, tmp_path):
         for data_directory in directories:
             start_machine(stack, url, data_directory)
         wait_for_progress(url)
-        wait_until(lambda: count_cached_bytes(directories) == record_bytes)
+        wait_until(lambda: count_cached_bytes(directories) == 2 * record_bytes)
         server.is_down = True
         coordinator.kill()
         coordinator.wait()

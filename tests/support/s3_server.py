@@ -75,6 +75,7 @@ class _ProxyHandler(BaseHTTPRequestHandler):
         fault = server.choose_fault(request)
         if isinstance(fault, tuple):
             content = f"<Error><Code>{fault[1]}</Code><Message>Injected.</Message></Error>".encode()
+            content = content if fault[1] else b"page not found"  # as from a gateway
             return self._send_response(fault[0], {"Content-Length": len(content)}, content)
         if fault != "drop_request":
             headers = {name: value for name, value in self.headers.items() if name != "Expect"}

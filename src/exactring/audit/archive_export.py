@@ -9,10 +9,10 @@ from exactring.cluster.client import UnavailableError, UnreachableError
 from exactring.cluster.record import CheckpointId, History
 from exactring.cluster.run_reader import RunReader
 from exactring.errors import InputError
-from exactring.object_store import StoreUnavailableError
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
 from exactring.saved_state.job_paths import read_job_paths
 from exactring.saved_state.sources import ClusterSource
+from exactring.transient_errors import is_transient_error
 
 COPY_THREAD_COUNT = 4
 _logger = logging.getLogger(__name__)
@@ -51,7 +51,9 @@ def export_archives(
                 _logger.warning("recomputing the archive of step %d: %s", archive.step, copy_error)
                 replace_archive(archive, stored[-1] if stored else None)
             stored.append(archive)
-        except (InputError, StoreUnavailableError) as error:  # of the dataset or the parent
+        except InputError as error:  # of the dataset or the parent
+            if is_transient_error(error):
+                raise UnavailableError(f"cannot recompute step {archive.step}: {error}") from error
             problems.append(f"step {archive.step} is lost, and cannot be recomputed: {error}")
             if archive.step == 0:  # of a warm start, whose bundle is invalid without it
                 raise ChunkUnavailableError(problems[0]) from error

@@ -2,6 +2,7 @@
 
 import dataclasses
 import logging
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import msgspec
@@ -14,8 +15,8 @@ from exactring.cluster.disk.resolved_job import restore_run_settings
 from exactring.cluster.record import History
 from exactring.cluster.run_reader import BackupReader
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
-from exactring.datasets.manifest import Manifest
-from exactring.errors import ExactringError
+from exactring.datasets.manifest import Manifest, read_manifest
+from exactring.errors import ExactringError, InputError
 from exactring.job.spec import hash_job, hash_job_settings, hash_json
 from exactring.object_store import StoreUnavailableError
 from exactring.saved_state.bundle import is_bundle
@@ -72,14 +73,23 @@ def _read_settings(
     reader = BackupReader(path)
     history = reader.read_history()
     job, manifest = history.job, None
-    bitmaps = {item: reader.read_preprocessing_file(item) for item in job.list_bitmap_hashes()}
+    paths, bitmaps = read_job_paths(reader, job), {}
+    dataset = dataset or paths.dataset
+    for item in job.list_bitmap_hashes():
+        with suppress(InputError) if dataset else nullcontext():  # it has its own bitmaps
+            bitmaps[item] = reader.read_preprocessing_file(item)
     if (dataset_hash := job.data.dataset_hash) is not None:
-        manifest = msgspec.json.decode(reader.read_preprocessing_file(dataset_hash), type=Manifest)
-    paths = read_job_paths(reader, job)
+        try:
+            content = reader.read_preprocessing_file(dataset_hash)
+            manifest = msgspec.json.decode(content, type=Manifest)
+        except InputError:
+            if dataset is None:
+                raise
+            manifest = read_manifest(dataset, dataset_hash)
     has_origin = history.record.step or job.model.warm_start_hash
     settings = RunSettings(
         job=job,
-        paths=msgspec.structs.replace(paths, dataset=dataset or paths.dataset, bitmaps=bitmaps),
+        paths=msgspec.structs.replace(paths, dataset=dataset, bitmaps=bitmaps),
         options=options,
         expected_ledger=tuple(history.entries),
         lineage=reader.read_lineage(hash_job(job)) or reader.read_lineage(hash_job_settings(job)),

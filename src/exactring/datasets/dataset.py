@@ -12,7 +12,7 @@ from numba import types
 from exactring.datasets.batches import RECORDS_PER_TASK, allocate_batch, check_indices
 from exactring.datasets.manifest import INDEX_NAME, RECORDS_NAME, read_manifest, read_verified_file
 from exactring.datasets.pages import plan_pages
-from exactring.datasets.regular_files import check_regular_file
+from exactring.datasets.regular_files import check_regular_file, open_regular_file
 from exactring.errors import CorruptionError, InputError
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, Batch, Bytes, Int8Array, Int32Array, Int64Array
 from exactring.kernels.ir.memory import copy_bytes, get_address
@@ -307,7 +307,30 @@ class DatasetSource:
         os.posix_fadvise(self._descriptor, 0, 0, os.POSIX_FADV_RANDOM)
 
     def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
-        return self._reader.read_batch(self._descriptor, indices, thread_state_address, self._path)
+        reader = self._reader
+        try:
+            return reader.read_batch(self._descriptor, indices, thread_state_address, self._path)
+        except InputError:  # the kernel does not tell a failed read from an altered page
+            table = self._reread_pages(np.unique(indices >> reader.layout.page_shift))
+        return reader.read_batch(table, indices, thread_state_address, self._path)
+
+    def _reread_pages(self, page_numbers: Int64Array) -> PageTable:
+        """Open the file again, since a descriptor may not outlast an outage of its mount."""
+        table = PageTable(
+            page_numbers.astype(np.int64), self._reader.allocate_pages(len(page_numbers))
+        )
+        try:
+            with open_regular_file(self._path)[0] as file:
+                for page_number, page in zip(page_numbers.tolist(), table.pages, strict=True):
+                    file.seek(page_number * len(page))
+                    content = file.read(len(page))
+                    if len(content) < len(page):
+                        raise self._reader.build_page_error(self._path, page_number)
+                    page[:] = np.frombuffer(content, np.uint8)
+                os.dup2(file.fileno(), self._descriptor, inheritable=False)
+        except OSError as error:
+            raise InputError(f"cannot read dataset file {self._path}: {error}") from error
+        return table
 
 
 def check_file_size(path: Path, byte_count: int, expected_byte_count: int) -> None:

@@ -1,6 +1,6 @@
 """One machine's share of a dataset from an object store, as files in its data directory.
 
-A shard is a range of consecutive pages. The files are never synced or trusted: each page is
+A shard is a range of consecutive pages. The files are never trusted: each page is
 verified before it is used, and a shard that is absent or damaged is downloaded again.
 """
 
@@ -18,7 +18,7 @@ from exactring.datasets.dataset import PageReader, PageTable
 from exactring.datasets.manifest import INDEX_NAME, MANIFEST_NAME
 from exactring.datasets.remote_dataset import MAX_REQUEST_BYTES, RemoteDataset
 from exactring.errors import InputError
-from exactring.files import create_directory, open_output, write_durably
+from exactring.files import create_directory, open_output, sync_directory, sync_file, write_durably
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.locks import wait_for_lock
 
@@ -73,7 +73,8 @@ def delete_cached_shards(directory: Path) -> None:
 class ShardCache:
     """Caches shards of dataset in directory. Processes may share directory.
 
-    max_bytes limits the shards' total size; None is half of the disk space that is free for them.
+    max_bytes limits the shards' total size; None is half of the disk space that is free for them,
+    and a quarter for the sake of second copies.
     """
 
     def __init__(self, directory: Path, dataset: RemoteDataset, max_bytes: int | None) -> None:
@@ -84,14 +85,18 @@ class ShardCache:
         self.shard_count = -(-layout.page_count // self.shard_page_count)
         self.request_page_count = max(1, MAX_REQUEST_BYTES // layout.stored_page_bytes)
         shard_bytes = self.shard_page_count * layout.stored_page_bytes
+        spare_divisor = 1 if max_bytes is not None else 2
         if max_bytes is None:
             cached_bytes = len(self.list_cached_shards()) * shard_bytes
             max_bytes = (shutil.disk_usage(directory).free + cached_bytes) // 2
         self._max_shard_count = max_bytes // shard_bytes
+        self._max_count_with_spares = self._max_shard_count // spare_divisor
         self.share: frozenset[int] = frozenset()
+        self.spare_share: frozenset[int] = frozenset()  # second copies of other machines' shards
+        self._verified_times_ns: dict[int, int] = {}  # the files' change times, by shard
 
-    def set_share(self, shards: list[int]) -> None:
-        """Cache as many of shards as fit. Others stay while there is room, until delete_shards."""
+    def set_share(self, shards: list[int], spare_shards: Iterable[int] = ()) -> None:
+        """Cache as many of shards, then of spare_shards, as fit. Others stay if there is room."""
         cached = self.list_cached_shards()
         preferred = sorted(shards, key=lambda shard: shard not in cached)
         self.share = frozenset(preferred[: self._max_shard_count])
@@ -102,7 +107,27 @@ class ShardCache:
                 len(self.share),
                 len(shards),
             )
-        self.delete_shards(sorted(cached - self.share)[self._max_shard_count - len(self.share) :])
+        preferred = sorted(spare_shards, key=lambda shard: shard not in cached)
+        spare_count = max(0, self._max_count_with_spares - len(self.share))
+        self.spare_share = frozenset(preferred[:spare_count])
+        kept = self.share | self.spare_share
+        self.delete_shards(sorted(cached - kept)[self._max_shard_count - len(kept) :])
+
+    def delete_if_damaged(self, shard: int) -> None:
+        """Verify all pages of shard, unless its file is absent or was verified as it is."""
+        try:
+            changed_at_ns = os.stat(self._get_path(shard)).st_ctime_ns
+        except OSError:
+            return
+        if self._verified_times_ns.get(shard) == changed_at_ns:
+            return
+        for pages in self._split_shard(shard):
+            table = self.allocate_table(np.array(pages, np.int64))
+            if not self._read_shard(shard, table) or self.reader.find_bad_page(table) is not None:
+                _logger.warning("deleting %s, which is damaged", self._get_path(shard))
+                self.delete_shards([shard])
+                return
+        self._verified_times_ns[shard] = changed_at_ns
 
     def list_cached_shards(self) -> set[int]:
         stems = (path.stem for path in self.directory.glob(f"*{_SHARD_SUFFIX}"))
@@ -165,16 +190,24 @@ class ShardCache:
         with wait_for_lock(lock_path):
             if os.path.exists(path):
                 return
-            first_page, partial_path = shard * self.shard_page_count, lock_path.with_suffix(".part")
-            stop_page = min(first_page + self.shard_page_count, self.reader.layout.page_count)
+            partial_path = lock_path.with_suffix(".part")
             try:
                 with open_output(partial_path, "wb") as file:
-                    for start in range(first_page, stop_page, self.request_page_count):
-                        stop = min(start + self.request_page_count, stop_page)
-                        file.write(read_pages(range(start, stop)).data)
+                    for pages in self._split_shard(shard):
+                        file.write(read_pages(pages).data)
+                    sync_file(file)
                 os.replace(partial_path, path)
+                sync_directory(self.directory)
             finally:
                 partial_path.unlink(missing_ok=True)
+
+    def _split_shard(self, shard: int) -> list[range]:
+        """Return the page numbers of shard, in parts of one request."""
+        first_page, size = shard * self.shard_page_count, self.request_page_count
+        pages = range(self.reader.layout.page_count)[
+            first_page : first_page + self.shard_page_count
+        ]
+        return [pages[start : start + size] for start in range(0, len(pages), size)]
 
     def _read_shard(self, shard: int, table: PageTable) -> bool:
         try:

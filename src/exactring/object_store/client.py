@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from traceback import walk_tb
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
@@ -100,6 +101,12 @@ def open_client(url: str, limits: RequestLimits = READ_LIMITS) -> Iterator[Any]:
         raise InputError(f"{url} is not a valid object name: {error}") from error
     except get_transfer_errors() as error:
         raise StoreUnavailableError(f"a request for {url} failed: {error}") from error
+    except Exception as error:
+        # A credential provider raises built-in types, such as RuntimeError for expired keys.
+        modules = (frame.f_globals.get("__name__") for frame, _ in walk_tb(error.__traceback__))
+        if "botocore.credentials" not in modules:
+            raise
+        raise StoreUnavailableError(f"there are no valid credentials for {url}: {error}") from error
 
 
 def get_transfer_errors() -> tuple[type[Exception], ...]:
@@ -119,12 +126,13 @@ def _translate_response(url: str, error: Any) -> Exception:
     code = error.response.get("Error", {}).get("Code")
     http_status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode")
     is_read = error.operation_name in ("GetObject", "HeadObject")
-    if is_read and code in ("NoSuchKey", "404"):  # the response to HEAD has no body
+    # The response to HEAD has no body. Any other 404 without an S3 error code is a gateway's.
+    if (is_read and code == "NoSuchKey") or (error.operation_name, code) == ("HeadObject", "404"):
         return build_missing_error(url)
     if http_status == 412:
         return PreconditionError(url)
     message = f"a request for {url} failed: {error}"
-    if http_status not in (400, 403, 404) or code == "RequestTimeout":
+    if http_status not in (400, 403, 404) or code in ("RequestTimeout", "404", "", None):
         return StoreUnavailableError(message)
     _cache.reload_credentials()
     return (AccessDeniedError if code in ("AccessDenied", "403") else RequestRefusedError)(message)

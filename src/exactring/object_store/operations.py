@@ -51,7 +51,7 @@ def read_version(name: ObjectName, limits: RequestLimits = READ_LIMITS) -> Objec
             response = client.head_object(Bucket=name.bucket, Key=name.key)
         return _build_version(name, response["ContentLength"], response)
     except FileNotFoundError:
-        return None
+        return _confirm_absence(name, limits)
     except RequestRefusedError:
         # A refusal of HEAD names no cause. Under a policy that is limited to a prefix, it is
         # also the answer for a missing object. A listing tells both.
@@ -59,6 +59,17 @@ def read_version(name: ObjectName, limits: RequestLimits = READ_LIMITS) -> Objec
         if isinstance(first, ObjectVersion) and first.name == name:
             raise
         return None
+
+
+def _confirm_absence(name: ObjectName, limits: RequestLimits) -> ObjectVersion | None:
+    """Repeat a HEAD that got 404 as a GET, whose body shows whether the store itself answers."""
+    try:
+        with open_client(str(name), limits) as client:
+            response = client.get_object(Bucket=name.bucket, Key=name.key)
+            response["Body"].close()
+    except (FileNotFoundError, RequestRefusedError):
+        return None
+    return _build_version(name, response["ContentLength"], response)
 
 
 def list_objects(

@@ -118,7 +118,9 @@ class BackupStore:
                 continue
             record = manifest.record
             has_job = hash_job(manifest.job) == record.job_hashes[-1]
-            has_checksum = manifest.record_hash in (None, _hash_record(record))
+            has_checksum = manifest.record_hash == _hash_record(record) or (
+                manifest.record_hash is None and not any(map(self._is_misnamed, record.archives))
+            )
             if (
                 has_job
                 and has_checksum
@@ -165,10 +167,11 @@ class BackupStore:
 
     def copy_preprocessing(self, source: Path) -> None:
         """Copy each file of source whose copy is missing or differs."""
+        stored = list_files(self.directory / PREPROCESSING_NAME)
         for name, path in list_files(source).items():
             is_content_addressed = _HASH_NAME.fullmatch(name) is not None
             file_hash = name if is_content_addressed else _hash_file(path)
-            if not self._has_preprocessing_file(name, file_hash):
+            if not self._has_hash(stored.get(name), file_hash):
                 content = path.read_bytes()
                 if hashlib.sha256(content).hexdigest() == file_hash:
                     write_file(self.directory / PREPROCESSING_NAME / name, content)
@@ -177,13 +180,14 @@ class BackupStore:
         """Return the hash of a file that an export of job needs, and that is absent or damaged."""
         from exactring.datasets.manifest import Manifest, list_preprocessing_files
 
+        stored = list_files(self.directory / PREPROCESSING_NAME)
         hashes = list(job.list_bitmap_hashes())
         if (dataset_hash := job.data.dataset_hash) is not None:
-            if not self._has_preprocessing_file(dataset_hash, dataset_hash):
+            if not self._has_hash(stored.get(dataset_hash), dataset_hash):
                 return dataset_hash
-            content = read_file(self.directory / PREPROCESSING_NAME / dataset_hash)
+            content = read_file(stored[dataset_hash])
             hashes += list_preprocessing_files(msgspec.json.decode(content, type=Manifest)).values()
-        return next((item for item in hashes if not self._has_preprocessing_file(item, item)), None)
+        return next((item for item in hashes if not self._has_hash(stored.get(item), item)), None)
 
     def write_events(self, events: bytes) -> None:
         """Store one coordinator's event log, under the time of its first well-formed event."""
@@ -250,6 +254,13 @@ class BackupStore:
             )
         return marker
 
+    def _is_misnamed(self, archive: CheckpointId) -> bool:
+        """Return whether an index has only archive's step or only its hash, so one was altered."""
+        name, directory = f"{archive.manifest_hash}.index", self.checkpoints.get_step_directory
+        if own_names := list_files(directory(archive.step), "*.index"):
+            return name not in own_names
+        return any((path / name).is_file() for _, path in self._list_steps(CHECKPOINTS_NAME))
+
     def _read_ledger(self, record: CommitRecord) -> list[LedgerEntry]:
         """Return no entries unless they form the chain that record names."""
         content = read_file(self._get_ledger_path(record), (record.step + 1) * _MAX_ENTRY_BYTES)
@@ -267,9 +278,8 @@ class BackupStore:
         has_head = checkpoints[-1].manifest_hash in manifests
         return History(stored.record, stored.job, entries, manifests) if has_head else None
 
-    def _has_preprocessing_file(self, name: str, file_hash: str) -> bool:
-        path = self.directory / PREPROCESSING_NAME / name
-        return self._checks.run_check(
+    def _has_hash(self, path: Path | None, file_hash: str) -> bool:
+        return path is not None and self._checks.run_check(
             path, file_hash, [path], lambda: path.is_file() and _hash_file(path) == file_hash
         )
 

@@ -21,8 +21,10 @@ from exactring.cluster.disk.preprocessing_files import PREPROCESSING_DIRECTORY
 from exactring.cluster.record import CheckpointId, CommitRecord, History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.errors import ExactringError
+from exactring.object_store import RequestRefusedError, StoreUnavailableError
 
 OPERATION_TIMEOUT_S = 300.0  # a network file system can block a call for good
+CALL_RETRY_DELAYS_S = 0.1, 0.2, 0.4  # after an outage, boto3 has used up its own quota of retries
 
 Result = TypeVar("Result")
 
@@ -43,6 +45,7 @@ class BackupWriter:
         self._connection_ids: dict[tuple[str, int], int] = {}  # by worker address
         self._upload: CheckpointUpload | None = None
         self._failed_machines: set[str] = set()  # in the previous upload
+        self._manifests: dict[CheckpointId, bytes] = {}  # of the last listing
         self._damaged: set[CheckpointId] = set()  # the archives that have failed a check by content
 
     @property
@@ -63,7 +66,8 @@ class BackupWriter:
 
     async def list_checkpoints(self) -> None:
         """Tell the leader from which checkpoints of the backup it can restore lost chunks."""
-        listing = await _call_in_thread(lambda: _list_checkpoints(self._store))
+        listing = await _call_in_thread(lambda: _list_checkpoints(self._store, self._manifests))
+        self._manifests = {item.id: item.manifest for item in listing}
         intact = (item for item in listing if item.id not in self._damaged)
         self._leader.external_checkpoints.set_backup_listing(intact)
 
@@ -79,15 +83,28 @@ class BackupWriter:
         is_named = newest is not None and newest.record.checkpoints[-1] == head
         if not ((is_named or self._leader.is_done) and await self._has_checkpoint(head)):
             byte_count = await self._upload_checkpoint(history, head)
-        stored_archives = newest.record.archives if newest else ()  # also of other runs
+        stored_archives = set(newest.record.archives if newest else ())  # also of other runs
         archives = {item.step: item for item in (*stored_archives, *record.archives)}
+        # New archives precede the manifest, so that a reader finds them. Old ones can take long to
+        # hash, and follow it.
+        new_archives = [item for item in record.archives if item not in stored_archives]
+        problems = await self._upload_archives(history, new_archives)
         is_written = await self._write_metadata(
             history, [item for item in archives.values() if item.step <= record.step]
         )
         origin = self._settings.run.origin
         retained_steps = archives.keys() | ({origin.step} if origin else set())
-        await _call_in_thread(lambda: store.delete_old_steps(record.step, retained_steps))
-        if await self._upload_archives(history) or is_written or byte_count:
+        try:
+            await _call_in_thread(lambda: store.delete_old_steps(record.step, retained_steps))
+        except (OSError, ExactringError) as error:  # the backup is only larger than it need be
+            self._event_log.append("backup_cleanup_failed", {"reason": str(error)})
+        old_archives = [item for item in record.archives if item in stored_archives]
+        problems |= await self._upload_archives(history, old_archives)
+        had_problems, self._damaged = bool(self._damaged), set(problems)
+        if problems:
+            cause = next(iter(problems.values()))
+            raise ExactringError(f"the backup lacks {len(problems)} archives: {cause}")
+        if had_problems or is_written or byte_count:
             duration_s = time.monotonic() - start_s
             fields = {"step": record.step, "byte_count": byte_count, "duration_s": duration_s}
             self._event_log.append("backup_completed", dict(fields))
@@ -118,21 +135,19 @@ class BackupWriter:
             )
         return True
 
-    async def _upload_archives(self, history: History) -> int:
-        """Return the uploaded bytes. A lost archive holds up no other, and is reported last."""
-        byte_count, problems = 0, {}
-        for archive in reversed(history.record.archives):
+    async def _upload_archives(
+        self, history: History, archives: list[CheckpointId]
+    ) -> dict[CheckpointId, str]:
+        """Upload those that are not intact, and return the failures, which hold up no other."""
+        problems = {}
+        for archive in reversed(archives):
             if not await self._has_checkpoint(archive):
                 try:
-                    byte_count += await self._upload_checkpoint(history, archive)
+                    await self._upload_checkpoint(history, archive)
                 except ExactringError as error:
                     self._event_log.append("archive_backup_failed", {"reason": str(error)})
                     problems[archive] = str(error)
-        self._damaged = set(problems)
-        if problems:
-            cause = next(iter(problems.values()))
-            raise ExactringError(f"the backup lacks {len(problems)} archives: {cause}")
-        return byte_count
+        return problems
 
     async def _has_checkpoint(self, checkpoint: CheckpointId) -> bool:
         checkpoints = self._store.checkpoints
@@ -184,14 +199,16 @@ class BackupWriter:
         return self._leader.published
 
 
-def _list_checkpoints(store: BackupStore) -> list[ExternalCheckpoint]:
-    """Return those that have all their files. Workers check each chunk that they load."""
+def _list_checkpoints(
+    store: BackupStore, known: dict[CheckpointId, bytes]
+) -> list[ExternalCheckpoint]:
+    """Return those that have had all their files. Workers check each chunk that they load."""
     records, shards = [item.record for item in store.read_manifests()], store.checkpoints
     chain_hashes = {record.checkpoints[-1]: record.chain_hash for record in records}
     return [
         ExternalCheckpoint(item, manifest, str(shards.directory), chain_hashes.get(item))
         for item in {item for record in records for item in record.checkpoints}
-        if (manifest := shards.read_manifest(item))
+        if (manifest := known.get(item) or shards.read_manifest(item))
     ]
 
 
@@ -212,6 +229,18 @@ def _delete_files(directory: Path, pattern: str) -> None:
 
 
 async def _call_in_thread(call: Callable[[], Result]) -> Result:
+    """Repeat call after a lost request, so that one among many does not end the whole attempt."""
+    for delay_s in CALL_RETRY_DELAYS_S:
+        try:
+            return await _call_once(call)
+        except RequestRefusedError:
+            raise
+        except StoreUnavailableError:
+            await asyncio.sleep(delay_s)
+    return await _call_once(call)
+
+
+async def _call_once(call: Callable[[], Result]) -> Result:
     return await asyncio.wait_for(
         asyncio.wrap_future(start_daemon_call(call, "backup")), OPERATION_TIMEOUT_S
     )

@@ -1,7 +1,6 @@
 """When the leading coordinator writes backups, and what waits for the last one."""
 
 import asyncio
-import errno
 import logging
 import math
 import time
@@ -22,6 +21,7 @@ from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
 from exactring.object_store import RequestRefusedError, StoreUnavailableError, parse_path
+from exactring.transient_errors import is_transient_error
 
 FIRST_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 15.0
 SAVE_GAP_MARGIN = 1.5  # the next save is expected within this many times the last gap
@@ -30,11 +30,6 @@ MIN_RECHECK_INTERVAL_S = 1.0  # of a backup that has the saved step
 FINAL_RETRY_TIMEOUT_FACTOR = 6  # failure timeouts, from the first failure of the last backup
 # In failure timeouts. In a shutdown, the coordinator's SIGTERM may follow those of the workers.
 RELEASE_DELAY_FACTOR = 0.2
-# These show a wrong path. Any other OSError is an outage of its file system.
-_INVALID_PATH_ERRNOS = (
-    *(errno.EACCES, errno.EPERM, errno.EROFS),
-    *(errno.EEXIST, errno.ENOTDIR, errno.EISDIR, errno.ENAMETOOLONG, errno.ELOOP),
-)
 
 _logger = logging.getLogger(__name__)
 
@@ -50,7 +45,7 @@ def check_backup_path(run: RunSettings) -> None:
     except RequestRefusedError:
         raise
     except (OSError, StoreUnavailableError) as error:
-        if isinstance(error, OSError) and error.errno in _INVALID_PATH_ERRNOS:
+        if not is_transient_error(error):
             raise InputError(f"cannot use --backup {path}: {error}") from error
         _logger.warning("--backup %s does not answer; the job starts without it", path)
 

@@ -1,6 +1,7 @@
 """A worker's part in one generation: connect, load, train, and say why it ended."""
 
 import logging
+import os
 from collections.abc import Callable
 
 import numpy as np
@@ -38,6 +39,7 @@ from exactring.job.spec import hash_job
 from exactring.step.executor import StepExecutor
 from exactring.step.pipeline import SliceSource
 from exactring.step.recomputation import add_checking_holders
+from exactring.transient_errors import is_transient_error
 from exactring.transport.endpoint import Endpoint
 from exactring.transport.errors import ChecksumError, LinkError, RingAborted, RingError
 from exactring.transport.relays import RELAY_TABLE
@@ -232,6 +234,8 @@ class WorkerGeneration:
         else:
             _logger.debug("generation %d ended: %s", self.number, error)
         exit_code = error.exit_code if isinstance(error, ExactringError) else 1
+        if cause == "error" and is_expected and is_transient_error(error):
+            exit_code = os.EX_TEMPFAIL
         failure = Failure(exit_code, str(error) if is_expected else repr(error))
         silent_ranks = sorted(self.executor.silent_peers if self.executor else ())
         self._reporter.send(

@@ -1,5 +1,7 @@
 """What follows from the errors that workers report: quarantine, a retry, or the job's end."""
 
+import os
+
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.roster import Machine, Roster, Worker, count_computing_workers
@@ -23,9 +25,9 @@ def find_shortage(context: Context, machines: list[Machine]) -> str | None:
 class FailurePolicy:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
-        self._input_error_machines: set[str] = set()
         self._saved_step = 0
-        # These two count since the saved step last advanced.
+        # These three count since the saved step last advanced.
+        self._input_error_machines: set[str] = set()
         self._failed_generations: set[int] = set()  # all workers may report the same error
         self._failed_machines: set[str] = set()
 
@@ -33,21 +35,27 @@ class FailurePolicy:
         if step > self._saved_step:
             self._saved_step, self._failed_generations = step, set()
             self._failed_machines.clear()
+            self._input_error_machines.clear()
 
     def record_error(self, worker: Worker, failure: Failure, generation: int) -> None:
         """Retry after an error that no machine is known to have caused.
 
         An input error quarantines the reporting machine, whose copy of the data may be damaged.
-        If a second machine reports one too, the data itself is bad, and the job fails.
+        If a second machine reports one too, the data itself is bad, and the job fails. A
+        transient error only quarantines, so the job pauses while too many machines have it.
         """
         machine = self._roster.get_machine(worker)
+        if failure.exit_code == os.EX_TEMPFAIL:
+            self._roster.report_finding(Finding(machine.id, "unusable", failure.message))
+            return
         self._failed_generations.add(generation)
         is_fatal = len(self._failed_generations) >= MAX_ERRORS_WITHOUT_PROGRESS
         if failure.exit_code == InputError.exit_code:
             self._input_error_machines.add(machine.id.name)
             self._roster.report_finding(Finding(machine.id, "unusable", failure.message))
             is_short = find_shortage(self._context, self._roster.list_usable()) is not None
-            is_fatal = is_short or len(self._input_error_machines) >= 2
+            is_local = bool(self._context.run.expected_machines)  # its machines share one dataset
+            is_fatal = (is_short and is_local) or len(self._input_error_machines) >= 2
         if is_fatal:
             self._context.fail(failure.exit_code, failure.message)
 

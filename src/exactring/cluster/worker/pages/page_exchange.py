@@ -24,8 +24,8 @@ _NO_ROWS = np.empty(0, np.int64)
 _logger = logging.getLogger(__name__)
 
 
-def assign_shards(machines: Sequence[str], shard_count: int) -> Int64Array:
-    """Return the index in machines of the machine that caches each shard.
+def assign_shards(machines: Sequence[str], shard_count: int, copy_index: int = 0) -> Int64Array:
+    """Return the index in machines of each shard's owner, or with copy_index 1, its successor.
 
     This is rendezvous hashing: a machine that joins or leaves moves only its own shards.
     """
@@ -33,7 +33,10 @@ def assign_shards(machines: Sequence[str], shard_count: int) -> Int64Array:
         np.frombuffer(hashlib.shake_128(machine.encode()).digest(4 * shard_count), "<u4")
         for machine in machines
     ]
-    return np.asarray(np.argmax(scores, axis=0), np.int64)
+    table = np.array(scores)
+    for _ in range(copy_index):
+        table[np.argmax(table, axis=0), np.arange(shard_count)] = 0
+    return np.asarray(np.argmax(table, axis=0), np.int64)
 
 
 class Peers(NamedTuple):
@@ -83,10 +86,13 @@ class PageExchange:
         self.addresses = list(servers.values())
         names = sorted(servers)  # ties must break alike on all machines
         indices = {name: index for index, name in enumerate(servers)}
-        owners = assign_shards(names, cache.shard_count)
-        self.owners = np.array([indices[name] for name in names])[owners]
+        machine_indices = np.array([indices[name] for name in names])
+        self.owners, self.second_owners = (
+            machine_indices[assign_shards(names, cache.shard_count, index)] for index in range(2)
+        )
         self._sources = self.owners.copy()
-        cache.set_share(np.flatnonzero(self.owners == 0).tolist())
+        spare_shards = np.flatnonzero((self.second_owners == 0) & (self.owners != 0)).tolist()
+        cache.set_share(np.flatnonzero(self.owners == 0).tolist(), spare_shards)
 
     def fill_rows(self, table: PageTable, rows: Int64Array) -> None:
         """Fill the ascending rows of table with verified pages.

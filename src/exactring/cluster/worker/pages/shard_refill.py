@@ -1,5 +1,6 @@
 """Bringing a machine's cache to its share, beside training, after each change of machines."""
 
+import functools
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -13,16 +14,26 @@ from exactring.job.arrays import Bytes
 from exactring.object_store import StoreUnavailableError
 
 RETRY_INTERVAL_S = 1.0
-_MAX_HANDOVER_POLL_INTERVAL_S = 30.0
+_MAX_POLL_INTERVAL_S = 10.0
 _DOWNLOAD_THREAD_COUNT = 4
 
 
 def refill_cache(exchange: PageExchange, report_store_failure: Callable[[], None]) -> None:
-    """Download the share, then delete each other shard once its new owner has it.
+    """Keep the share and the second copies cached, and no other shard that its owners have.
 
     report_store_failure is called while a shard can be had neither from the store nor from a peer.
     Raises OSError if the disk refuses, and InputError if the dataset is missing.
     """
+    interval_s = RETRY_INTERVAL_S / 4
+    while not exchange.peers.cancellation.is_cancelled:
+        _download_share(exchange, report_store_failure)
+        _copy_spare_share(exchange)
+        _delete_surplus(exchange)
+        time.sleep(interval_s)
+        interval_s = min(1.25 * interval_s, _MAX_POLL_INTERVAL_S)
+
+
+def _download_share(exchange: PageExchange, report_store_failure: Callable[[], None]) -> None:
     cache, cancellation = exchange.cache, exchange.peers.cancellation
     while not cancellation.is_cancelled and (missing := cache.share - cache.list_cached_shards()):
         try:
@@ -32,26 +43,40 @@ def refill_cache(exchange: PageExchange, report_store_failure: Callable[[], None
             if not _copy_from_peers(exchange, missing):
                 report_store_failure()
                 time.sleep(RETRY_INTERVAL_S)
-    interval_s = RETRY_INTERVAL_S
-    while not cancellation.is_cancelled and (surplus := cache.list_cached_shards() - cache.share):
-        for owner in set(exchange.owners[list(surplus)].tolist()) - {0}:
-            copied = [
-                s for s in surplus & exchange.list_shards(owner) if exchange.owners[s] == owner
-            ]
-            if not cancellation.is_cancelled:
-                cache.delete_shards(copied)
-        time.sleep(interval_s)
-        interval_s = min(1.25 * interval_s, _MAX_HANDOVER_POLL_INTERVAL_S)
+
+
+def _copy_spare_share(exchange: PageExchange) -> None:
+    """Copy from the owners, so that the store is read once. No step reads, and so checks, these."""
+    cache, readers = exchange.cache, {}
+    for shard in cache.spare_share:
+        if not exchange.peers.cancellation.is_cancelled:
+            cache.delete_if_damaged(shard)
+    missing = cache.spare_share - cache.list_cached_shards()
+    for owner in set(exchange.owners[list(missing)].tolist()) - {0}:
+        shards = missing & exchange.list_shards(owner)
+        readers.update(dict.fromkeys(shards, partial(_request_pages, exchange, owner)))
+    with suppress(OSError):  # the next poll tries again
+        _download_shards(exchange, readers)
+
+
+def _delete_surplus(exchange: PageExchange) -> None:
+    cache = exchange.cache
+    copied = cache.list_cached_shards() - cache.share - cache.spare_share
+    list_shards = functools.cache(exchange.list_shards)
+    for owners in (exchange.owners, exchange.second_owners):
+        copied = {shard for shard in copied if shard in list_shards(int(owners[shard]))}
+    if not exchange.peers.cancellation.is_cancelled:
+        cache.delete_shards(shard for shard in copied if exchange.owners[shard] != 0)
+
+
+def _request_pages(exchange: PageExchange, machine_index: int, page_numbers: range) -> Bytes:
+    return exchange.request_pages(machine_index, np.array(page_numbers, np.int64), False)
 
 
 def _copy_from_peers(exchange: PageExchange, shards: frozenset[int]) -> bool:
     """Return whether all of shards were copied."""
-
-    def read_pages(machine_index: int, page_numbers: range) -> Bytes:
-        return exchange.request_pages(machine_index, np.array(page_numbers, np.int64), False)
-
     readers = {
-        shard: partial(read_pages, machine_index)
+        shard: partial(_request_pages, exchange, machine_index)
         for machine_index, inventory in enumerate(exchange.locate_shards())
         for shard in shards & inventory
     }

@@ -1,0 +1,20 @@
+"""Which failures of a disk, a mount or an object store may end without a change of the input."""
+
+import errno
+
+from exactring.object_store import StoreUnavailableError
+
+# These show a wrong path or a missing permission. Any other error number is an outage.
+_PERMANENT_ERRNOS = (
+    *(errno.EACCES, errno.EPERM, errno.EROFS),
+    *(errno.ENOENT, errno.EEXIST, errno.ENOTDIR, errno.EISDIR, errno.ENAMETOOLONG, errno.ELOOP),
+)
+
+
+def is_transient_error(error: BaseException) -> bool:
+    """Return whether error, or the error that it was raised from, says nothing about the data."""
+    if isinstance(error, StoreUnavailableError | TimeoutError):
+        return True
+    if isinstance(error, OSError):
+        return error.errno not in (None, *_PERMANENT_ERRNOS)
+    return error.__cause__ is not None and is_transient_error(error.__cause__)
