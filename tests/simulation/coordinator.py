@@ -4,6 +4,7 @@ import itertools
 
 from exactring.cluster import protocol
 from exactring.cluster.control import events
+from exactring.cluster.control.commands import Commands
 from exactring.cluster.control.leader import Leader
 from tests.simulation.clock import Process
 
@@ -13,7 +14,7 @@ LEASE_S = 1.0
 class Store:
     def __init__(self):
         self.holder, self.expires_at_s, self.record = None, 0.0, None
-        self.epoch = 0
+        self.epoch, self.commands = 0, Commands()
 
 
 class Coordinator(Process):
@@ -24,6 +25,8 @@ class Coordinator(Process):
         self.connections, self._reads = {}, {}
         self._ids = itertools.count()
         self._run, self._started_at_s = world.run, world.clock.now_s
+        stop = self._store.commands.stopped_at_unix_s
+        self._earlier_stops = () if stop is None else (stop,)
         self.call_later(0, self._tick)
 
     def kill(self):
@@ -50,6 +53,26 @@ class Coordinator(Process):
             request_id = next(self._ids)
             self._reads[request_id] = answer
             self.handle(events.ReadRequested(request_id))
+
+    def stop_job(self):
+        """Return whether the store has the command, as the HTTP API requires."""
+        if not (self.leader and self._holds_lease(self.leader)):
+            return False
+        self._store.commands = self._store.commands.add_stop(self.clock.now_s, self.host)
+        self.handle(events.StopRequested(self.clock.now_s))
+        return True
+
+    def retire_machines(self, names, accepts_unknown_saves=False):
+        """Return whether the command was accepted, and the store has it."""
+        if not (self.leader and self._holds_lease(self.leader)):
+            return False
+        names, store = tuple(names), self._store
+        if not accepts_unknown_saves and self.leader.find_retirement_problem(names):
+            return False
+        machines = self.leader.find_machines(names)
+        store.commands = store.commands.add_retired(machines, accepts_unknown_saves)
+        self.handle(events.RetireRequested(names, accepts_unknown_saves))
+        return True
 
     def handle(self, event):
         leader, meter, now_s = self.leader, self._world.meter, self.clock.now_s
@@ -92,8 +115,17 @@ class Coordinator(Process):
     def _record(self, leader, history):
         if self._holds_lease(leader):
             self._world.check_publication(history)
+            self._store.commands = self._store.commands.remove_stops(self._earlier_stops)
+            self._check_commands(history.record)
             self._store.record, self._world.mirrors[self.host] = history.record, history
             self.call_later(self.clock.draw_delay_s(), self._finish_record, leader)
+
+    def _check_commands(self, record):
+        """Every record of a term has the commands that earlier terms have confirmed."""
+        retired = {machine.disk_id for machine in self._term.commands.retired}
+        assert retired <= set(record.retired_disk_ids), "a retirement is forgotten"
+        if self._term.commands.stopped_at_unix_s is not None:
+            assert record.stopped_at_unix_s is not None, "a stop is forgotten"
 
     def _finish_record(self, leader):
         if leader is self.leader:
@@ -107,7 +139,7 @@ class Coordinator(Process):
             self._end_term()
         if self.leader is None and now_s >= store.expires_at_s:
             store.holder = self._leader_id = self._world.create_id("leader")
-            term = events.Term(
+            self._term = term = events.Term(
                 leader_id=self._leader_id,
                 stored_record=store.record,
                 stored_epoch=store.epoch,
@@ -115,6 +147,8 @@ class Coordinator(Process):
                 is_exclusive=self._world.is_exclusive,
                 process_started_at_unix_s=self._started_at_s,
                 started_at_unix_s=now_s,
+                commands=store.commands.remove_stops(self._earlier_stops),
+                earlier_stops=self._earlier_stops,
             )
             self.leader = Leader(self._run, term, now_s)
         if self.leader and store.holder == self._leader_id:

@@ -4,7 +4,6 @@ import dataclasses
 
 from msgspec.structs import replace
 
-from exactring.cluster.control import events
 from exactring.job.spec import Exclusion
 
 POLL_INTERVAL_S = 0.3
@@ -35,7 +34,7 @@ class Operator:
         self._clock.call_later(POLL_INTERVAL_S, self._stop_and_resume)
         if world.scenario.has_stop and world.published:
             for coordinator in world.coordinators.values():
-                coordinator.run(coordinator.handle, events.StopRequested(self._clock.now_s))
+                coordinator.run(coordinator.stop_job)
 
     def _add_exclusion(self):
         """The workers' memory may already be past from_step."""

@@ -145,7 +145,8 @@ class World:
 
     def join_ring(self, worker):
         key = worker.start.generation, worker.start.plan
-        assert len(worker.plan.members) >= self.scenario.min_workers
+        is_only_saving = worker.plan.last_step == worker.plan.step
+        assert len(worker.plan.members) >= self.scenario.min_workers or is_only_saving
         if key not in self._rings:
             self._rings.add(key)
             Ring(self, worker.start.generation, worker.plan)

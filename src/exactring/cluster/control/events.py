@@ -4,8 +4,9 @@ The server creates one Leader for each term of leadership, closes all worker con
 term ends, and performs the actions in the order given.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from exactring.cluster.control.commands import Commands
 from exactring.cluster.protocol import CoordinatorMessage, WorkerMessage
 from exactring.cluster.record import CommitRecord, History
 
@@ -23,6 +24,8 @@ class Term:
     is_exclusive: bool  # no other coordinator can use the store, as with SQLite
     process_started_at_unix_s: float
     started_at_unix_s: float = 0.0  # of the term
+    commands: Commands = field(default_factory=Commands)  # that earlier terms have confirmed
+    earlier_stops: tuple[float, ...] = ()  # the store had them before this process started
 
 
 @dataclass(frozen=True)

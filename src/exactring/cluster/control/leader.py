@@ -21,7 +21,7 @@ from exactring.cluster.control.membership.handover import Handover
 from exactring.cluster.control.membership.recovery import Recovery
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.control.term_state import TermState
-from exactring.cluster.record import History, find_first_missing_step
+from exactring.cluster.record import History, MachineId, find_first_missing_step
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, State, Status
 from exactring.errors import InputError
@@ -63,6 +63,10 @@ class Leader:
     @property
     def published(self) -> History | None:
         return self._state.published
+
+    @property
+    def publisher(self) -> Publisher | None:
+        return self._state.publisher
 
     @property
     def external_checkpoints(self) -> ExternalCheckpoints:
@@ -113,9 +117,12 @@ class Leader:
             "pass --accept-unknown-saves"
         )
 
-    def _find_disk_ids(self, names: tuple[str, ...]) -> set[str]:
+    def find_machines(self, names: tuple[str, ...]) -> set[MachineId]:
         known, name_set = self._state.list_known_machines(), set(names)
-        return {machine.disk_id for machine in known if machine.name in name_set}
+        return {machine for machine in known if machine.name in name_set}
+
+    def _find_disk_ids(self, names: tuple[str, ...]) -> set[str]:
+        return {machine.disk_id for machine in self.find_machines(names)}
 
     def _count_tick(self) -> bool:
         """Note for how long the leader has not run, and return whether a pass is due."""
@@ -156,8 +163,11 @@ class Leader:
                 self._reads.finish_store_check()
             case events.ReadRequested(request_id):
                 self._request_read(request_id)
-            case events.StopRequested() if state.stop is None or state.is_handing_over:
-                state.stop = event
+            case events.StopRequested(None):
+                state.is_exiting = True
+            # A client repeats its request while it waits, which must not add records to wait for.
+            case events.StopRequested(at_unix_s) if state.stopped_at_unix_s is None or self.is_done:
+                state.stopped_at_unix_s = at_unix_s
             case events.ExportReported() if state.publisher and self.is_done:
                 _record_export(state.publisher, event)
             case events.RetireRequested(machine_names, accepts_unknown_saves):
@@ -289,11 +299,11 @@ class Leader:
         if context.failure:
             return
         stopped_at_unix_s = head.history.record.stopped_at_unix_s if head.history else None
-        if stopped_at_unix_s is not None:
-            if stopped_at_unix_s >= context.term.process_started_at_unix_s:
-                self._state.stop = events.StopRequested(stopped_at_unix_s)
-            else:
-                publisher.amend(stopped_at_unix_s=None)
+        if stopped_at_unix_s is not None and self._state.stopped_at_unix_s is None:
+            # Only a stop that the store has lost is ordered by comparing clocks.
+            is_earlier = stopped_at_unix_s < context.term.process_started_at_unix_s
+            if not (is_earlier or stopped_at_unix_s in context.term.earlier_stops):
+                self._state.stopped_at_unix_s = stopped_at_unix_s
         for machine in list(self._roster.machines.values()):
             if machine.id.disk_id in context.retired_disk_ids:
                 self._roster.refuse(machine, f"machine {machine.id.name} was retired")
@@ -307,12 +317,11 @@ class Leader:
         context.log("leader_elected", epoch=context.epoch)
 
     def _advance_training(self, publisher: Publisher, recovery: Recovery) -> None:
-        latest, stop = publisher.latest, self._state.stop
-        if stop:
-            recovery.is_stop_requested = True
-            recovery.is_stop_urgent |= self._state.is_handing_over
-            if latest and stop.at_unix_s is not None and latest.record.stopped_at_unix_s is None:
-                publisher.amend(stopped_at_unix_s=stop.at_unix_s)
+        latest, stopped_at_unix_s = publisher.latest, self._state.stopped_at_unix_s
+        recovery.is_stop_requested = self._state.is_stop_requested
+        recovery.is_exiting = self._state.is_exiting
+        if latest and latest.record.stopped_at_unix_s != stopped_at_unix_s:
+            publisher.amend(stopped_at_unix_s=stopped_at_unix_s)
         if self._state.failure:
             recovery.end_generation("the job failed")
             recovery.send_surveys()

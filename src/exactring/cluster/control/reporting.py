@@ -5,6 +5,8 @@ from itertools import pairwise
 
 from exactring.cluster.control.commit.discovery import describe_missing_quorum
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
+from exactring.cluster.control.health.health_monitor import STOP_TIMEOUT_FACTOR
+from exactring.cluster.control.membership.recovery_timers import MISSING_CHUNK_WAIT
 from exactring.cluster.control.roster import Roster
 from exactring.cluster.control.status_warnings import add_warnings
 from exactring.cluster.control.term_state import TermState
@@ -116,11 +118,12 @@ def describe_state(term: TermState) -> tuple[State, str | None]:
         return _describe_discovery(term)
     if publisher.missing_machines:
         reason = describe_missing_quorum(publisher.missing_machines)
-        return "stopped" if term.stop else "paused", reason
+        return "stopped" if term.is_stop_requested else "paused", reason
     if recovery.is_complete:
         if term.published and term.published.record.step == term.context.run.job.steps:
             return "finished", None
-        return "stopped", "a stop was requested" if term.stop else "until_step was reached"
+        reason = "a stop was requested" if term.is_stop_requested else "until_step was reached"
+        return "stopped", reason
     if recovery.generation and recovery.health.wait_reason:
         return "paused", recovery.health.wait_reason
     if (step := recovery.lost_archives.target_step) is not None:
@@ -141,8 +144,15 @@ def describe_state(term: TermState) -> tuple[State, str | None]:
 
 def _describe_discovery(term: TermState) -> tuple[State, str | None]:
     context, discovery = term.context, term.discovery
-    if term.is_handing_over or (term.stop and discovery.newest is None):
+    if term.is_exiting or (term.is_stop_requested and discovery.newest is None):
         return "stopped", "a stop was requested"
+    if term.is_stop_requested and (discovery.missing_machines or discovery.lacks_ledger):
+        deadline_s = min(
+            term.roster.changed_at_s + MISSING_CHUNK_WAIT * context.timeout_s,
+            context.started_at_s + STOP_TIMEOUT_FACTOR * context.timeout_s,
+        )
+        if context.now_s >= deadline_s:
+            return "stopped", discovery.reason
     is_overdue = context.now_s - context.started_at_s > context.timeout_s
     is_alone = len(term.roster.machines) == 1
     is_paused = is_overdue and (is_alone or bool(discovery.missing_machines))

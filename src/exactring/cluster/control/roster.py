@@ -2,12 +2,13 @@
 
 import math
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import ChunkListing
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.zones import ZoneCapacity
 from exactring.cluster.control.events import Close
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.health.heartbeats import Heartbeats
@@ -27,6 +28,8 @@ NAME_CONFLICT_IN_TIMEOUTS = 1  # several times the longest delay between a worke
 LONG_LEDGER_STEP_COUNT = 4000  # about 0.1 s of a worker's processor time
 LEDGER_COPY_IN_TIMEOUTS = 12
 MAX_KEPT_USAGE_COUNT = 8
+# These findings only cost time. With broken links, keeping a zone could stop all training.
+KINDS_KEPT_FOR_ZONES = "flapping", "slow"
 
 
 @dataclass(eq=False)
@@ -108,11 +111,14 @@ class SpareCapacity:
 
     machine_count: int
     worker_count: int
+    zones: ZoneCapacity
 
-    def take_machine(self, machine: Machine) -> bool:
+    def take_machine(self, machine: Machine, keeps_zones: bool) -> bool:
         """Subtract the usable machine and return True, unless the job needs it."""
         worker_count = count_computing_workers(machine)
         if self.machine_count < 1 or self.worker_count < worker_count:
+            return False
+        if keeps_zones and not self.zones.take_machine(machine.id.name):
             return False
         self.machine_count -= 1
         self.worker_count -= worker_count
@@ -253,7 +259,9 @@ class Roster:
     def count_spare_capacity(self) -> SpareCapacity:
         usable, min_workers = self.list_usable(), self._context.run.options.min_workers
         return SpareCapacity(
-            len(usable) - 2, sum(map(count_computing_workers, usable)) - min_workers
+            len(usable) - 2,
+            sum(map(count_computing_workers, usable)) - min_workers,
+            ZoneCapacity({machine.id.name: machine.zone for machine in usable}),
         )
 
     def report_finding(self, finding: Finding, spare: SpareCapacity | None = None) -> bool:
@@ -266,7 +274,7 @@ class Roster:
         def take_spare() -> bool:
             capacity = spare or self.count_spare_capacity()
             if machine and self.is_usable(machine):
-                return capacity.take_machine(machine)
+                return capacity.take_machine(machine, finding.kind in KINDS_KEPT_FOR_ZONES)
             return min(capacity.machine_count, capacity.worker_count) >= 0
 
         if self.policy.judge_finding(finding, len(self.machines), take_spare):
@@ -279,9 +287,24 @@ class Roster:
         self.policy.restore_blames(blames)
         self._usable = None
 
-    def lift_optional_quarantines(self) -> None:
-        if self.policy.lift_optional_quarantines():
+    def lift_optional_quarantines(self, machine_ids: Container[MachineId] | None = None) -> bool:
+        """End those of machine_ids, by default of all machines. Return whether any ended."""
+        if has_lifted := self.policy.lift_optional_quarantines(machine_ids):
             self._usable = None
+        return has_lifted
+
+    def lift_zone_quarantines(self) -> None:
+        """Use again the connected machines without which the loss of a zone would cost more."""
+        optional = [
+            machine
+            for key, item in self.policy.list_quarantines()
+            if item.is_optional and item.kind in KINDS_KEPT_FOR_ZONES
+            if (machine := self.machines.get(key.name)) and machine.id == key
+        ]
+        if optional:
+            zones = ZoneCapacity({m.id.name: m.zone for m in (*self.list_usable(), *optional)})
+            needed_ids = {m.id for m in optional if not zones.take_machine(m.id.name)}
+            self.lift_optional_quarantines(needed_ids)
 
     def list_quarantined(self) -> list[str]:
         """Return the quarantined machines, except those that have connected with a new disk."""

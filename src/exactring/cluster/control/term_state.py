@@ -3,7 +3,6 @@
 from exactring.cluster.control.commit.discovery import Discovery
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.context import Context
-from exactring.cluster.control.events import StopRequested
 from exactring.cluster.control.membership.recovery import Recovery
 from exactring.cluster.control.roster import Roster
 from exactring.cluster.record import Failure, History, MachineId
@@ -16,7 +15,12 @@ class TermState:
         # Both are None until discovery has found the head.
         self.publisher: Publisher | None = None
         self.recovery: Recovery | None = None
-        self.stop: StopRequested | None = None
+        commands = context.term.commands
+        self.stopped_at_unix_s = commands.stopped_at_unix_s  # of the operator's stop
+        # This coordinator has received SIGTERM. Without an operator's stop, another one resumes.
+        self.is_exiting = False
+        self.discovery.accepts_unknown_saves = commands.accepts_unknown_saves
+        context.retired_disk_ids.update(machine.disk_id for machine in commands.retired)
 
     @property
     def published(self) -> History | None:
@@ -35,12 +39,18 @@ class TermState:
     @property
     def is_handing_over(self) -> bool:
         """This coordinator stops, as after a SIGTERM, and the run waits for another one."""
-        return self.stop is not None and self.stop.at_unix_s is None
+        return self.is_exiting and self.stopped_at_unix_s is None
+
+    @property
+    def is_stop_requested(self) -> bool:
+        return self.is_exiting or self.stopped_at_unix_s is not None
 
     def list_known_machines(self) -> list[MachineId]:
-        known = [machine.id for machine in self.roster.machines.values()]
-        known += [m for members in self.discovery.memberships for m in members]
+        """Return each known disk once, with the name under which it was seen last."""
+        known = [m for members in self.discovery.memberships for m in members]
         if self.publisher:
-            known += self.publisher.known_machines.values()
             known += [m for members in self.publisher.list_memberships() for m in members]
-        return known
+            known += self.publisher.known_machines.values()
+            known = list({machine.disk_id: machine for machine in known}.values())
+        connected = {machine.id.disk_id: machine.id for machine in self.roster.machines.values()}
+        return [*connected.values(), *(m for m in known if m.disk_id not in connected)]

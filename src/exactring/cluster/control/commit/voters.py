@@ -9,7 +9,12 @@ from exactring.cluster.control.commit.quorum import (
     count_write_quorum,
 )
 from exactring.cluster.control.context import Context
-from exactring.cluster.control.copies.zones import Domain, has_shared_domain, map_failure_domains
+from exactring.cluster.control.copies.zones import (
+    Domain,
+    count_surviving_quorums,
+    has_shared_domain,
+    map_failure_domains,
+)
 from exactring.cluster.control.roster import Machine, is_copying_ledger
 from exactring.cluster.record import MachineId
 
@@ -140,14 +145,12 @@ def _is_whole_zone_slow(fast: Sequence[Machine], voters: Sequence[Machine]) -> b
 def _lowers_zone_tolerance(subset: Sequence[Machine], machines: Sequence[Machine]) -> bool:
     """Return whether voters from subset survive the loss of a zone worse than any of machines."""
     domains = _map_domains(machines)
-
-    def count_surviving_quorums(candidates: Sequence[Machine]) -> int:
-        """Three zones keep a read and a write quorum; two with two machines each, the latter."""
-        sizes = Counter(domains[machine.id.name] for machine in candidates).values()
-        return 2 if len(sizes) >= 3 else int(len(sizes) == 2 and min(sizes) >= 2)
-
+    subset_sizes, sizes = (
+        Counter(domains[machine.id.name] for machine in candidates).values()
+        for candidates in (subset, machines)
+    )
     has_zones = any(kind == "zone" for kind, _ in domains.values())
-    return has_zones and count_surviving_quorums(subset) < count_surviving_quorums(machines)
+    return has_zones and count_surviving_quorums(subset_sizes) < count_surviving_quorums(sizes)
 
 
 def _spread_voters(

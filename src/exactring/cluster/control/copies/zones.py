@@ -1,7 +1,7 @@
 """Failure domains, and the groups of holders that span them (journal/zones.md)."""
 
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 # A chunk's holders are in as many zones as possible, unless the machines of a small zone would then
 # hold more than this multiple of the mean load. They are always in two.
@@ -22,6 +22,31 @@ def map_failure_domains(zones: Zones) -> dict[str, Domain]:
 
 def has_shared_domain(domains: Iterable[Domain]) -> bool:
     return max(Counter(domains).values(), default=0) > 1
+
+
+class ZoneCapacity:
+    """Which machines a job can do without, and still survive the loss of a zone as well."""
+
+    def __init__(self, zones: Zones) -> None:
+        self._domains = map_failure_domains(zones)
+        self._sizes = Counter(self._domains.values())
+        self._has_zones = any(kind == "zone" for kind, _ in self._sizes)
+
+    def take_machine(self, name: str) -> bool:
+        """Subtract the machine and return True, unless its zone needs it."""
+        if not self._has_zones or name not in self._domains:
+            return True
+        remaining = self._sizes - Counter([self._domains[name]])
+        quorum_count = count_surviving_quorums(self._sizes.values())
+        if len(remaining) < 2 or count_surviving_quorums(remaining.values()) < quorum_count:
+            return False
+        self._sizes = remaining
+        return True
+
+
+def count_surviving_quorums(sizes: Collection[int]) -> int:
+    """Three zones keep a read and a write quorum; two with two machines each, the latter."""
+    return 2 if len(sizes) >= 3 else int(len(sizes) == 2 and min(sizes) >= 2)
 
 
 def form_zone_groups(

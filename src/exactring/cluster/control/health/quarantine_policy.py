@@ -7,7 +7,7 @@ twice as long as last time, within the rule's limits.
 
 import math
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
@@ -148,9 +148,13 @@ class QuarantinePolicy:
         now_s = self._context.now_s
         return [(key, item) for key, item in self._quarantines.items() if now_s < item.until_s]
 
-    def lift_optional_quarantines(self) -> bool:
-        """Return whether any quarantine ended."""
-        lifted = [(key, item) for key, item in self.list_quarantines() if item.is_optional]
+    def lift_optional_quarantines(self, machine_ids: Container[MachineId] | None = None) -> bool:
+        """End those of machine_ids, by default of all machines. Return whether any ended."""
+        lifted = [
+            (key, item)
+            for key, item in self.list_quarantines()
+            if item.is_optional and (machine_ids is None or key in machine_ids)
+        ]
         for machine_id, quarantine in lifted:
             quarantine.until_s = self._context.now_s
             if quarantine.kind != "wrong_result":

@@ -1,6 +1,7 @@
 """The succession of generations. Start, rejoin, resize and recovery are this one code path."""
 
 import dataclasses
+import math
 from collections.abc import Collection
 
 from exactring.cluster import protocol
@@ -35,6 +36,8 @@ from exactring.numerics.optimizer.coefficients import check_min_codes
 
 # Each generation that trains without publishing leaves a save that only a publication deletes.
 MAX_ABANDONED_SAVES = 2
+# In failure timeouts: after a stop has timed out, until the stopped job recomputes lost chunks.
+RECOMPUTATION_RETRY_DELAY = 12
 
 
 class Recovery:
@@ -55,13 +58,15 @@ class Recovery:
         self.has_started = False
         self.is_complete = False  # the last step, or the step of a requested stop, is published
         self.is_stop_requested = False
-        self.is_stop_urgent = False  # it does not wait for the recomputation of the saved step
+        self.is_exiting = False  # the coordinator has received SIGTERM
+        self._urgent_until_s = -math.inf
         self._head_checked_at_s = context.now_s
         self.pause_reason: str | None = None
         self.recovery_reason: str | None = None
         self._number = context.epoch << 32
         self._previous: Generation | None = None
         self._admitted_workers: set[Worker] = set()  # among those of the newest generation
+        self._recall_steps: dict[MachineId, int] = {}
         self._abandoned_save_count = 0
         self._are_listings_outdated = False  # a generation may have changed the machines' disks
         self._may_adopt = publisher.latest is not None
@@ -79,6 +84,11 @@ class Recovery:
     def is_paused_for_long(self) -> bool:
         """Training is paused, and the missing machines are not just restarting one by one."""
         return self.pause_reason is not None and self._timers.have_machines_stopped_returning
+
+    @property
+    def is_stop_urgent(self) -> bool:
+        """The stop does not wait for the recomputation of the saved step."""
+        return self.is_exiting or self._context.now_s < self._urgent_until_s
 
     def get_recomputed_step(self) -> int | None:
         """Return the step that the generation has reached, if that is before the published head."""
@@ -115,6 +125,7 @@ class Recovery:
 
     def advance_recovery(self) -> None:
         self._check_health()
+        self._roster.lift_zone_quarantines()
         usable = self._roster.list_usable()
         workers = [
             machine.workers[index] for machine in usable for index in sorted(machine.workers)
@@ -180,6 +191,9 @@ class Recovery:
     def _check_health(self) -> None:
         context, health = self._context, self.health
         if self.is_complete:
+            retry_at_s = context.now_s + RECOMPUTATION_RETRY_DELAY * context.timeout_s
+            self._urgent_until_s = min(self._urgent_until_s, retry_at_s)
+            self._stop_requested_at_s = None  # a later recomputation has its own timeout
             return
         if health.check_workers(self.generation, self._admission.is_preparing):
             self.end_generation("all workers waited for each other")
@@ -190,12 +204,12 @@ class Recovery:
         idle_s = min(health.idle_s, context.now_s - self._stop_requested_at_s)
         plan = self.generation.plan if self.generation else None
         if health.wait_reason and plan and plan.last_step > plan.step:
-            self.is_stop_urgent = True
+            self._urgent_until_s = math.inf
             self.end_generation(health.wait_reason)  # the next one saves, and needs no data
         elif idle_s > STOP_TIMEOUT_FACTOR * context.timeout_s and self._publisher.is_idle:
             self.end_generation("no step could be saved for the stop")
             self.send_surveys()
-            self.is_complete = self.is_stop_urgent = True
+            self.is_complete, self._urgent_until_s = True, math.inf
 
     def _has_lost_saved_step(self, usable: list[Machine]) -> bool:
         """Return whether a finished or stopped job should recompute its last checkpoint now."""
@@ -408,6 +422,8 @@ class Recovery:
         if self.pause_reason:
             self._roster.lift_optional_quarantines()
             self._timers.reset_missing_chunk_timeout()
+            if self.is_stop_requested and self._save_memory(usable, workers):
+                return
             # With enough workers, a generation completes the job: it verifies every copy.
             is_stopped = self.is_stop_requested and self._publisher.is_idle
             self.is_complete = is_stopped or self._has_reached_last_step(usable)
@@ -417,6 +433,23 @@ class Recovery:
             point = self._choose_point(usable, memories)
             if self._is_ready(point, usable) and not self._expects_later_step(point, memories):
                 self._launch_generation(point, workers, memories)
+
+    def _save_memory(self, usable: list[Machine], workers: list[Worker]) -> bool:
+        """Save the steps in memory, which needs no min_workers. Return False if none can be."""
+        latest, survey = self._publisher.latest, self._survey
+        if latest is None or len(usable) < MIN_HOLDER_COUNT or self._publisher.missing_machines:
+            return False
+        if not any(worker.hello.computes for worker in workers):
+            return False
+        if not survey.has_answers(workers) or self._broken_links.resolve_reports():
+            return True
+        memories = [survey.get_usable_memory(worker, self._get_last_step()) for worker in workers]
+        point = self._choose_point([], memories)
+        copy_count = point.count_memory_copies(self._context.layout.chunk_count)
+        if copy_count == 0 or point.step <= latest.record.step:
+            return False
+        self._launch_generation(point, workers, memories)
+        return True
 
     def _resume_from_memory(self, usable: list[Machine], workers: list[Worker]) -> bool:
         """Start at once with the admitted workers, if they suffice and have every chunk twice.
@@ -531,6 +564,8 @@ class Recovery:
         if self.lost_archives.target_step is not None:
             return True
         is_overdue = self._timers.poll_missing_chunk_timeout()
+        if not any(point.in_memory) and self._recall_machines(latest.record.step):
+            return False
         self.recovery_reason = "chunks of the saved step are unavailable; recomputing them"
         is_recomputing = any(point.in_memory)
         are_all_machines_connected = (
@@ -538,6 +573,16 @@ class Recovery:
         )
         has_all_sources = are_all_machines_connected and external.is_backup_listed
         return is_recomputing or has_all_sources or is_overdue
+
+    def _recall_machines(self, step: int) -> bool:
+        """End optional quarantines, since those machines may have the missing chunks of step.
+
+        Each is tried once, so that a faulty one cannot prevent the recomputation.
+        """
+        quarantined = (key for key, _ in self._roster.policy.list_quarantines())
+        untried = {key: step for key in quarantined if self._recall_steps.get(key) != step}
+        self._recall_steps |= untried
+        return self._roster.lift_optional_quarantines(untried)
 
     def _expects_later_step(self, point: RestorePoint, memories: list[MemoryState | None]) -> bool:
         """Part of a step past point is in memory, and the holders of the rest may reconnect."""
