@@ -1,7 +1,9 @@
 """Advisory locks on files and directories. The kernel releases them when a process dies."""
 
 import fcntl
+import hashlib
 import os
+import socket
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -53,6 +55,17 @@ class DirectoryLock:
         if os.getpid() == self._owner_pid and not self._file.closed:
             fcntl.flock(self._file, fcntl.LOCK_UN)  # a forked child may still have the file open
         self._file.close()
+
+
+def compute_directory_id(directory: Path, address: str) -> str:
+    """Return an id that differs for each copy of directory, also on a clone of its machine."""
+    try:
+        host_id = Path("/proc/sys/kernel/random/boot_id").read_text()
+    except OSError:
+        host_id = socket.gethostname()
+    status = directory.stat()
+    identity = host_id, status.st_dev, status.st_ino, address
+    return hashlib.sha256(ascii(identity).encode()).hexdigest()[:32]
 
 
 def is_directory_locked(directory: Path) -> bool:

@@ -98,6 +98,66 @@ def test_follower_takes_over_only_an_expired_lease_and_fences_the_old_leader(bac
     assert second.read_value(RECORD_KEY) == b"\x00\xff one"
 
 
+def test_only_a_successor_with_the_same_owner_id_takes_a_live_lease():
+    clock, backend = FakeClock(), LossyBackend(random.Random(0), 0)
+    for owner_id, is_leading in (("first", True), ("second", False), ("first", True)):
+        store = ControlStore(backend, "http://a", get_time_s=clock, owner_id=owner_id)
+        store.poll()
+        assert (store.term_id is not None) == is_leading
+
+
+def test_candidates_with_one_url_do_not_take_the_lease_from_each_other():
+    clock, backend = FakeClock(), LossyBackend(random.Random(0), 0)
+    first, second = (ControlStore(backend, "http://a", get_time_s=clock) for _ in range(2))
+    for clock.now_s in range(20):
+        first.poll()
+        second.poll()
+        assert first.term_id is not None
+        assert second.term_id is None
+
+
+class LostResponseBackend:
+    def __init__(self, backend):
+        self.read, self._apply_write = backend.read, backend.apply_write
+
+    def write_if(self, *request):
+        self._apply_write(*request)
+        raise StoreError("response lost")
+
+
+@pytest.mark.parametrize("healthy_start_s", [1, 5, 8, 13])
+def test_candidate_whose_writes_time_out_does_not_keep_the_lease(healthy_start_s):
+    clock, backend = FakeClock(), LossyBackend(random.Random(0), 0)
+    slow = ControlStore(LostResponseBackend(backend), "http://slow", get_time_s=clock)
+    healthy = ControlStore(backend, "http://healthy", get_time_s=clock)
+    while clock.now_s < 60:
+        clock.now_s += 0.5
+        with suppress(StoreError):
+            slow.poll()
+        if clock.now_s >= healthy_start_s:
+            healthy.poll()
+        assert healthy.term_id or clock.now_s <= healthy_start_s + 2 * LEASE_DURATION_S
+
+
+@pytest.mark.parametrize("content", [b'{"step":0}\n' * 100, b"SQLite format 3\0" + b"x" * 900])
+def test_foreign_file_is_refused_as_a_store(tmp_path, content):
+    (path := tmp_path / "file").write_bytes(content)
+    with pytest.raises(InputError, match="not an SQLite database"):
+        open_backend(f"sqlite://{path}", "run", None)
+    assert list(tmp_path.iterdir()) == [path]
+    assert path.read_bytes() == content
+
+
+def test_named_store_of_any_release_recovers_from_damage(tmp_path):
+    path = tmp_path / "store.sqlite"
+    SqliteBackend(path).write_if("lease", None, {RECORD_KEY: b"1"})
+    for content in (b"x" + path.read_bytes()[1:], b"x" * 9000):
+        path.write_bytes(content)
+        store = ControlStore(open_backend(f"sqlite://{path}", "run", None), "http://a")
+        write_with_retries(store, b"2")
+        assert store.read_value(RECORD_KEY) == b"2"
+
+
 def test_resignation_hands_over_at_once(backend):
     first, second = start_candidates(backend, FakeClock())
     first.resign()

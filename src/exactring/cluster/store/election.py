@@ -22,6 +22,8 @@ POLL_INTERVAL_S = 0.5
 RECORD_KEY = "witness"  # the last published commit record; existing stores use this key
 EPOCH_KEY = "epoch"  # the highest that a leader has chosen
 OUTCOME_KEY = "outcome"  # the final status, for followers that exit when the job ends
+WAITING_WORKERS_KEY = "waiting-workers"  # changes while workers reach only a follower
+_MAX_UNCONFIRMED_WRITE_COUNT = 1  # beyond it, a candidate gives the others time to take the lease
 _LEASE_KEY = "lease"
 _RELEASED = b"released"
 
@@ -30,12 +32,14 @@ class Lease(Struct, frozen=True):
     term_id: str  # random, and constant during one term of leadership
     url: str
     nonce: str  # random at each write, so a delayed request never matches a later record
+    owner_id: str = ""
 
 
 class ControlStore:
     """One candidate's view of the store. Calls block; make them from one thread.
 
     is_exclusive states that a lock admits only one candidate, which then never waits for a lease.
+    Only processes that cannot run at the same time may have the same owner_id.
     """
 
     def __init__(
@@ -44,11 +48,14 @@ class ControlStore:
         url: str,
         is_exclusive: bool = False,
         get_time_s: Callable[[], float] = time.monotonic,
+        owner_id: str = "",
     ) -> None:
         self.term_id: str | None = None  # set while this candidate leads
         self.leader_url: str | None = None
         self._backend = backend
         self._url = url
+        self._owner_id = owner_id or secrets.token_hex(16)
+        self._unconfirmed_write_count = 0  # in a row: applied, although their requests failed
         self._is_exclusive = is_exclusive
         self._get_time_s = get_time_s
         self._record: bytes | None = None
@@ -76,6 +83,11 @@ class ControlStore:
         """Store value and return True, if the term term_id still holds the lease."""
         return self.term_id == term_id and self._write_as_leader({key: value})
 
+    def report_waiting_workers(self) -> None:
+        previous = self._backend.read(WAITING_WORKERS_KEY)
+        updates = {WAITING_WORKERS_KEY: secrets.token_hex(8).encode()}
+        self._backend.write_if(WAITING_WORKERS_KEY, previous, updates)
+
     def resign(self) -> None:
         """End the term, and let a follower take over without waiting if the store answers."""
         if self.term_id is not None:
@@ -91,10 +103,13 @@ class ControlStore:
         lease = self._read_lease()
         is_available = (
             lease is None
-            or lease.url == self._url  # this candidate, or its predecessor on the same port
+            or lease.owner_id == self._owner_id  # this candidate, or its predecessor
             or self._is_exclusive
             or self._has_lease_expired()
         )
+        if self._unconfirmed_write_count > _MAX_UNCONFIRMED_WRITE_COUNT and not self._is_exclusive:
+            # Each such write renews the lease for the others, although this candidate never leads.
+            is_available = self._get_time_s() - self._record_time_s >= 2 * LEASE_DURATION_S
         if is_available and may_lead and self._write_lease({}):
             self.term_id, self.leader_url = self._candidate_term_id, self._url
 
@@ -110,18 +125,21 @@ class ControlStore:
         return True
 
     def _write_lease(self, updates: dict[str, bytes]) -> bool:
-        lease = Lease(self._candidate_term_id, self._url, secrets.token_hex(8))
+        lease = Lease(self._candidate_term_id, self._url, secrets.token_hex(8), self._owner_id)
         record, start_s = msgspec.json.encode(lease), self._get_time_s()
         if not self._backend.write_if(_LEASE_KEY, self._record, {_LEASE_KEY: record} | updates):
             return False
         self._record, self._record_time_s = record, start_s
+        self._unconfirmed_write_count = 0
         return True
 
     def _read_lease(self) -> Lease | None:
         record = self._backend.read(_LEASE_KEY)
+        lease = _decode_lease(record)
         if record != self._record:
             self._record, self._record_time_s = record, self._get_time_s()
-        lease = _decode_lease(record)
+            if lease is not None and lease.owner_id == self._owner_id:
+                self._unconfirmed_write_count += 1
         if self.term_id is not None and (lease is None or lease.term_id != self.term_id):
             self._end_term()
         self.leader_url = None if lease is None else lease.url

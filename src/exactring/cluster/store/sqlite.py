@@ -8,11 +8,15 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from exactring.cluster.store.backend import StoreError
+from exactring.errors import InputError
 from exactring.files import create_directory, open_output
 
 LOCK_TIMEOUT_S = 1.0
 # The statements here are constant, so SQLITE_ERROR means a damaged schema or header.
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+_HEADER = b"SQLite format 3\0"
+_TABLE = "store_v1 (key TEXT PRIMARY KEY, value BLOB)"
+_MAX_PAGE_BYTES = 1 << 16  # the first page has the schema
 _logger = logging.getLogger(__name__)
 
 
@@ -50,9 +54,7 @@ class SqliteBackend:
             with closing(connection):
                 # FULL omits the directory fsync that makes a rollback-journal commit durable.
                 connection.execute("PRAGMA synchronous = EXTRA")
-                connection.execute(
-                    "CREATE TABLE IF NOT EXISTS store_v1 (key TEXT PRIMARY KEY, value BLOB)"
-                )
+                connection.execute(f"CREATE TABLE IF NOT EXISTS {_TABLE}")
                 yield connection
         except (OSError, UnicodeDecodeError, sqlite3.Error) as error:
             if self._is_corruption(error):
@@ -71,6 +73,40 @@ class SqliteBackend:
         _logger.warning("the store %s is corrupt; starting an empty one", self._path)
         with suppress(OSError):
             self._path.replace(f"{self._path}.corrupt")
+
+
+def claim_store_file(path: Path) -> None:
+    """Raise InputError if path, which the user has named, is a file that never was a store.
+
+    A marker file identifies the store from now on, however much of it is damaged.
+    """
+    marker = Path(f"{path}.exactring")
+    with suppress(OSError):  # the back end reports it, and retries
+        if path.exists() and not path.is_file():
+            raise InputError(f"the store {path} is not a regular file")
+        if marker.exists():
+            return
+        if path.exists():
+            with path.open("rb") as file:
+                page = file.read(_MAX_PAGE_BYTES)
+            if page and _TABLE.encode() not in page and not _is_intact_database(path, page):
+                raise InputError(
+                    f"the store {path} is not an SQLite database; name another file, or delete "
+                    "this one if it is a damaged store"
+                )
+        create_directory(path.parent)
+        open_output(marker, "ab").close()
+
+
+def _is_intact_database(path: Path, first_page: bytes) -> bool:
+    if not first_page.startswith(_HEADER):
+        return False
+    try:
+        with closing(sqlite3.connect(path, timeout=LOCK_TIMEOUT_S)) as connection:
+            connection.execute("SELECT count(*) FROM sqlite_master")
+    except (UnicodeDecodeError, sqlite3.Error) as error:
+        return getattr(error, "sqlite_errorcode", 0) == sqlite3.SQLITE_BUSY
+    return True
 
 
 def _select_value(connection: sqlite3.Connection, key: str) -> bytes | None:

@@ -7,7 +7,7 @@ from pathlib import Path
 from exactring.cluster.network.addresses import format_url, split_url
 from exactring.cluster.network.credentials import is_loopback, load_client_context
 from exactring.cluster.store.backend import Backend
-from exactring.cluster.store.sqlite import SqliteBackend
+from exactring.cluster.store.sqlite import SqliteBackend, claim_store_file
 from exactring.errors import InputError
 
 ETCD_PORT = 2379
@@ -24,7 +24,9 @@ def open_backend(url: str, default_name: str, credentials: Path | None) -> Backe
     NAME separates the runs that share an etcd cluster, and defaults to default_name.
     """
     if url.startswith(_SQLITE_PREFIX) and url != _SQLITE_PREFIX:
-        return SqliteBackend(Path(url.removeprefix(_SQLITE_PREFIX)).absolute())
+        path = Path(url.removeprefix(_SQLITE_PREFIX)).absolute()
+        claim_store_file(path)
+        return SqliteBackend(path)
     if "@" in url.rpartition(":")[0] or "@" in url.partition("://")[2].partition("/")[0]:
         raise InputError(
             f"every local user can read a command line: set {USER_VARIABLE} and "
