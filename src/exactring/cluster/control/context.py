@@ -5,6 +5,7 @@ from functools import cached_property
 
 from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoints
 from exactring.cluster.control.events import Action, Log, Send, Term
+from exactring.cluster.control.memory_checks import ValueChecksum
 from exactring.cluster.protocol import CoordinatorMessage, PlanContent
 from exactring.cluster.record import Failure
 from exactring.cluster.settings import ArchiveSchedule, RunSettings, build_archive_schedule
@@ -28,6 +29,9 @@ class Context:
     recomputed_steps: set[int] = field(default_factory=set)
     is_pass_due: bool = False  # training is stopped until the next pass, so no tick is awaited
     actions: list[Action] = field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        self.job_checksum = ValueChecksum("job", self.run.job)
 
     @property
     def timeout_s(self) -> float:

@@ -4,17 +4,24 @@ import asyncio
 import logging
 import secrets
 import time
+import zlib
+from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from typing import NoReturn
 
+import msgspec
+
 from exactring.cluster.control.events import Term
 from exactring.cluster.control.leader import Leader
-from exactring.cluster.coordinator.driver import DISK_TIMEOUT_FACTOR, LeaderDriver
+from exactring.cluster.coordinator.driver import LeaderDriver, compute_disk_timeout_s
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
+from exactring.cluster.record import History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import POLL_INTERVAL_S
 from exactring.errors import ExactringError
+from exactring.job.spec import Job
 
 HAND_OVER_DELAY_S = 3 * POLL_INTERVAL_S  # after resigning, so that another candidate wins
 MAX_CONSECUTIVE_CRASHES = 10
@@ -34,6 +41,8 @@ class Candidate:
         self._started_at_unix_s = time.time()
         self._may_lead_at_s = 0.0
         self._crash_count = 0
+        self._job_content = msgspec.json.encode(settings.run.job)
+        self._job_checksum = zlib.crc32(self._job_content)
         self._write_problem: str | None = None  # of the last term that has ended
 
     @property
@@ -94,21 +103,48 @@ class Candidate:
         self.problem = problem
 
     async def _start_term(self, term_id: str) -> LeaderDriver:
-        failure_timeout_s = self._settings.run.options.failure_timeout_s
-        async with asyncio.timeout(DISK_TIMEOUT_FACTOR * failure_timeout_s):
-            mirror = await self._storage.open_mirror()
+        stored_record = await self._storage.read_stored_record()
+        mirror = await self._open_mirror(stored_record.step if stored_record else 0)
         term = Term(
             leader_id=secrets.token_hex(16),
-            stored_record=await self._storage.read_stored_record(),
+            stored_record=stored_record,
             stored_epoch=await self._storage.read_epoch(),
             mirror=mirror,
             is_exclusive=self._settings.store_url is None,
             process_started_at_unix_s=self._started_at_unix_s,
             started_at_unix_s=time.time(),
         )
+        if self._storage.store.term_id != term_id:
+            raise StoreError("the lease was lost while the history was read")
+        self._repair_job()
         self._event_log.append("term_started", {"url": self._storage.store.leader_url})
         leader = Leader(self._settings.run, term, time.monotonic())
         return LeaderDriver(leader, term_id, self._storage, self._event_log, self._settings)
+
+    async def _open_mirror(self, entry_count: int) -> History | None:
+        """Renew the lease meanwhile, because reading a long ledger takes longer than it lasts."""
+        storage, failure_timeout_s = self._storage, self._settings.run.options.failure_timeout_s
+        opening = asyncio.create_task(storage.open_mirror())
+        try:
+            async with asyncio.timeout(compute_disk_timeout_s(failure_timeout_s, entry_count)):
+                while not (await asyncio.wait([opening], timeout=POLL_INTERVAL_S))[0]:
+                    with suppress(StoreError):
+                        await storage.call_store(partial(storage.store.poll, may_lead=False))
+            return opening.result()
+        finally:
+            opening.cancel()
+
+    def _repair_job(self) -> None:
+        """Replace a damaged job from its encoded copy, or that copy from the job."""
+        content = msgspec.json.encode(self._settings.run.job)
+        if zlib.crc32(content) == self._job_checksum:
+            self._job_content = content
+        elif zlib.crc32(self._job_content) == self._job_checksum:
+            job = msgspec.json.decode(self._job_content, type=Job)
+            self._settings = replace(self._settings, run=replace(self._settings.run, job=job))
+            _logger.warning("the job in memory was damaged, and is replaced from its copy")
+        else:
+            raise ExactringError("both copies of the job in memory are damaged")
 
     async def _resign(self) -> None:
         self._driver = None

@@ -28,13 +28,19 @@ from exactring.cluster.record import History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
+from exactring.errors import CorruptionError
 
 # In failure timeouts. A coordinator with a stuck disk gives way to another one.
 DISK_TIMEOUT_FACTOR = 6
 HELLO_TIMEOUT_FACTOR = 4
+LEDGER_ENTRY_TIMEOUT_S = 0.0001  # added to a disk timeout for each entry that is read or written
 
 Answer = TypeVar("Answer")
 _logger = logging.getLogger(__name__)
+
+
+def compute_disk_timeout_s(failure_timeout_s: float, entry_count: int) -> float:
+    return DISK_TIMEOUT_FACTOR * failure_timeout_s + LEDGER_ENTRY_TIMEOUT_S * entry_count
 
 
 class TermEndedError(Exception):
@@ -53,7 +59,7 @@ class LeaderDriver:
         self.leader = leader
         self.term_id = term_id
         self.has_ended = False
-        self.has_crashed = False  # the Leader raised an exception
+        self.has_crashed = False  # the Leader raised an exception, or its memory is damaged
         self.record_count = 0
         self.write_problem: str | None = None  # why a failed write ended the term
         self._storage = storage
@@ -62,12 +68,14 @@ class LeaderDriver:
         self._ids = itertools.count(1)
         self._connections: dict[int, WorkerConnection] = {}
         self._reads: dict[int, Callable[[bool | None], None]] = {}
+        # By connection id. Workers may exit on Done, so a shared store gets the outcome first.
+        self._deferred_done: dict[int, Done] | None = None if settings.store_url is None else {}
         self._ticker = asyncio.create_task(self._send_ticks())
         self._recorder: asyncio.Task[None] | None = None
         self.done_delivery = DoneDelivery(self._failure_timeout_s, self._send_message)
-        self.ledger_check = LedgerCheck(self.end_term)
+        self.ledger_check = LedgerCheck(self._abort_term)
         self._backups = BackupScheduler(
-            settings, leader, self.ledger_check, event_log, self._send_message
+            settings, leader, self.ledger_check, event_log, self._send_or_defer
         )
         self._backup_task = asyncio.create_task(self._backups.run_backups())
 
@@ -92,11 +100,17 @@ class LeaderDriver:
             actions = self.leader.handle(event, time.monotonic())
             for action in actions:
                 self._perform_action(action, frames)
+        except CorruptionError as error:
+            self._abort_term(str(error))
         except Exception as error:
             # The Leader's state is now suspect, and a new term rebuilds it from the machines.
             _logger.exception("the leader failed on a %s event", type(event).__name__)
-            self.has_crashed = True
-            self.end_term(f"internal error: {error!r}")
+            self._abort_term(f"internal error: {error!r}")
+
+    def release_done(self) -> None:
+        deferred, self._deferred_done = self._deferred_done or {}, None
+        for connection_id, done in deferred.items():
+            self._send_message(connection_id, done)
 
     async def read(self, build_answer: Callable[[Leader, bool], Answer]) -> Answer:
         """Return build_answer(leader, is_confirmed), called when the Leader releases the read."""
@@ -139,6 +153,10 @@ class LeaderDriver:
         while self._reads:
             self._reads.popitem()[1](None)
 
+    def _abort_term(self, reason: str) -> None:
+        self.has_crashed = True
+        self.end_term(reason)
+
     def _deliver(self, connection_id: int, message: WorkerMessage | None) -> None:
         self._backups.observe_message(connection_id, message)
         self.done_delivery.observe_message(connection_id, message)
@@ -146,6 +164,12 @@ class LeaderDriver:
             self.dispatch(events.Disconnected(connection_id))
         else:
             self.dispatch(events.Received(connection_id, message))
+
+    def _send_or_defer(self, connection_id: int, message: CoordinatorMessage) -> None:
+        if isinstance(message, Done) and self._deferred_done is not None:
+            self._deferred_done[connection_id] = message
+        else:
+            self._send_message(connection_id, message)
 
     def _send_message(self, connection_id: int, message: CoordinatorMessage) -> None:
         if connection := self._connections.get(connection_id):
@@ -166,7 +190,8 @@ class LeaderDriver:
                 if connection := self._connections.get(connection_id):
                     connection.close()
             case events.Record(history):
-                self._start_write(partial(self._record_history, history), "the head")
+                entry_count = 0 if self.record_count else len(history.entries)
+                self._start_write(partial(self._record_history, history), "the head", entry_count)
             case events.RecordEpoch(epoch):
                 self._start_write(partial(self._record_epoch, epoch), "the epoch")
             case events.AnswerRead(request_id, is_confirmed):
@@ -182,12 +207,15 @@ class LeaderDriver:
             case _:
                 assert_never(action)
 
-    def _start_write(self, write: Callable[[], Awaitable[events.Event]], subject: str) -> None:
+    def _start_write(
+        self, write: Callable[[], Awaitable[events.Event]], subject: str, entry_count: int = 0
+    ) -> None:
         """Dispatch the event that write returns, or end the term if it fails."""
+        timeout_s = compute_disk_timeout_s(self._failure_timeout_s, entry_count)
 
         async def run_write() -> None:
             try:
-                async with asyncio.timeout(DISK_TIMEOUT_FACTOR * self._failure_timeout_s):
+                async with asyncio.timeout(timeout_s):
                     event = await write()
             except Exception as error:
                 if not isinstance(error, StoreError | OSError):

@@ -36,7 +36,7 @@ from exactring.cluster.store.election import ControlStore
 from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.cluster.store.store_url import open_backend
 from exactring.errors import InputError
-from exactring.locks import DirectoryLock
+from exactring.locks import DirectoryLock, compute_directory_id
 
 SHUTDOWN_TIMEOUT_S = 1.0
 ACCEPT_BATCH_SIZE = 16  # TLS handshakes that start between two turns of the connected workers
@@ -55,7 +55,8 @@ def run_coordinator(
     """
     backend = _open_backend(settings)
     with open_coordinator(settings, advertised_host, listener) as (listener, lock, url, event_log):
-        store = ControlStore(backend, url, is_exclusive=settings.store_url is None)
+        owner_id = compute_directory_id(lock.directory, url)
+        store = ControlStore(backend, url, settings.store_url is None, owner_id=owner_id)
         return asyncio.run(
             _serve_requests(settings, listener, CoordinatorStorage(store, lock), event_log)
         )
@@ -128,13 +129,17 @@ async def _serve_requests(
         tasks = [election, asyncio.create_task(_wait_for_stop(candidate, stop_signals))]
         tasks.append(asyncio.create_task(_wait_for_end(settings, candidate, storage, stop_signals)))
         if settings.exit_when_done and settings.store_url is not None:
-            tasks.append(asyncio.create_task(storage.wait_for_outcome()))
+            outcome = storage.wait_for_outcome(lambda: candidate.driver is not None)
+            tasks.append(asyncio.create_task(outcome))
         for task in tasks:
             stack.callback(task.cancel)
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         status = done.pop().result()
         if not settings.run.expected_machines:  # `train` terminates its own workers
             await _deliver_done(candidate, status, stop_signals)
+        is_job_outcome = not stop_signals and status.exit_code != InputError.exit_code
+        if settings.store_url is not None and candidate.driver and is_job_outcome:
+            await storage.write_outcome(candidate.driver.term_id, status, is_delivered=True)
         return status
 
 
@@ -164,10 +169,12 @@ async def _wait_for_end(
             continue
         status = driver.get_status(True)
         if status.exit_code == InputError.exit_code:  # this process's own job file or data
+            driver.release_done()
             return status
         if settings.store_url is not None and reported_term_id != driver.term_id:
             reported_term_id = driver.term_id
-            await storage.write_outcome(driver.term_id, status)
+            await storage.write_outcome(driver.term_id, status, not settings.exit_when_done)
+            driver.release_done()
         if settings.exit_when_done:
             return status
 

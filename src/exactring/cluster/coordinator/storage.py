@@ -9,7 +9,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -28,6 +28,7 @@ from exactring.cluster.store.election import (
     RECORD_KEY,
     ControlStore,
 )
+from exactring.cluster.store.values import decode_value, encode_value
 from exactring.decoding import DECODE_ERRORS
 from exactring.files import open_output, sync_directory, sync_file
 from exactring.locks import DirectoryLock
@@ -38,6 +39,16 @@ BURST_EVENT_COUNT = 2000
 EVENTS_PER_SECOND = 1.0
 Result = TypeVar("Result")
 _logger = logging.getLogger(__name__)
+
+
+class _Epoch(msgspec.Struct):
+    epoch: int
+
+
+class _Outcome(msgspec.Struct):
+    term_id: str
+    status: Status
+    is_delivered: bool  # to the workers
 
 
 class CoordinatorStorage:
@@ -54,14 +65,17 @@ class CoordinatorStorage:
         return await asyncio.wrap_future(self._store_thread.submit(call))
 
     async def read_stored_record(self) -> CommitRecord | None:
-        return await self._read_value(RECORD_KEY, CommitRecord)
+        record: CommitRecord | None = await self._read_value(RECORD_KEY, CommitRecord)
+        return record
 
     async def read_epoch(self) -> int:
-        return await self._read_value(EPOCH_KEY, int) or 0
+        """Earlier releases stored a bare integer."""
+        value = await self._read_value(EPOCH_KEY, _Epoch | int)
+        return value.epoch if isinstance(value, _Epoch) else value or 0
 
     async def record_epoch(self, term_id: str, epoch: int) -> None:
         """Raises StoreError, also if term_id has lost the lease."""
-        await self._write_value(term_id, EPOCH_KEY, msgspec.json.encode(epoch))
+        await self._write_value(term_id, EPOCH_KEY, encode_value(_Epoch(epoch)))
 
     async def open_mirror(self) -> History | None:
         def open_and_read() -> History | None:
@@ -73,10 +87,11 @@ class CoordinatorStorage:
 
     async def record_history(self, term_id: str, history: History) -> None:
         """Write the record to the store, then the mirror; raises StoreError or OSError."""
+        value = encode_value(history.record)
         await asyncio.wrap_future(
             self._disk_thread.submit(failpoints.hit, "coordinator.before_record")
         )
-        await self._write_value(term_id, RECORD_KEY, msgspec.json.encode(history.record))
+        await self._write_value(term_id, RECORD_KEY, value)
 
         def write_mirror() -> None:
             self._mirror.store_published(history)
@@ -84,14 +99,18 @@ class CoordinatorStorage:
 
         await asyncio.wrap_future(self._disk_thread.submit(write_mirror))
 
-    async def write_outcome(self, term_id: str, status: Status) -> None:
+    async def write_outcome(self, term_id: str, status: Status, is_delivered: bool) -> None:
+        value = encode_value(_Outcome(term_id, status, is_delivered))
         try:
-            await self._write_value(term_id, OUTCOME_KEY, msgspec.json.encode((term_id, status)))
+            await self._write_value(term_id, OUTCOME_KEY, value)
         except StoreError as error:
             _logger.warning("cannot tell the other coordinators that the job ended: %s", error)
 
-    async def wait_for_outcome(self) -> Status:
-        """Return the next final status that a leader writes; an earlier run's is ignored."""
+    async def wait_for_outcome(self, is_leading: Callable[[], bool]) -> Status:
+        """Return the next final status that a leader writes; an earlier run's is ignored.
+
+        Until the workers have it, only a successor of that leader returns, to deliver it.
+        """
         seen: list[bytes | None] = []
         while True:
             with suppress(StoreError, *DECODE_ERRORS):
@@ -99,7 +118,10 @@ class CoordinatorStorage:
                 if not seen:
                     seen.append(content)
                 elif content is not None and content not in seen:
-                    return msgspec.json.decode(content, type=tuple[str, Status])[1]
+                    outcome: _Outcome = decode_value(content, _Outcome)
+                    is_successor = is_leading() and outcome.term_id != self.store.term_id
+                    if outcome.is_delivered or is_successor:
+                        return outcome.status
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def close(self) -> None:
@@ -107,10 +129,10 @@ class CoordinatorStorage:
         self._store_thread.shutdown()
         self._disk_thread.shutdown(wait=False, cancel_futures=True)
 
-    async def _read_value(self, key: str, value_type: type[Result]) -> Result | None:
+    async def _read_value(self, key: str, value_type: object) -> Any:
         content = await self.call_store(lambda: self.store.read_value(key))
         try:
-            return None if content is None else msgspec.json.decode(content, type=value_type)
+            return None if content is None else decode_value(content, value_type)
         except DECODE_ERRORS as error:
             _logger.warning("ignoring the store's key %r, which is damaged: %s", key, error)
             return None

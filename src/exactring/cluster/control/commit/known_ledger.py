@@ -1,6 +1,7 @@
 """The entries that the leader knows, published or not, and their check against new ones."""
 
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.memory_checks import check_entry
 from exactring.cluster.protocol import MemoryState
 from exactring.cluster.record import History
 from exactring.errors import MismatchError
@@ -37,6 +38,7 @@ class KnownLedger:
         if not entries or not 0 <= entries[0].step <= len(self.entries):
             return False
         first_step, context = entries[0].step, self._context
+        check_entry(self.entries, max(first_step - 1, 0))
         if (
             find_broken_link(self.entries[first_step - 1] if first_step else None, entries)
             is not None
@@ -47,6 +49,7 @@ class KnownLedger:
                 self.entries if entry.step < len(self.entries) else context.run.expected_ledger
             )
             if entry.step < len(recorded) and recorded[entry.step] != entry:
+                check_entry(recorded, entry.step)
                 if entry in self._differing_entries:
                     names = [tensor.name for tensor in context.layout.tensors]
                     message = describe_mismatch(recorded[entry.step], entry, names)

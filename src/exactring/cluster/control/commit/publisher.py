@@ -16,6 +16,7 @@ from exactring.cluster.control.commit.quorum import (
 from exactring.cluster.control.commit.voters import SlowVoters, choose_voters
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Record
+from exactring.cluster.control.memory_checks import ValueChecksum, check_entry
 from exactring.cluster.control.roster import Machine, Roster
 from exactring.cluster.record import (
     CheckpointId,
@@ -25,7 +26,7 @@ from exactring.cluster.record import (
     Membership,
     find_first_missing_step,
 )
-from exactring.errors import InputError, MismatchError
+from exactring.errors import CorruptionError, InputError, MismatchError
 from exactring.job.revision import find_revision_problem
 from exactring.job.spec import hash_job
 from exactring.ledger.entry import LedgerEntry
@@ -39,7 +40,8 @@ class Publisher:
     def __init__(self, context: Context, roster: Roster, head: Head, run_id: str) -> None:
         self._context, self._roster = context, roster
         self.run_id = run_id
-        self.latest = head.history
+        self._latest = head.history
+        self._record_checksum = ValueChecksum("commit record", head.history and head.history.record)
         self.published: History | None = None
         self.recording: History | None = None
         self.missing_machines: list[str] = []
@@ -57,6 +59,22 @@ class Publisher:
             context.retired_disk_ids.update(head.history.record.retired_disk_ids)
             self._revise_job(head.history)
             self._withhold_steps_before_origin()
+        self._job_checksum = ValueChecksum("job", self.latest and self.latest.job)
+        if self.latest and hash_job(self.latest.job) != self.latest.record.job_hashes[-1]:
+            raise CorruptionError("the job in memory does not match the record's job hash")
+        self.job_hash = (
+            self.latest.record.job_hashes[-1] if self.latest else hash_job(context.run.job)
+        )
+        self.check_job()
+
+    @property
+    def latest(self) -> History | None:
+        return self._latest
+
+    @latest.setter
+    def latest(self, history: History | None) -> None:
+        self._record_checksum.replace_value(history and history.record)
+        self._latest = history
 
     @property
     def is_caught_up(self) -> bool:
@@ -79,6 +97,14 @@ class Publisher:
     def list_memberships(self) -> tuple[Membership, ...]:
         """Return the memberships from which another leader may have collected its promises."""
         return (*self._memberships, *([self.recording.record.members] if self.recording else []))
+
+    def check_record(self) -> None:
+        """Raise CorruptionError if latest.record, whose fields all records share, has changed."""
+        self._record_checksum.check_value()
+
+    def check_job(self) -> None:
+        self._context.job_checksum.check_value()
+        self._job_checksum.check_value()
 
     def amend(self, **fields: Any) -> None:
         if self.latest:
@@ -138,6 +164,7 @@ class Publisher:
         )
         self.published, self.recording = self.recording, None
         self._memberships = (self.published.record.members,)
+        self.check_record()
 
     def advance_publication(self) -> None:
         if self.latest is None or self.recording:
@@ -157,6 +184,7 @@ class Publisher:
             if machine.is_current:
                 self._update_machine(machine)
         if self._proposal and self._is_stored(history.record, recipients):
+            self.check_record()
             self.recording, self._proposal = history, None
             self._context.actions.append(Record(history))
 
@@ -207,6 +235,8 @@ class Publisher:
             absent=tuple(absent_members[:MAX_RECORDED_ABSENT_COUNT]),
             retired_disk_ids=tuple(sorted(retired)),
         )
+        self.check_record()
+        check_entry(latest.entries, record.step)
         self._proposal, self._is_dirty = replace(latest, record=record), False
         self._slow_voters.start_timer()
 
@@ -223,6 +253,8 @@ class Publisher:
             missing_hashes = sorted(proposal.manifests.keys() - set(state.manifest_hashes))
             manifests = [proposal.manifests[manifest_hash] for manifest_hash in missing_hashes]
             job = None if has_job else proposal.job
+            if job is not None:
+                self.check_job()
             commit = protocol.Commit(proposal.record, self._context.term.leader_id, job, manifests)
             first_step = find_first_missing_step(state.record, proposal.entries)
             self._roster.request(machine, commit, proposal.entries[first_step:])
@@ -246,12 +278,13 @@ class Publisher:
             members=(),
             is_first=True,
             settings_hash=self._context.run.hash_settings(),
-            job_hashes=(hash_job(job),),
+            job_hashes=(self.job_hash,),
             step=entry.step,
             data_cursor=entry.data_cursor,
             chain_hash=entry.chain_hash,
             recent_saves=(checkpoint,),
         )
+        self.check_job()
         return History(record, job, [], {})
 
     @functools.cached_property

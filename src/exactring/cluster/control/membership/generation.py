@@ -20,6 +20,7 @@ from exactring.cluster.control.copies.placement import (
 from exactring.cluster.control.health.heartbeats import LARGE_CLUSTER_MACHINE_COUNT
 from exactring.cluster.control.membership.plan_tree import send_starts
 from exactring.cluster.control.membership.restore import FetchPlanner, RestorePoint, Source
+from exactring.cluster.control.memory_checks import check_entry
 from exactring.cluster.control.roster import Worker
 from exactring.cluster.protocol import Member, Saved
 from exactring.cluster.record import Retention
@@ -82,6 +83,9 @@ class Generation:
         self.saves.checked_step = min(point.step, len(self._ledger.entries) - 1)
         self.plan = self._build_plan(point.step, last_step, first_save, holders, point.slice_sizes)
         plan = protocol.encode_message(self.plan)
+        self._publisher.check_job()
+        self._publisher.check_record()
+        check_entry(self._ledger.entries, point.step)
         latest, last_recorded_step = self._publisher.latest, None
         if latest and point.step < latest.record.head_step:
             self.recomputed_head_step = latest.record.head_step

@@ -1,0 +1,38 @@
+"""Checks of what a leader keeps in memory for long. After a failed one, a new term reloads it."""
+
+import zlib
+from collections.abc import Sequence
+
+import msgspec
+
+from exactring.errors import CorruptionError
+from exactring.ledger.entry import LedgerEntry, find_broken_link
+
+
+class ValueChecksum:
+    """The checksum of an immutable value."""
+
+    def __init__(self, name: str, value: object) -> None:
+        self._name, self._value = name, value
+        self._checksum = _compute_checksum(self._value)
+
+    def check_value(self) -> None:
+        if _compute_checksum(self._value) != self._checksum:
+            raise CorruptionError(f"the {self._name} in memory does not match its checksum")
+
+    def replace_value(self, value: object) -> None:
+        """value derives from the current one, which is therefore checked after it was read."""
+        checksum = _compute_checksum(value)
+        self.check_value()
+        self._value, self._checksum = value, checksum
+
+
+def _compute_checksum(value: object) -> int:
+    return zlib.crc32(msgspec.msgpack.encode(value))
+
+
+def check_entry(entries: Sequence[LedgerEntry], step: int) -> None:
+    """Check the entry of step, if entries, which start at step 0, have one."""
+    previous = entries[step - 1] if 0 < step < len(entries) else None
+    if find_broken_link(previous, entries[step : step + 1]) is not None:
+        raise CorruptionError(f"the ledger in memory has a broken hash chain at step {step}")

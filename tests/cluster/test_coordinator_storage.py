@@ -1,0 +1,124 @@
+"""A coordinator's stored values, its copy of the history, and the start of its terms."""
+
+import asyncio
+import threading
+from contextlib import asynccontextmanager, closing
+
+import msgspec
+import pytest
+from msgspec.structs import force_setattr
+
+from exactring.cluster.coordinator.candidate import Candidate
+from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.settings import CoordinatorSettings, RunSettings
+from exactring.cluster.store.election import EPOCH_KEY, RECORD_KEY, ControlStore
+from exactring.locks import DirectoryLock
+from tests.support.jobs import build_job
+from tests.support.ledgers import build_ledger
+from tests.support.records import build_history
+
+JOB = build_job()
+HISTORY = build_history(JOB, build_ledger(JOB)[:6], archive_steps=[2])
+TIMEOUT_S = 20
+
+
+class MemoryBackend(dict):
+    write_count, read = 0, dict.get
+
+    def write_if(self, key, expected, updates):
+        if is_expected := self.get(key) == expected:
+            self.update(updates)
+            self.write_count += 1
+        return is_expected
+
+    def close(self):
+        pass
+
+
+@pytest.fixture
+def backend():
+    return MemoryBackend()
+
+
+@pytest.fixture
+def storage(tmp_path, backend):
+    with closing(DirectoryLock(tmp_path)) as lock:
+        storage = CoordinatorStorage(ControlStore(backend, "http://a"), lock)
+        storage.store.poll()
+        asyncio.run(storage.open_mirror())
+        asyncio.run(storage.record_history(storage.store.term_id, HISTORY))
+        asyncio.run(storage.record_epoch(storage.store.term_id, 17))
+        yield storage
+        asyncio.run(storage.close())
+
+
+async def wait_until(condition):
+    async with asyncio.timeout(TIMEOUT_S):
+        while not (result := condition()):
+            await asyncio.sleep(0.01)
+    return result
+
+
+@asynccontextmanager
+async def run_candidate(storage, directory, job=JOB):
+    settings = CoordinatorSettings(
+        run=RunSettings(job=job), run_directory=directory, host="", port=0, store_url="memory"
+    )
+    with closing(EventLog(directory)) as event_log:
+        candidate = Candidate(settings, storage, event_log)
+        task = asyncio.create_task(candidate.run())
+        try:
+            yield candidate
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+
+
+def test_no_flipped_bit_changes_a_stored_value(storage, backend):
+    async def check_flips(key, read_value, expected):
+        assert await read_value() == expected
+        content = backend[key]
+        for bit in range(8 * len(content)):
+            backend[key] = (int.from_bytes(content) ^ 1 << bit).to_bytes(len(content))
+            assert (await read_value() or expected) == expected
+
+    asyncio.run(check_flips(RECORD_KEY, storage.read_stored_record, HISTORY.record))
+    asyncio.run(check_flips(EPOCH_KEY, storage.read_epoch, 17))
+
+
+def test_values_without_a_checksum_are_read(storage, backend):
+    backend.update({RECORD_KEY: msgspec.json.encode(HISTORY.record), EPOCH_KEY: b"5"})
+    assert asyncio.run(storage.read_stored_record()) == HISTORY.record
+    assert asyncio.run(storage.read_epoch()) == 5
+
+
+def test_lease_is_renewed_while_the_history_is_read(storage, backend, tmp_path, monkeypatch):
+    may_read, read_history = threading.Event(), HistoryStore.read_history
+
+    def read_slowly(store, **options):
+        may_read.wait(2 * TIMEOUT_S)
+        return read_history(store, **options)
+
+    async def start_term():
+        term_id, write_count = storage.store.term_id, backend.write_count
+        async with run_candidate(storage, tmp_path) as candidate:
+            try:
+                await wait_until(lambda: backend.write_count >= write_count + 3)
+            finally:
+                may_read.set()
+            assert (await wait_until(lambda: candidate.driver)).term_id == term_id
+
+    monkeypatch.setattr(HistoryStore, "read_history", read_slowly)
+    asyncio.run(start_term())
+
+
+def test_next_term_has_an_intact_job(storage, tmp_path):
+    async def restart_term(job):
+        async with run_candidate(storage, tmp_path, job) as candidate:
+            driver = await wait_until(lambda: candidate.driver)
+            force_setattr(job, "seed", job.seed ^ 1)
+            driver.end_term("the job is damaged")
+            return (await wait_until(lambda: candidate.driver)).get_status(False)
+
+    assert asyncio.run(restart_term(msgspec.structs.replace(JOB))).state == "starting"

@@ -1,0 +1,73 @@
+"""Wrong values in the leader's memory, and its damaged copies of the manifests."""
+
+import copy
+import dataclasses
+
+import pytest
+from msgspec.structs import force_setattr
+
+from exactring.cluster import protocol
+from exactring.cluster.control import events
+from exactring.cluster.control.leader import Leader
+from exactring.errors import CorruptionError
+from tests.simulation.scaling import count_events, kill_machines
+from tests.simulation.test_correlated_faults import create_world, run_until_step
+from tests.simulation.test_large_clusters import get_leader
+
+
+@pytest.fixture
+def world(monkeypatch):
+    """The leader shares no object with the others, and a failed check ends its term."""
+    initialize, handle = Leader.__init__, Leader.handle
+
+    def initialize_with_copies(leader, run, term, now_s):
+        run = dataclasses.replace(run, job=copy.deepcopy(run.job))
+        initialize(leader, run, copy.deepcopy(term), now_s)
+
+    def handle_with_copies(leader, event, now_s):
+        try:
+            actions = handle(leader, copy.deepcopy(event), now_s)
+        except CorruptionError as error:
+            return [events.Resign(str(error))]
+        for action in actions:
+            if isinstance(action, events.Send) and isinstance(action.message, protocol.Start):
+                assert protocol.decode_plan(action.message.plan).job == world.run.job
+        return copy.deepcopy(actions)
+
+    monkeypatch.setattr(Leader, "__init__", initialize_with_copies)
+    monkeypatch.setattr(Leader, "handle", handle_with_copies)
+    world = create_world(3, archive_interval=10)
+    run_until_step(world, 25)
+    return world
+
+
+def change_field(value, name):
+    old = getattr(value, name)
+    new = old ^ 1 if isinstance(old, int) else "01"[old[0] == "0"] + old[1:]
+    force_setattr(value, name, new)
+
+
+@pytest.mark.parametrize(
+    ("select_value", "name"),
+    [
+        (lambda history: history.job, "seed"),
+        (lambda history: history.record, "run_id"),
+        (lambda history: history.record, "settings_hash"),
+        (lambda history: history.record.archives[0], "step"),
+        (lambda history: history.record.archives[0], "manifest_hash"),
+    ],
+)
+def test_wrong_value_in_the_leader_reaches_no_disk_and_no_plan(world, select_value, name):
+    expected = world.published.record
+    change_field(select_value(get_leader(world)._state.publisher.latest), name)
+    kill_machines(world, [restarted := next(iter(world.workers))])
+    world.start_workers(restarted)
+    world.add_machine()
+    run_until_step(world, 90)
+    for disk in world.disks.values():
+        record = disk.state.published
+        assert (record.run_id, record.settings_hash) == (expected.run_id, expected.settings_hash)
+        assert record.archives[:2] == expected.archives[:2]
+        assert disk.entries == world.ledger[: len(disk.entries)]
+    assert len(world.list_copies(10, 0)) >= 3
+    assert count_events(world, "resigned") == 1
