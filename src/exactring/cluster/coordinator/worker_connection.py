@@ -7,9 +7,17 @@ from contextlib import suppress
 
 from aiohttp import WSMsgType, web
 
-from exactring.cluster.protocol import MAX_MESSAGE_BYTES, WorkerMessage, decode_worker_message
+from exactring.cluster.network.fragments import FRAGMENT_BYTES, SUBPROTOCOL, MessageFraming
+from exactring.cluster.protocol import (
+    MAX_MESSAGE_BYTES,
+    LedgerPage,
+    WorkerMessage,
+    decode_worker_message,
+    encode_message,
+)
 from exactring.decoding import DECODE_ERRORS
 
+_PARTIAL_MESSAGE = LedgerPage([])  # only shows that the worker is alive: its heartbeats are queued
 _logger = logging.getLogger(__name__)
 
 
@@ -18,11 +26,12 @@ class WorkerConnection:
 
     def __init__(self, timeout_s: float) -> None:
         self._timeout_s = timeout_s  # for the first message, and for the last ones after close
-        self._frames: asyncio.Queue[bytes | None] = asyncio.Queue()
+        self._frames: asyncio.Queue[bytes | LedgerPage | None] = asyncio.Queue()
         self._is_closing = asyncio.Event()
 
-    def send(self, frame: bytes) -> None:
-        self._frames.put_nowait(frame)
+    def send(self, message: bytes | LedgerPage) -> None:
+        """A page is encoded only when it is sent, because a long ledger would take seconds."""
+        self._frames.put_nowait(message)
 
     def close(self) -> None:
         """Deliver no more messages, and close the socket after the queued frames."""
@@ -34,7 +43,10 @@ class WorkerConnection:
     ) -> web.WebSocketResponse:
         """Pass each message to deliver, then None unless close ended the connection."""
         socket = web.WebSocketResponse(
-            max_msg_size=MAX_MESSAGE_BYTES, compress=False, timeout=self._timeout_s
+            max_msg_size=MAX_MESSAGE_BYTES,
+            compress=False,
+            timeout=self._timeout_s,
+            protocols=[SUBPROTOCOL],
         )
         try:
             await socket.prepare(request)
@@ -55,11 +67,14 @@ class WorkerConnection:
     async def _read_messages(
         self, socket: web.WebSocketResponse, deliver: Callable[[WorkerMessage | None], None]
     ) -> None:
+        framing = MessageFraming(socket.ws_protocol)
         try:
             frame = await socket.receive(self._timeout_s)
             while frame.type == WSMsgType.BINARY:
                 if not self._is_closing.is_set():
-                    deliver(decode_worker_message(frame.data))
+                    content = framing.receive_frame(frame.data)
+                    deliver(_PARTIAL_MESSAGE if content is None else decode_worker_message(content))
+                await _yield_after_large_frame(frame.data)
                 frame = await socket.receive()
         except (OSError, *DECODE_ERRORS) as error:
             _logger.warning("closing a worker connection: %r", error)
@@ -69,7 +84,17 @@ class WorkerConnection:
                 deliver(None)
 
     async def _write_frames(self, socket: web.WebSocketResponse) -> None:
+        framing = MessageFraming(socket.ws_protocol)
         with suppress(OSError):  # the reader sees the same failure
-            while (frame := await self._frames.get()) is not None:
-                await socket.send_bytes(frame)
+            while (message := await self._frames.get()) is not None:
+                content = message if isinstance(message, bytes) else encode_message(message)
+                for frame in framing.split_message(content):
+                    await socket.send_bytes(frame)
+                    await _yield_after_large_frame(frame)
             await socket.close()
+
+
+async def _yield_after_large_frame(frame: bytes) -> None:
+    """A socket that is ready suspends neither its reader nor its writer."""
+    if len(frame) >= FRAGMENT_BYTES:
+        await asyncio.sleep(0)

@@ -20,6 +20,7 @@ from aiohttp import ClientWebSocketResponse as Socket
 from exactring.cluster import protocol
 from exactring.cluster.control.health.heartbeats import INTERVALS_PER_LEADER_TIMEOUT
 from exactring.cluster.network.connector import UserCheckingConnector
+from exactring.cluster.network.fragments import SUBPROTOCOL, MessageFraming
 from exactring.cluster.processes import INTERVAL_REPLAY_EXIT_CODE
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.decoding import DECODE_ERRORS
@@ -107,6 +108,7 @@ class _Dialer:
             return await self._session.ws_connect(
                 url + protocol.WORKER_PATH,
                 ssl=resources.tls.client if resources.tls else True,
+                protocols=[SUBPROTOCOL],
                 max_msg_size=protocol.MAX_MESSAGE_BYTES,
                 timeout=aiohttp.ClientWSTimeout(ws_close=0.01),
             )
@@ -129,6 +131,7 @@ class _Connection:
     ) -> None:
         self._resources, self._socket = resources, socket
         self._loop = asyncio.get_running_loop()
+        self._framing = MessageFraming(socket.protocol)
         self._outbox: asyncio.Queue[bytes] = asyncio.Queue()
         self._outbox.put_nowait(protocol.encode_message(hello))
         self._is_open = resources.is_connected = True
@@ -179,14 +182,16 @@ class _Connection:
                 if self._search:
                     self._search.cancel()
                     self._search = None
-                receive(protocol.decode_coordinator_message(frame.data))
+                if (content := self._framing.receive_frame(frame.data)) is not None:
+                    receive(protocol.decode_coordinator_message(content))
         except (aiohttp.ClientError, OSError, *DECODE_ERRORS) as error:
             _logger.info("the connection to the coordinator failed: %r", error)
 
     async def _write_messages(self) -> None:
         with contextlib.suppress(aiohttp.ClientError, OSError):  # the reader notices as well
             while True:
-                await self._socket.send_bytes(await self._outbox.get())
+                for frame in self._framing.split_message(await self._outbox.get()):
+                    await self._socket.send_bytes(frame)
 
     async def _close_socket(self, socket: Socket) -> None:
         with contextlib.suppress(TimeoutError):

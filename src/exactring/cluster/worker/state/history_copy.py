@@ -10,6 +10,7 @@ from exactring.cluster import protocol
 from exactring.cluster.disk.blobs import DamagedHistoryError
 from exactring.cluster.disk.history import HistoryDelta
 from exactring.cluster.network.chunk_transfer import HistoryRequest, send_request
+from exactring.cluster.network.fragments import append_checksum, remove_checksum
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.decoding import DECODE_ERRORS
 from exactring.transport.connection import Connection
@@ -49,7 +50,7 @@ def serve_history(resources: Resources, connection: Connection, request: History
         )
     except DamagedHistoryError:  # or a commit has just replaced a file
         delta = None
-    connection.send_frame(msgspec.msgpack.encode(delta))
+    connection.send_frame(append_checksum(msgspec.msgpack.encode(delta)))
 
 
 def _fetch_later_blocks(
@@ -73,6 +74,6 @@ def _fetch_delta(
     connection = open_request_connection(*source, resources.tls, resources.failure_timeout_s)
     with closing(connection):
         send_request(connection, request)
-        content = connection.receive_frame(MAX_DELTA_BYTES)
+        content = remove_checksum(connection.receive_frame(MAX_DELTA_BYTES))
     delta: HistoryDelta | None = msgspec.msgpack.decode(content, type=HistoryDelta | None)
     return delta
