@@ -61,7 +61,10 @@ while true; do
     stopped) echo "Stopped without a bundle. Submit the job again to resume."; exit ;;
     failed) exit_with_error "the job failed: $status" "$(get_status_field exit_code)" ;;
   esac
-  kill -0 "$coordinator_pid" 2> /dev/null || exit_with_error "the coordinator has exited"
+  if ! kill -0 "$coordinator_pid" 2> /dev/null; then
+    wait "$coordinator_pid" && exit_code=0 || exit_code=$?
+    exit_with_error "the coordinator has exited" $((exit_code >= 2 && exit_code <= 5 ? exit_code : 1))
+  fi
   kill -0 "$workers_pid" 2> /dev/null || exit_with_error "all workers have exited"
   step=$(get_status_field saved_step)
   if [[ $step =~ ^[0-9]+$ ]] && ((step > highest_step)); then

@@ -57,6 +57,8 @@ def create_directory(directory: Path) -> None:
     if not directory.parent.is_dir():
         create_directory(directory.parent)
     directory.mkdir(mode=0o777 & ~read_umask(), exist_ok=True)
+    if not os.access(directory.parent, os.W_OK):  # then this user has not created directory
+        return
     # Also when it exists: the process that created it may have died before its fsync.
     sync_directory(directory.parent)
 

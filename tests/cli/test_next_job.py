@@ -90,6 +90,8 @@ def test_end_mark_lapses_when_a_later_leader_resumes_the_run(tmp_path):
     inactive_runs.mark_run_ended(tmp_path)
     assert describe_runs(tmp_path).current.has_ended
     HistoryStore(tmp_path).store_promise(Promise(2, "successor"))
+    assert describe_runs(tmp_path).current.has_ended  # its edit may still be refused
+    inactive_runs.mark_run_resumed(tmp_path)
     assert not describe_runs(tmp_path).current.has_ended
 
 

@@ -5,6 +5,7 @@ Numba nor PyArrow.
 """
 
 import functools
+import io
 import os
 import sys
 from collections.abc import Callable
@@ -87,8 +88,15 @@ for _module in (
 def main() -> None:
     # No command uses BLAS, which would reserve a thread and buffers for each core of the host.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    if isinstance(raw := getattr(sys.stdout, "buffer", None), io.RawIOBase):
+        # Under PYTHONUNBUFFERED, a write to a full disk would be cut without an error.
+        settings = sys.stdout.encoding, sys.stdout.errors
+        sys.stdout = io.TextIOWrapper(io.BufferedWriter(raw), *settings, line_buffering=True)
     try:
         app(prog_name="exactring")
     except ExactringError as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(error.exit_code)
+    except OSError as error:  # such as a full disk
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(ExactringError.exit_code)

@@ -119,7 +119,9 @@ def run_compile() -> None:
     from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
 
     if not fill_kernel_cache([WORKER_MODULE, "exactring.api"]):
-        raise ExactringError("a compiler process failed or was killed; the cache is incomplete")
+        raise ExactringError(
+            "the cache is incomplete: it is full or read-only, or a compiler failed"
+        )
 
 
 COMMANDS = {

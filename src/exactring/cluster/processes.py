@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import IO
 
@@ -161,8 +162,9 @@ def raise_open_file_limit() -> None:
 
 def _fork(run: Callable[[], int]) -> int:
     parent_pid = os.getpid()
-    sys.stdout.flush()
-    sys.stderr.flush()
+    for stream in (sys.stdout, sys.stderr):
+        with suppress(OSError):  # a log that cannot be written must not prevent a restart
+            stream.flush()
     if pid := os.fork():
         return pid
     exit_code = FAILURE_EXIT_CODE

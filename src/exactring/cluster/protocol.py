@@ -86,6 +86,7 @@ class StoredRun(Struct, frozen=True):
     settings_hash: Hash
     run_id: str | None  # None until it has a record
     has_ended: bool  # it finished, failed or was stopped
+    finished_job_hashes: tuple[Hash, ...] = ()  # its revisions, if it has reached its last step
 
 
 class MachineRuns(Struct, frozen=True):
@@ -279,6 +280,10 @@ class EndGeneration(Message, frozen=True):
 
 class Halt(Message, frozen=True):
     """Save at the next step boundary and stop there."""
+
+
+class CoordinatorStopped(Message, frozen=True):
+    """The leader has stopped the job after a signal. The workers wait for another coordinator."""
 
 
 class Restart(Message, frozen=True):
@@ -575,6 +580,7 @@ CoordinatorMessage = (
     | EndGeneration
     | Halt
     | Restart
+    | CoordinatorStopped
     | Published
     | CopyChunks
     | UploadChunks

@@ -144,7 +144,9 @@ class StepPipeline:
     def _read_slice(self, number: int, cursor: int, is_own: bool, positions: range) -> SlicePass:
         context, samples = self._context, self._source.schedule.select_samples(number, cursor)
         read_records = self._source.open_slice(number, cursor, positions, is_own)
-        slice_pass = SlicePass(context.trainer, number, samples, positions, read_records)
+        slice_pass = SlicePass(
+            context.trainer, number, samples, positions, read_records, context.dataflow.raise_error
+        )
         if context.fetches_rows:
             slice_pass.build_row_request(context.layout)
         else:

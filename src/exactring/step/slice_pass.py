@@ -26,7 +26,9 @@ class SlicePass:
         samples: StepSamples,
         positions: range,
         read_records: ReadRecords,
+        raise_if_aborted: Callable[[], None] = lambda: None,
     ) -> None:
+        self._raise_if_aborted = raise_if_aborted
         self._trainer, self._step, self._read_indexed_records = trainer, step, read_records
         self.samples, self.positions = samples, positions
         self._indices = samples.get_indices(positions.start, positions.stop)
@@ -73,6 +75,7 @@ class SlicePass:
         return len(indices), compute_index_digest(indices)
 
     def _read_batch(self, start: int, stop: int) -> Batch:
+        self._raise_if_aborted()  # a recovery must not wait for the rest of a long slice
         self._read_indices.append(self._get_indices(range(start, stop)))
         rows = slice(start - self.positions.start, stop - self.positions.start)
         if self._prefetched is not None and rows.stop <= len(self._prefetched.labels):

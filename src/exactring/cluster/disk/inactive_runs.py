@@ -6,13 +6,16 @@ request stays on the disk until the switch is complete, so the next start repair
 
 import fcntl
 import logging
+import re
 import shutil
 import time
-from collections.abc import Iterable
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
+from msgspec.structs import replace
 
 from exactring.cluster.disk.blobs import DamagedHistoryError
 from exactring.cluster.disk.history import HistoryStore
@@ -26,6 +29,8 @@ _REQUEST_FILE = "switch.json"
 _LOCK_FILE = "workers.lock"
 _LOCK_POLL_INTERVAL_S = 0.02
 _DONE_FILE = "history.done"  # the promise of the last leader that said that the job had ended
+_RESUMED_FILE = "history.resumed"  # the promise under which this machine last began to train
+_RUN_NAME_PATTERN = re.compile(r"([0-9a-f]{16,}|unknown)-[0-9a-f]{8}")
 
 _logger = logging.getLogger(__name__)
 
@@ -35,10 +40,10 @@ class _SwitchRequest(msgspec.Struct, frozen=True):
     next_name: str | None  # None: the directory starts empty
 
 
-def enter_directory(directory: Path, cache_names: Iterable[str]) -> BinaryIO:
+def enter_directory(directory: Path, delete_caches: Callable[[], None]) -> BinaryIO:
     """Finish a requested switch, and return a file that prevents the next until it is closed.
 
-    A switch deletes the subdirectories cache_names, whose content belongs to the previous job.
+    A switch calls delete_caches, because their content belongs to the previous job.
     """
     create_directory(directory)
     file = open_output(directory / _LOCK_FILE, "ab")
@@ -52,28 +57,83 @@ def enter_directory(directory: Path, cache_names: Iterable[str]) -> BinaryIO:
         except BlockingIOError:
             time.sleep(_LOCK_POLL_INTERVAL_S)
         else:
-            for name in cache_names:
-                shutil.rmtree(directory / name, ignore_errors=True)
+            delete_caches()
             finish_switch(directory)
 
 
+def format_run_name(run_id: str | None, suffix: str) -> str:
+    """Return the name of an inactive run's directory. suffix has eight hexadecimal digits."""
+    name = f"{run_id}-{suffix}"
+    return name if _RUN_NAME_PATTERN.fullmatch(name) else f"unknown-{suffix}"
+
+
+def list_run_directories(directory: Path, prefix: str = "") -> list[Path]:
+    """Return the inactive runs of directory. The user may keep other files beside them."""
+    paths = sorted(directory.glob(f"{RUNS_DIRECTORY}/{prefix}*"))
+    return [path for path in paths if _RUN_NAME_PATTERN.fullmatch(path.name, len(prefix))]
+
+
+def is_run_exported(path: Path) -> bool:
+    """Return whether a bundle has all that path holds of its run.
+
+    A non-voter's record may be outdated: the run may have been resumed since the export.
+    """
+    store = HistoryStore(path)
+    try:
+        record, epoch = store.read_published_record(), store.read_promise()[0]
+        if record is None or record.exported_step != record.step or epoch > record.epoch:
+            return False
+        states = store.checkpoints.list_states()
+        return all(step <= record.step or not keys for step, keys in states.items())
+    except (DamagedHistoryError, OSError):
+        return False
+
+
 def describe_runs(directory: Path) -> MachineRuns:
-    inactive = (_describe_run(path) for path in sorted(directory.glob(f"{RUNS_DIRECTORY}/[!.]*")))
+    inactive = []
+    for path in list_run_directories(directory):
+        try:
+            inactive.append(_describe_run(path))
+        except OSError as error:  # the current run does not need it
+            _logger.warning("cannot read the run in %s: %s", path, error)
     return MachineRuns(_describe_run(directory), tuple(filter(None, inactive)))
 
 
 def mark_run_ended(directory: Path) -> None:
-    """The mark lapses when a later leader resumes the run."""
+    """The mark lapses when a later leader stores a record or trains, not when it is refused."""
+    _write_mark(directory, _DONE_FILE)
+
+
+def mark_run_resumed(directory: Path) -> None:
+    _write_mark(directory, _RESUMED_FILE)
+
+
+def _write_mark(directory: Path, name: str) -> None:
     promise = HistoryStore(directory).read_promise()
-    with open_output(directory / _DONE_FILE, "wb") as file:  # a torn mark only lapses too
-        file.write(msgspec.json.encode(promise))
+    if _read_marked_epoch(directory / name) != promise[0]:
+        write_durably(directory / name, msgspec.json.encode(promise))
+
+
+def _read_marked_epoch(path: Path) -> int:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=tuple[int, str])[0]
+    except (FileNotFoundError, *DECODE_ERRORS):
+        return -1
+
+
+def free_exported_runs(directory: Path) -> None:
+    """Make room on a full disk for a switch, after which the current run is inactive too."""
+    _delete_exported_runs(directory, previous=None)
+    if is_run_exported(directory):
+        _logger.info("deleting the checkpoints in %s, which were exported", directory)
+        HistoryStore(directory).checkpoints.delete_other_steps(lambda _: False)
 
 
 def request_switch(directory: Path, disk_id: str, next_name: str | None) -> None:
     """next_name is the StoredRun.name of an inactive run; any other value gives an empty one."""
     runs = describe_runs(directory)
     run_id = runs.current.run_id if runs.current else None
-    current_name = f"{run_id if run_id and run_id.isalnum() else 'unknown'}-{disk_id[:8]}"
+    current_name = format_run_name(run_id, disk_id[:8])
     is_known = any(run.name == next_name for run in runs.inactive)
     request = _SwitchRequest(current_name, next_name if is_known else None)
     write_durably(directory / _REQUEST_FILE, msgspec.json.encode(request))
@@ -103,42 +163,57 @@ def finish_switch(directory: Path) -> None:
     (directory / _REQUEST_FILE).unlink()
     sync_directory(directory)
     _logger.info("the previous run is now in %s", previous)
+    if _is_empty_run(previous):
+        shutil.rmtree(previous, ignore_errors=True)
     if request.next_name is None:
         _delete_exported_runs(directory, previous)
 
 
+def _is_empty_run(path: Path) -> bool:
+    """Return whether the machine left the run before it stored a record or a chunk of it."""
+    with suppress(DamagedHistoryError, OSError):
+        store = HistoryStore(path)
+        has_state = store.read_settings_hash() or store.read_stored_record()
+        return not (has_state or any(store.checkpoints.directory.glob("*")))
+    return False
+
+
 def _move_run(source: Path, target: Path) -> None:
-    for name in (_DONE_FILE, *_RUN_PARTS):
+    for name in (_DONE_FILE, _RESUMED_FILE, *_RUN_PARTS):
         if (source / name).exists():
             (source / name).rename(target / name)
             sync_directory(target)
             sync_directory(source)
 
 
-def _delete_exported_runs(directory: Path, previous: Path) -> None:
+def _delete_exported_runs(directory: Path, previous: Path | None) -> None:
     """The previous run stays until the next new one, if the disk has room for two of its size."""
-    for path in sorted(directory.glob(f"{RUNS_DIRECTORY}/[!.]*"), key=previous.__eq__):
-        record = HistoryStore(path).read_published_record()
-        if record is None or record.exported_step != record.step:
+    for path in sorted(list_run_directories(directory), key=lambda item: item == previous):
+        if not is_run_exported(path):
             continue
         byte_count = sum(file.stat().st_size for file in path.rglob("*"))
         if path != previous or shutil.disk_usage(directory).free < 2 * byte_count:
             _logger.info("deleting %s, which was exported", path)
             path.rename(path.with_name(f".{path.name}"))  # so that no part of it is ever resumed
-    for path in directory.glob(f"{RUNS_DIRECTORY}/.*"):
+    for path in list_run_directories(directory, prefix="."):
         shutil.rmtree(path, ignore_errors=True)
 
 
 def _describe_run(path: Path) -> StoredRun | None:
     store = HistoryStore(path)
     try:
-        record, promise = store.read_stored_record(), store.read_promise()
+        record = store.read_stored_record()
         settings_hash = record.settings_hash if record else store.read_settings_hash()
         has_ended = store.has_job_ended()
     except DamagedHistoryError:
         return None
     if settings_hash is None:
         return None
-    if not has_ended and (path / _DONE_FILE).exists():
-        has_ended = (path / _DONE_FILE).read_bytes() == msgspec.json.encode(promise)
-    return StoredRun(path.name, settings_hash, record.run_id if record else None, has_ended)
+    record_epoch = record.epoch if record else 0
+    ended_epoch = max(record_epoch if has_ended else -1, _read_marked_epoch(path / _DONE_FILE))
+    has_ended = ended_epoch >= max(record_epoch, _read_marked_epoch(path / _RESUMED_FILE))
+    run = StoredRun(path.name, settings_hash, record.run_id if record else None, has_ended)
+    head = store.read_history(is_published=True, is_head_only=True) if has_ended else None
+    if head and head.record.step == head.job.steps:
+        return replace(run, finished_job_hashes=head.record.job_hashes)
+    return run

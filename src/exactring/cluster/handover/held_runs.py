@@ -7,7 +7,7 @@ import msgspec
 
 from exactring.cluster.disk.blobs import DamagedHistoryError
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import RUNS_DIRECTORY
+from exactring.cluster.disk.inactive_runs import is_run_exported, list_run_directories
 from exactring.cluster.network.handover_messages import RunKey, RunListing
 from exactring.cluster.protocol import DepartedVoter
 from exactring.decoding import DECODE_ERRORS
@@ -20,7 +20,7 @@ _DEPARTED_VOTERS_PATH = "history/departed-voters.json"
 def map_run_directories(directory: Path) -> dict[Path, RunKey]:
     """Return the current run first. A failed read raises OSError."""
     runs = {}
-    for path in (directory, *sorted(directory.glob(f"{RUNS_DIRECTORY}/[!.]*"))):
+    for path in (directory, *list_run_directories(directory)):
         store = HistoryStore(path)
         try:
             record, settings_hash = store.read_stored_record(), store.read_settings_hash()
@@ -50,8 +50,7 @@ def summarize_run(path: Path) -> RunListing:
     stored_order = stored.order if stored else (0, 0)
     if published is None:
         return RunListing(stored_order)
-    is_exported = published.exported_step == published.step
-    return RunListing(stored_order, published.order, published.retention, is_exported)
+    return RunListing(stored_order, published.order, published.retention, is_run_exported(path))
 
 
 def read_departed_voters(path: Path) -> tuple[DepartedVoter, ...]:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.cluster.disk.history import HistoryDelta, HistoryStore
-from exactring.cluster.disk.inactive_runs import RUNS_DIRECTORY
+from exactring.cluster.disk.inactive_runs import RUNS_DIRECTORY, format_run_name
 from exactring.cluster.handover.held_runs import (
     find_run_directory,
     read_departed_voters,
@@ -67,8 +67,9 @@ class CopyReceiver:
         with self._history_lock:
             if path := find_run_directory(self._directory, run):
                 return path
-            prefix = run.run_id if run.run_id and run.run_id.isalnum() else "unknown"
-            path = self._directory / RUNS_DIRECTORY / f"{prefix}-{secrets.token_hex(4)}"
+            path = (
+                self._directory / RUNS_DIRECTORY / format_run_name(run.run_id, secrets.token_hex(4))
+            )
             store = HistoryStore(path)
             try:
                 store.open_for_writing()

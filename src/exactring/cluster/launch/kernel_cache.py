@@ -36,7 +36,7 @@ def fill_kernel_cache(module_names: Sequence[str]) -> bool:
 
     source_hash = _hash_sources()
     markers = {name: find_cache_root() / f"filled-{source_hash}-{name}" for name in module_names}
-    missing_names = [name for name, path in markers.items() if not path.exists()]
+    missing_names = [name for name, path in markers.items() if not os.path.exists(path)]
     if not missing_names:
         return True
     environment = {"EXACTRING_CACHE_DIR": str(find_cache_root())}
@@ -68,7 +68,7 @@ def _hash_sources() -> str:
 
 
 def _compile_missing_kernels(module_names: Sequence[str]) -> bool:
-    """Return whether every compiler process succeeded."""
+    """Return whether every compiler process succeeded, and every kernel is stored."""
     from exactring.kernels.jit import defer_compilation
 
     gc.set_threshold(GC_THRESHOLD)
@@ -80,7 +80,10 @@ def _compile_missing_kernels(module_names: Sequence[str]) -> bool:
     pids = [_fork_compiler(missing_kernels) for _ in range(process_count - 1)]
     _compile_unclaimed_kernels(missing_kernels)
     statuses = [os.waitpid(pid, 0)[1] for pid in pids]
-    return not any(statuses)
+    for kernel in missing_kernels:
+        if is_file_locked(kernel.lock_path):  # wait for the other command that compiles it
+            _ = kernel.dispatcher
+    return not any(statuses) and all(kernel.is_cached() for kernel in missing_kernels)
 
 
 def _fork_compiler(kernels: "Sequence[PendingKernel]") -> int:

@@ -1,6 +1,7 @@
 """The parts of a worker that compute its slice of a step. They last as long as the job."""
 
 import functools
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,8 +14,10 @@ from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.loading import ChunksUnavailableError
-from exactring.datasets.bitmap_cache import BitmapCache
+from exactring.datasets.bitmap_cache import BitmapCache, delete_cached_bitmaps
 from exactring.datasets.bitmaps import Bitmaps
+from exactring.datasets.manifest import RECORDS_NAME
+from exactring.datasets.shard_cache import delete_cached_shards
 from exactring.datasets.source import RecordSource, open_source
 from exactring.job.arrays import Batch, Int64Array
 from exactring.job.layout import Layout
@@ -33,10 +36,11 @@ _RECORDS_PER_READ_AND_THREAD = 256
 class Engine(NamedTuple):
     job: Job
     schedule: Schedule
-    source: RecordSource | PagePrefetcher | None  # None for a holder-only worker
+    source: RecordSource | PagePrefetcher | None  # None unless needs_records
     weights: ComputeWeights
     trainer: SliceTrainer
     resources: Resources
+    file_versions: tuple[object, ...] = ()  # of a local dataset, when source was opened
 
     def open_slice(self, step: int, cursor: int, positions: range, is_own: bool) -> ReadRecords:
         """Return a reader of the records at positions of step, once they are on this machine.
@@ -85,10 +89,42 @@ def load_bitmaps(resources: Resources, plan: Plan) -> Bitmaps:
         return cache.load_bitmaps(plan.job, get_dataset(settings, plan))
 
 
+def delete_caches(data_directory: Path) -> None:
+    with suppress(OSError):
+        delete_cached_shards(data_directory / SHARD_DIRECTORY)
+        delete_cached_bitmaps(data_directory)
+
+
+def needs_records(settings: WorkerSettings, plan: Plan) -> bool:
+    """A generation without a step only verifies and saves, and --data may be the next job's."""
+    return settings.computes and plan.step < plan.last_step
+
+
+def reopen_records(engine: Engine, plan: Plan) -> Engine:
+    """Open a local dataset again if it was repaired or replaced."""
+    settings = engine.resources.settings
+    if isinstance(engine.source, PagePrefetcher) or not needs_records(settings, plan):
+        return engine
+    versions = _read_file_versions(get_dataset(settings, plan))
+    if engine.source and versions == engine.file_versions:
+        return engine
+    return engine._replace(
+        source=_open_records(settings, plan, engine.schedule), file_versions=versions
+    )
+
+
+def _read_file_versions(dataset: Path | None) -> tuple[object, ...]:
+    if dataset and not isinstance(dataset, S3Path):
+        with suppress(OSError):
+            status = (dataset / RECORDS_NAME).stat()
+            return status.st_dev, status.st_ino, status.st_mtime_ns
+    return ()
+
+
 def _open_records(
     settings: WorkerSettings, plan: Plan, schedule: Schedule
 ) -> RecordSource | PagePrefetcher | None:
-    if not settings.computes:
+    if not needs_records(settings, plan):
         return None
     failpoints.hit("data.open")
     dataset = get_dataset(settings, plan)
@@ -103,7 +139,8 @@ def create_engine(
 ) -> Engine:
     """prefetcher is that of the same job's previous engine, which has opened the shard cache."""
     job, schedule = plan.job, Schedule(plan.job, load_bitmaps(resources, plan))
+    versions = _read_file_versions(get_dataset(resources.settings, plan))
     source = prefetcher or _open_records(resources.settings, plan, schedule)
     weights = ComputeWeights(layout)
     trainer = SliceTrainer(job, layout, weights, resources.pool)
-    return Engine(job, schedule, source, weights, trainer, resources)
+    return Engine(job, schedule, source, weights, trainer, resources, versions)

@@ -18,7 +18,7 @@ from exactring.cluster.processes import UNRELEASED_EXIT_CODE
 from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.allocator import configure_allocator
-from exactring.cluster.worker.engine import SHARD_DIRECTORY
+from exactring.cluster.worker.engine import delete_caches
 from exactring.cluster.worker.health import HealthMeter
 from exactring.cluster.worker.leader.connection import Receive, maintain_connection
 from exactring.cluster.worker.leader.departure import Departure
@@ -37,7 +37,6 @@ from exactring.cluster.worker.state.loading import copy_chunks
 from exactring.cluster.worker.state.saving import SaveFlags
 from exactring.cluster.worker.threads import RESTART_EXIT_CODE, SerialThread
 from exactring.cluster.worker.training_thread import TrainingThread
-from exactring.datasets.bitmap_cache import BITMAP_DIRECTORY
 from exactring.errors import InputError
 from exactring.kernels.threads import ThreadPool
 
@@ -59,7 +58,7 @@ def run_worker(settings: WorkerSettings) -> int:
 class _WorkerProcess:
     def __init__(self, settings: WorkerSettings) -> None:
         directory = settings.data_directory
-        self._directory_lock = enter_directory(directory, (SHARD_DIRECTORY, BITMAP_DIRECTORY))
+        self._directory_lock = enter_directory(directory, partial(delete_caches, directory))
         history = HistoryStore(directory)
         self._machine = MachineId(settings.machine, history.open_for_writing())
         tls = load_tls_contexts(settings.credentials)
@@ -245,6 +244,8 @@ class _WorkerProcess:
             case protocol.SwitchRun():
                 disk_id = self._machine.disk_id
                 self._history_thread.submit(lambda: restart_for_switch(resources, disk_id, message))
+            case protocol.CoordinatorStopped():
+                self._history_thread.submit(lambda: record_job_end(resources))
             case protocol.Done():
                 send(protocol.DoneReceived())
                 self._history_thread.submit(lambda: record_job_end(resources))

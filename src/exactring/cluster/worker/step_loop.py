@@ -4,8 +4,10 @@ import functools
 import math
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
 from exactring import failpoints
+from exactring.cluster.disk.inactive_runs import mark_run_resumed
 from exactring.cluster.protocol import (
     FirstStepCompleted,
     GenerationEnded,
@@ -87,6 +89,9 @@ class StepLoop:
         """Save the starting step unless skipped, and train until the generation ends."""
         plan, step = self._plan, self._plan.step
         is_last = step >= plan.last_step
+        if plan.last_step > max(step, self._start.last_recorded_step or 0):
+            with suppress(OSError), self._resources.watchdog.watch_operation():  # a save reports it
+                mark_run_resumed(self._resources.settings.data_directory)
         if plan.first_save != "skipped":
             self._save(is_last)
         if plan.first_save == "blocking":

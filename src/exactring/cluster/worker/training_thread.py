@@ -16,7 +16,7 @@ from exactring.cluster.network.chunk_transfer import (
 )
 from exactring.cluster.network.handover_messages import HandoverRequest
 from exactring.cluster.worker.checked_records import serve_records
-from exactring.cluster.worker.engine import Engine, create_engine
+from exactring.cluster.worker.engine import Engine, create_engine, reopen_records
 from exactring.cluster.worker.generation import WorkerGeneration
 from exactring.cluster.worker.leader.plan_relay import PlanRelay
 from exactring.cluster.worker.leader.preparation import WorkerPreparation
@@ -119,6 +119,8 @@ class TrainingThread:
             if prefetcher:
                 prefetcher.discard_memory()
             self._engine = create_engine(self._resources, plan, layout, prefetcher)
+        else:
+            self._engine = reopen_records(self._engine, plan)
         self._failed_check_count = plan.failed_check_count
         return self._engine
 

@@ -67,10 +67,13 @@ class Discovery:
             return
         # A first record that was never published binds nothing: its leader may have given up.
         if record and (state.published or not record.is_first):
-            if self.run_id is None and record.settings_hash == self._settings_hash:
+            is_same_job = record.settings_hash == self._settings_hash
+            if current := state.runs.current:
+                is_same_job = foreign_runs.is_own_run(current, self.run_id)
+            if self.run_id is None and is_same_job:
                 self.run_id = record.run_id
             if record.run_id != self.run_id:
-                if self.is_run_tentative and record.settings_hash == self._settings_hash:
+                if self.is_run_tentative and is_same_job:
                     context.actions.append(Resign(f"{machine.id.name} knows a run of this job"))
                     return
                 refusal = (
@@ -78,6 +81,8 @@ class Discovery:
                 )
                 foreign_runs.switch_or_refuse(machine, state, published_run_id, refusal)
                 return
+        elif foreign_runs.switch_back(machine, state, published_run_id):
+            return
         if 0 < context.epoch <= state.promised_epoch and not self._roster.has_promised(machine):
             if self.head is None:
                 context.epoch = 0

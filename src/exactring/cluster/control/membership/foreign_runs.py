@@ -4,18 +4,40 @@ from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Machine, Roster
 from exactring.cluster.record import MachineId
+from exactring.job.spec import hash_job
 
 
 class ForeignRuns:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
-        self._ended_settings_hashes: set[str] = set()
+        self._settings_hash, self._job_hash = context.run.hash_settings(), hash_job(context.run.job)
+        self._ended_runs: set[tuple[str, str | None]] = set()  # settings hash and run id
         self._first_seen_at_s: dict[MachineId, float] = {}
 
     def record_runs(self, state: protocol.MachineState) -> None:
         """One machine that saw a job end speaks for those that were down at the time."""
         runs = (state.runs.current, *state.runs.inactive)
-        self._ended_settings_hashes.update(r.settings_hash for r in runs if r and r.has_ended)
+        for run in (run for run in runs if run and run.has_ended):
+            self._ended_runs |= {(run.settings_hash, run.run_id), (run.settings_hash, None)}
+
+    def is_own_run(self, run: protocol.StoredRun, run_id: str | None) -> bool:
+        """A finished run accepts no edit, so a job with other exclusions is the next job."""
+        if run.settings_hash != self._settings_hash:
+            return False
+        is_other_job = run.finished_job_hashes and self._job_hash not in run.finished_job_hashes
+        return run.run_id == run_id or not is_other_job or bool(self._context.run.expected_machines)
+
+    def switch_back(
+        self, machine: Machine, state: protocol.MachineState, run_id: str | None
+    ) -> bool:
+        """Switch a machine that no record binds, if this leader's run is inactive on it."""
+        if state.record and state.record.settings_hash == self._settings_hash:
+            return False
+        runs = [run for run in self._list_own_runs(state, run_id) if run.run_id]
+        if runs:
+            self._request_switch(machine, state, runs[0].name)
+            self._disconnect_workers(machine)
+        return bool(runs)
 
     def switch_or_refuse(
         self, machine: Machine, state: protocol.MachineState, run_id: str | None, refusal: str
@@ -25,22 +47,32 @@ class ForeignRuns:
         run_id is None while this leader's run is not known to be published.
         """
         context, current = self._context, state.runs.current
-        settings_hash = context.run.hash_settings()
-        if context.run.expected_machines or not current or current.settings_hash == settings_hash:
+        if context.run.expected_machines or not current or self.is_own_run(current, run_id):
             self._roster.refuse(machine, refusal)
             return
-        names = [
-            run.name
-            for run in state.runs.inactive
-            if run.settings_hash == settings_hash
-            and (run_id is None or run.run_id in (None, run_id))
-        ]
+        runs = self._list_own_runs(state, run_id)
         waited_s = context.now_s - self._first_seen_at_s.setdefault(machine.id, context.now_s)
-        if names or current.settings_hash in self._ended_settings_hashes:
-            context.log("run_switched", machine=machine.id.name, previous_run_id=current.run_id)
-            request = protocol.SwitchRun(names[0] if names else None)
-            context.send(machine.choose_worker().connection_id, request)
+        if runs or (current.settings_hash, current.run_id) in self._ended_runs:
+            self._request_switch(machine, state, runs[0].name if runs else None)
         elif waited_s > context.timeout_s:
             self._roster.refuse(machine, f"{refusal}, which has neither finished nor been stopped")
+        self._disconnect_workers(machine)
+
+    def _list_own_runs(
+        self, state: protocol.MachineState, run_id: str | None
+    ) -> list[protocol.StoredRun]:
+        """Return the inactive runs that this leader may continue, first those with a record."""
+        runs = (run for run in state.runs.inactive if self.is_own_run(run, run_id))
+        matching = (run for run in runs if run_id is None or run.run_id in (None, run_id))
+        return sorted(matching, key=lambda run: run.run_id is None)
+
+    def _request_switch(
+        self, machine: Machine, state: protocol.MachineState, name: str | None
+    ) -> None:
+        previous_run_id = state.runs.current.run_id if state.runs.current else None
+        self._context.log("run_switched", machine=machine.id.name, previous_run_id=previous_run_id)
+        self._context.send(machine.choose_worker().connection_id, protocol.SwitchRun(name))
+
+    def _disconnect_workers(self, machine: Machine) -> None:
         for worker in list(machine.workers.values()):  # they reconnect
             self._roster.disconnect(worker)

@@ -85,9 +85,13 @@ class Preparation:
         if all(errors):
             return f"it cannot connect to {names}: {errors[0]}"
         errors = [_find_probe_error(self._reports.get(member), joiner) for member in members]
+        host, port = joiner.address
         if all(errors):
-            host, port = joiner.address
             return f"{names} cannot connect to its advertised address {host}:{port}: {errors[0]}"
+        if error := _find_probe_error(report, joiner):
+            return (
+                f"its own workers cannot connect to its advertised address {host}:{port}: {error}"
+            )
         return None
 
     def remove_joiners(self, joiners: Collection[Worker]) -> None:
@@ -114,6 +118,8 @@ class Preparation:
         probed_addresses: dict[Worker, list[tuple[str, int]]] = {}
         for joiner, members in self._probed_members.items():
             probed_addresses[joiner] = [member.address for member in members]
+            if joiner.hello.machine_worker_count > 1:  # its machine's other workers dial it too
+                probed_addresses[joiner].append(joiner.address)
             for member in members:
                 probed_addresses.setdefault(member, []).append(joiner.address)
         largest_count, first_chunk = 0, context.layout.dense_chunk_count

@@ -1,5 +1,6 @@
 """Answering the leader's requests about this machine's data directory."""
 
+import errno
 import logging
 import os
 from contextlib import closing, suppress
@@ -12,12 +13,14 @@ from exactring.cluster import protocol
 from exactring.cluster.disk.blobs import DamagedHistoryError
 from exactring.cluster.disk.inactive_runs import (
     describe_runs,
+    free_exported_runs,
     is_switch_requested,
     mark_run_ended,
     request_switch,
 )
 from exactring.cluster.disk.ledger_spool import LedgerSpool
 from exactring.cluster.handover.held_runs import read_departed_voters
+from exactring.cluster.worker.engine import delete_caches
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.threads import RESTART_EXIT_CODE
 
@@ -63,7 +66,15 @@ def record_job_end(resources: Resources) -> None:
 
 
 def restart_for_switch(resources: Resources, disk_id: str, request: protocol.SwitchRun) -> NoReturn:
-    request_switch(resources.settings.data_directory, disk_id, request.name)
+    directory = resources.settings.data_directory
+    try:
+        request_switch(directory, disk_id, request.name)
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        delete_caches(directory)
+        free_exported_runs(directory)
+        request_switch(directory, disk_id, request.name)
     _logger.info("restarting, because the coordinator has another job")
     os._exit(RESTART_EXIT_CODE)
 

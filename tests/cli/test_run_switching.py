@@ -1,0 +1,207 @@
+"""A switch of jobs finds every run that a machine keeps, and deletes only what was exported."""
+
+import contextlib
+import sys
+
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from exactring import api
+from exactring.checkpoint.chunk_file import ChunkState
+from exactring.checkpoint.manifest import hash_chunk_state
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.inactive_runs import describe_runs, finish_switch, request_switch
+from exactring.cluster.protocol import Commit, Promise
+from tests.cluster.test_history_store import JOB, LEDGER, MANIFEST, commit_entries
+from tests.support import commands
+from tests.support.commands import (
+    run_command,
+    start_command,
+    start_machine,
+    wait_for_status,
+    write_job_file,
+)
+from tests.support.ports import find_free_ports
+from tests.support.tables import build_loan_columns
+from tests.support.waiting import wait_until
+
+TIMEOUT_S = 120
+
+
+def store_exported_run(directory):
+    store = HistoryStore(directory)
+    disk_id = store.open_for_writing()
+    store.store_promise(Promise(1, "leader"))
+    assert commit_entries(store, 1, LEDGER[:3])
+    record = replace(store.read_stored_record(), sequence=2, exported_step=2, stopped_at_unix_s=1.0)
+    store.store_commit(Commit(record, "leader", JOB, [MANIFEST]), [])
+    store.mark_published(record.order)
+    assert store.read_published_record() == record
+    return store, disk_id
+
+
+def switch_twice(directory):
+    for _ in range(2):
+        request_switch(directory, HistoryStore(directory).open_for_writing(), None)
+        finish_switch(directory)
+
+
+@pytest.mark.parametrize("later_event", [None, "promise", "save"])
+def test_exported_run_is_kept_if_it_was_resumed_since(tmp_path, later_event):
+    store, _ = store_exported_run(tmp_path)
+    if later_event == "promise":
+        store.store_promise(Promise(2, "successor"))
+    elif later_event == "save":
+        store.checkpoints.write_chunks(
+            9, [ChunkState(0, hash_chunk_state(b"12345678"), b"12345678")]
+        )
+    switch_twice(tmp_path)
+    assert len(describe_runs(tmp_path).inactive) == (later_event is not None)
+
+
+def test_switch_keeps_other_directories_in_runs(tmp_path):
+    store, _ = store_exported_run(tmp_path / "runs/week-1")
+    (tmp_path / "runs/.notes").mkdir()
+    switch_twice(tmp_path)
+    assert store.read_published_record() and (tmp_path / "runs/.notes").is_dir()
+
+
+def test_unreadable_inactive_run_does_not_hide_the_current_one(tmp_path):
+    request_switch(tmp_path, store_exported_run(tmp_path)[1], None)
+    finish_switch(tmp_path)
+    store_exported_run(tmp_path)
+    [path] = tmp_path.glob("runs/*/history/state.json")
+    path.unlink()
+    path.symlink_to("/proc/self/mem")  # reading it fails with EIO
+    assert describe_runs(tmp_path).current.run_id == "run"
+
+
+class Weeks:
+    """Two machines that serve successive coordinators at one URL."""
+
+    def __init__(self, directory, stack):
+        self._directory, self._stack, [self._port] = directory, stack, find_free_ports(1)
+        self.url = f"http://127.0.0.1:{self._port}"
+
+    def start_machines(self, *options):
+        for name in "ab":
+            start_machine(self._stack, self.url, self._directory / name, *options)
+
+    def start_week(self, job, name, *options):
+        arguments = "--run-dir", self._directory / name, "--listen", f"127.0.0.1:{self._port}"
+        return start_command("coordinator", job, *arguments, "--min-workers", 2, *options)
+
+    def run_week(self, job, name, *options, exit_code=0):
+        with self.start_week(job, name, "--exit-when-done", *options) as process:
+            assert process.wait(TIMEOUT_S) == exit_code
+
+
+@pytest.fixture
+def weeks(tmp_path):
+    with contextlib.ExitStack() as stack:
+        yield Weeks(tmp_path, stack)
+
+
+def format_exclusion(from_step):
+    return f"[[data.exclusions]]\nstart = 0\nstop = 500\nfrom_step = {from_step}\n"
+
+
+@pytest.mark.slow
+def test_machines_switch_back_from_a_job_that_published_nothing(tmp_path, weeks):
+    user_paths = [tmp_path / "a" / name for name in ("shards/1.csv", "exclusions/erased.csv")]
+    for path in user_paths:
+        path.parent.mkdir(parents=True)
+        path.touch()
+    first, second = (write_job_file(tmp_path / f"{seed}.toml", seed=seed) for seed in (1, 2))
+    weeks.start_machines()
+    weeks.run_week(first, "first")
+    run_id = describe_runs(tmp_path / "a").current.run_id
+    with weeks.start_week(second, "second", "--min-workers", 3):
+        wait_until(lambda: len(list(tmp_path.glob("?/runs/*/history"))) == 2, TIMEOUT_S)
+    weeks.run_week(first, "first-with-a-lost-store")
+    assert [describe_runs(tmp_path / name).current.run_id for name in "ab"] == [run_id] * 2
+    assert all(path.exists() for path in user_paths)
+
+
+@pytest.mark.slow
+def test_job_with_other_exclusions_follows_a_finished_one(tmp_path, weeks):
+    (user_path := tmp_path / "a/shards/1.csv").parent.mkdir(parents=True)
+    user_path.touch()
+    weeks.start_machines()
+    weeks.run_week(write_job_file(tmp_path / "0.toml", seed=0), "other")
+    weeks.run_week(first := write_job_file(tmp_path / "1.toml"), "first")
+    assert user_path.exists()
+    run_id = describe_runs(tmp_path / "a").current.run_id
+    weeks.run_week(write_job_file(tmp_path / "2.toml", extra=format_exclusion(3)), "second")
+    assert describe_runs(tmp_path / "a").current.run_id != run_id
+    weeks.run_week(first, "first")
+    assert describe_runs(tmp_path / "a").current.run_id == run_id
+
+
+@pytest.mark.slow
+def test_refused_edit_leaves_a_stopped_run_ended(tmp_path, weeks):
+    weeks.start_machines()
+    weeks.run_week(write_job_file(tmp_path / "1.toml"), "first", "--until-step", 5)
+    wait_until(lambda: len(list(tmp_path.glob("?/history.done"))) == 2, TIMEOUT_S)
+    edited = write_job_file(tmp_path / "1.toml", extra=format_exclusion(3))
+    weeks.run_week(edited, "first", exit_code=2)
+    weeks.run_week(write_job_file(tmp_path / "2.toml", seed=2), "second")
+
+
+def write_dataset_job(directory, week):
+    table = pa.table(build_loan_columns(seed=week))
+    api.prepare(table, directory / f"data-{week}", label="default")
+    (path := directory / f"{week}.toml").write_text(
+        f'steps = 9\nglobal_batch_size = 32\ndata.path = "data-{week}"\nmodel.hidden_sizes = [8]\n'
+    )
+    return path
+
+
+@pytest.mark.slow
+def test_finished_run_needs_no_dataset_on_the_machines(tmp_path, weeks):
+    jobs, link = [write_dataset_job(tmp_path, week) for week in (0, 1)], tmp_path / "current"
+    link.symlink_to("data-0")
+    weeks.start_machines("--data", link)
+    weeks.run_week(jobs[0], "first")
+    link.unlink()
+    link.symlink_to("data-1")
+    weeks.run_week(jobs[1], "second")
+    weeks.run_week(jobs[0], "first")
+
+
+@pytest.mark.slow
+def test_running_workers_read_a_repaired_dataset(tmp_path, weeks):
+    job, path = write_dataset_job(tmp_path, 0), tmp_path / "data-0/records.bin"
+    path.write_bytes(bytes(path.stat().st_size))
+    weeks.start_machines()
+    weeks.run_week(job, "first", exit_code=2)
+    write_dataset_job(tmp_path, 0)
+    weeks.run_week(job, "first")
+
+
+@pytest.mark.slow
+def test_machine_with_a_full_disk_deletes_its_exported_run_for_the_next_job(tmp_path, weeks):
+    """A disk has no room for switch.json while it has the first job's chunks."""
+    program = """
+import errno, pathlib
+from exactring.cli.main import main
+from exactring.cluster.disk import inactive_runs
+
+def write_durably(path, content, write=inactive_runs.write_durably):
+    if path.name == "switch.json" and any(path.parent.glob("checkpoints/*/*.chunks")):
+        raise OSError(errno.ENOSPC, "full")
+    write(path, content)
+
+inactive_runs.write_durably = write_durably
+main()
+"""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(commands, "COMMAND", [sys.executable, "-c", program])
+        weeks.start_machines()
+    with weeks.start_week(write_job_file(tmp_path / "1.toml"), "first"):
+        wait_for_status(weeks.url, lambda status: status.state == "finished")
+        run_command("export", weeks.url, "--output", tmp_path / "bundle")
+        for store in (HistoryStore(tmp_path / name) for name in "ab"):
+            wait_until(lambda store=store: store.read_published_record().exported_step, TIMEOUT_S)
+    weeks.run_week(write_job_file(tmp_path / "2.toml", seed=2), "second")
