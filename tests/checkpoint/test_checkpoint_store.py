@@ -1,4 +1,6 @@
 import errno
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -6,6 +8,8 @@ import pytest
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import hash_chunk_state
 from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.launch import supervisor
+from exactring.cluster.settings import WorkerSettings
 
 STATES = [bytes([index]) * 24 for index in range(3)]
 KEYS = [(index, hash_chunk_state(state)) for index, state in enumerate(STATES)]
@@ -87,3 +91,23 @@ def test_intact_copy_that_an_earlier_release_marked_as_damaged_is_used(tmp_path)
     write_step(store).with_suffix(".1.damaged").touch()
     assert list(CheckpointStore(tmp_path, is_read_only=True).read_chunks(5, KEYS)) == STATES
     assert store.list_chunks(5, MANIFEST) == [0, 1, 2]
+
+
+def test_worker_deletes_the_unfinished_files_of_dead_writers_only(tmp_path):
+    script = (
+        "import os, pathlib, sys; from exactring.checkpoint.store import CheckpointStore;"
+        "CheckpointStore(pathlib.Path(sys.argv[1])).write_chunks(5, map(os._exit, [0]))"
+    )
+    store = CheckpointStore(tmp_path / "checkpoints")
+    subprocess.run([sys.executable, "-c", script, store.directory], check=True)
+
+    def start_worker_during_write():
+        assert len(list(store.directory.glob("*/.*"))) == 2
+        settings = WorkerSettings(coordinator_urls=(), data_directory=tmp_path, machine="m")
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            monkeypatch.setattr(supervisor, "configure_logging", lambda _: None)
+            supervisor.run_named_worker(lambda _: 0, settings, print)
+        yield ChunkState(*KEYS[0], STATES[0])
+
+    store.write_chunks(5, start_worker_during_write())
+    assert [path.suffix for path in store.directory.glob("*/*")] == [".chunks"]

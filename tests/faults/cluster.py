@@ -5,9 +5,12 @@ import signal
 
 import pytest
 
+from tests.faults import faults
+from tests.faults.handover_audit import count_fewest_copies
 from tests.faults.hosts import IsolatedNetwork, LoopbackNetwork
 from tests.faults.processes import PRODUCT, run_command
 from tests.faults.scenario import RUN_OPTIONS, Scenario
+from tests.faults.traffic import append_event
 from tests.support.etcd_servers import build_etcd_command
 
 COORDINATOR_PORT, WORKER_PORT, ETCD_CLIENT_PORT, ETCD_PEER_PORT = 14_700, 14_800, 14_379, 14_380
@@ -108,6 +111,19 @@ class Cluster(Scenario):
         for host in hosts:
             self.processes.pop(host).wait_for_exit()
 
+    def remove_terminated_machines(self, *machines):
+        """Wait for their exits after SIGTERM, audit the remaining disks, and wipe theirs."""
+        for machine in machines:
+            assert self.processes.pop(machine).wait_for_exit() == 0
+        self._audit_copies(machines, [name for name in self.machines if name not in machines])
+        for machine in machines:
+            faults.wipe_disk(self, machine)
+
+    def _audit_copies(self, sources, holders):
+        directories = ([*map(self.get_directory, names)] for names in (sources, holders))
+        counts = count_fewest_copies(*directories)
+        append_event(self._record_path, "handover_audit", copy_counts=counts)
+
     def stop(self):
         """Save and stop, then read the whole ledger and audit the disks."""
         self.run_product("stop", self.urls)
@@ -115,6 +131,8 @@ class Cluster(Scenario):
         assert self.read_with_commands(self.urls)["step"] == self.find_highest_step()
         self.kill_hosts(*self.processes.keys() & self.hosts)
         self.audit_machines()
+        if any(event["kind"] == "handover_audit" for event in self.read_record()):
+            self._audit_copies(self.machines, self.machines)
 
     def audit_machines(self):
         directories = {machine: self.get_directory(machine) for machine in self.machines}

@@ -119,6 +119,14 @@ def _inspect_checkpoint(directory):
     }
 
 
+def list_intact_chunks(directory):
+    """Return the index and the actual hash of each chunk in the directory of a step."""
+    chunks = (
+        item for path in directory.glob("*.chunks") for item in _read_chunks(path.read_bytes())
+    )
+    return {(index, _hash_bytes(state)) for index, state in chunks}
+
+
 def _read_chunks(content):
     if len(content) < _TRAILER.size:
         return

@@ -9,6 +9,7 @@ class Promise(Enum):
     EVERY_STEP_ONCE = "the ledger is one hash chain with one entry per step"
     DURABLE_SAVES = "a published step has its state and commit record on two machines"
     TWO_ZONES = "while two zones are up, each chunk of a published step is in two"
+    HANDED_OVER_COPIES = "after a handover, two machines have each archive and unexported run"
     MONOTONIC_HEAD = "no read returns an older step than a read that ended before it began"
     IMMUTABLE_HASHES = "a published hash and the run id never change"
     COMPLETE_EXPORTS = "an export that succeeds has the right bytes in every checkpoint"

@@ -82,9 +82,7 @@ def test_every_machine_is_replaced_half_at_a_time_after_sigterm(start_cluster):
         machines = [f"machine-{index}" for index in indices]
         for machine in machines:
             cluster.processes[machine].leader.terminate()
-        for machine in machines:
-            assert cluster.processes.pop(machine).wait_for_exit() == 0
-            faults.wipe_disk(cluster, machine)
+        cluster.remove_terminated_machines(*machines)
         cluster.start_hosts(*(f"machine-{index + 6}" for index in indices))
         cluster.wait_for_all_machines()
     cluster.wait_for_status(missing_machines=[])

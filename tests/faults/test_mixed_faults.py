@@ -67,9 +67,7 @@ def send_sigterm(cluster, *machines):
 
 def terminate_machines(cluster, *machines):
     send_sigterm(cluster, *machines)
-    for machine in machines:
-        assert cluster.processes.pop(machine).wait_for_exit() == 0
-        faults.wipe_disk(cluster, machine)
+    cluster.remove_terminated_machines(*machines)
 
 
 def flip_memory_bits(cluster, generator, machine):
@@ -248,9 +246,7 @@ def test_other_faults_interrupt_handovers(create_scenario, seed):
         send_sigterm(cluster, *leaving)
         time.sleep(generator.uniform(0, 0.8))
         hold_fault(cluster, generator, fault, target)
-        for machine in leaving:
-            assert cluster.processes.pop(machine).wait_for_exit() == 0
-            faults.wipe_disk(cluster, machine)
+        cluster.remove_terminated_machines(*leaving)
         add_machines(cluster, len(leaving))
         cluster.wait_for_progress()
     finish_with_export(cluster)

@@ -7,6 +7,7 @@ import math
 
 from tests.faults.backup_audit import check_backup_audits, check_exported_archives
 from tests.faults.disks import combine_chunk_digests
+from tests.faults.handover_audit import check_handover_audits
 from tests.faults.promises import Promise, Violation
 
 STATES = {"starting", "running", "recovering", "paused", "stopped", "finished", "failed"}
@@ -35,6 +36,7 @@ def validate_record(events, reference, min_workers=1, allows_overflow=False):
         *check_responses(reads, published),
         *check_same_hashes(published, reference),
         *check_exports(published, reference),
+        *check_handover_audits(events),
         *check_backups(answered),
         *check_backup_audits(events, reference),
         *check_exported_archives(events),

@@ -108,7 +108,8 @@ class Coordinator(Process):
 
     def _record_epoch(self, leader, epoch):
         if self._holds_lease(leader):
-            assert epoch > self._store.epoch
+            is_lease_check = epoch == self._store.epoch == self.leader._context.epoch
+            assert epoch > self._store.epoch or is_lease_check
             self._store.epoch = epoch
             self.handle(events.EpochRecorded())
 

@@ -182,22 +182,20 @@ def test_loss_of_all_holders_recomputes_one_interval_and_keeps_archives(machine_
         assert count_fewest_copies(world, step) >= (6 if machine_count == 30 else 3)
 
 
-@pytest.mark.parametrize(("worker_count", "expected_intervals"), [(1, 4), (4, 1)])
-def test_spare_saves_of_a_large_state_are_rarer_only_with_few_threads(
-    monkeypatch, worker_count, expected_intervals
-):
+@pytest.mark.parametrize("worker_count", [1, 4])
+def test_spare_saves_of_a_large_state_keep_their_interval(monkeypatch, worker_count):
     world = create_world(6, 1200, worker_count=worker_count, spare_copies=1, archive_interval=1200)
     interval_s = spare_saves.MAX_INTERVAL_IN_TIMEOUTS * world.timeout_s
     byte_count = STATE_BYTES_PER_VALUE * Layout(world.run.job).parameter_count
     rate = byte_count / 6 / (4 * interval_s)
     monkeypatch.setattr(spare_saves, "MAX_RECEIVED_BYTES_PER_THREAD_S", rate)
     chosen_at_s = {}
-    while len(chosen_at_s) < 2:
+    while len(chosen_at_s) < 3:
         run_until_event(world, "saved")
         for item in world.published.record.spare_saves:
             chosen_at_s.setdefault(item, world.clock.now_s)
-    first_s, second_s = chosen_at_s.values()
-    assert second_s - first_s == pytest.approx(expected_intervals * interval_s, abs=1.5)
+    first_s, second_s, third_s = chosen_at_s.values()
+    assert [second_s - first_s, third_s - second_s] == pytest.approx([interval_s] * 2, abs=1.5)
 
 
 def test_status_shows_the_progress_of_a_recomputation():

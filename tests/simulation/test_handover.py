@@ -2,6 +2,8 @@
 
 import pytest
 
+from exactring.cluster.control import events
+from exactring.cluster.control.health.findings import Finding
 from tests.simulation.scaling import count_events
 from tests.simulation.test_correlated_faults import (
     count_fewest_copies,
@@ -102,3 +104,87 @@ def test_shutdown_of_all_machines_hands_nothing_over():
     run_until_step(world, 10)
     assert terminate_machines(world, list(world.workers)) < 1
     assert count_events(world, "handover_started") == 0
+
+
+def assert_two_copies(world):
+    record = world.published.record
+    for step in (record.step, *(item.step for item in record.archives)):
+        assert count_fewest_copies(world, step) >= 2, step
+
+
+def test_leader_that_gets_sigterm_with_the_machines_finishes_their_handover():
+    world = create_world(5, archive_interval=20)
+    run_until_step(world, 25)
+    names = world.list_copies(20, 0)
+    world.coordinators["coordinator-0"].handle(events.StopRequested(None))
+    terminate_machines(world, names)
+    assert_two_copies(world)
+    assert not set(names) & set(list_voters(world))
+
+
+def test_quarantine_of_a_flapping_machine_ends_if_a_handover_needs_it():
+    world = create_world(5, archive_interval=20)
+    run_until_step(world, 25)
+    names = world.list_copies(20, 0)
+    roster = get_leader(world)._roster
+    machine = roster.machines[min(set(world.workers) - set(names))]
+    assert roster.report_finding(Finding(machine.id, "flapping", "it was lost", 5))
+    run_until_step(world, 35)
+    assert terminate_machines(world, names) < NOTICE_S - 1
+    assert_two_copies(world)
+
+
+def test_with_all_replicas_the_joiners_get_the_saved_step():
+    world = create_world(3, replicas="all")
+    run_until_step(world, 25)
+    names = list(world.workers)
+    for _ in range(2):
+        world.write_delays_s[world.add_machine()] = 0.5
+    world.clock.run_until(60, lambda: len(get_leader(world)._roster.list_usable()) == 5)
+    terminate_machines(world, names)
+    assert_two_copies(world)
+    run_until_step(world, world.published.record.step + 10)
+    assert count_disk_restores(world) == 0
+
+
+def test_failed_job_is_handed_over():
+    world = create_world(5, replicas=2, spare_copies=0, overflow_step=30, archive_interval=20)
+    world.clock.run_until(60, lambda: world.final_status)
+    run_for(world, 2)
+    assert terminate_machines(world, world.list_copies(20, 0)) < 2
+    assert_two_copies(world)
+
+
+def test_full_disks_are_sources():
+    world = create_world(5, replicas=2, spare_copies=0, archive_interval=20)
+    run_until_step(world, 25)
+    world.full_disks.update(names := world.list_copies(20, 0))
+    leader = get_leader(world)
+    world.clock.run_until(60, lambda: len(leader.get_status(True).quarantined_machines) == 2)
+    terminate_machines(world, names)
+    assert_two_copies(world)
+
+
+def test_machines_that_are_replaced_while_the_job_is_stopped_hand_over_their_votes():
+    world = create_world(3, until_step=20)
+    world.clock.run_until(60, lambda: world.stopped_status)
+    names = list(world.workers)
+    new_names = [world.add_machine() for _ in names]
+    run_for(world, 2)
+    terminate_machines(world, names)
+    assert set(list_voters(world)) == set(new_names)
+
+
+@pytest.mark.parametrize("machine_count", [3, 5])
+def test_reads_during_a_shutdown_are_confirmed_and_remove_no_voter(machine_count):
+    world = create_world(machine_count, until_step=20, is_exclusive=False)
+    destroy_machines(world, list(world.workers)[machine_count:])
+    world.clock.run_until(60, lambda: world.stopped_status)
+    run_for(world, 15)
+    voters = list_voters(world)
+    assert len(voters) == machine_count
+    for name in voters[: machine_count // 2]:
+        terminate_machines(world, [name])
+        world.stopped_status = None
+        run_for(world, 2)
+        assert (list_voters(world), world.stopped_status.saved_step) == (voters, 20)

@@ -9,6 +9,7 @@ copies again, so a copy is left out only for as long as the fault lasts.
 
 import contextlib
 import functools
+import os
 import secrets
 import shutil
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -22,7 +23,7 @@ from exactring.checkpoint.chunk_file import (
     write_chunk_file,
 )
 from exactring.checkpoint.manifest import hash_manifest, split_hashes
-from exactring.files import create_directory, sync_directory, write_durably
+from exactring.files import TEMPORARY_SUFFIX, create_directory, sync_directory, write_durably
 
 _DAMAGED, _UNREADABLE = _MARKER_SUFFIXES = ".damaged", ".unreadable"
 
@@ -37,7 +38,8 @@ class CheckpointStore:
         """Write chunks durably as one new file, whose name is random unless given."""
         directory = self._get_step_directory(step)
         create_directory(directory)
-        write_chunk_file(directory / f"{name or secrets.token_hex(8)}.chunks", chunks)
+        name = name or f"{os.getpid()}-{secrets.token_hex(8)}"
+        write_chunk_file(directory / f"{name}.chunks", chunks)
 
     def read_chunks(
         self, step: int, expected: Iterable[tuple[int, bytes]]
@@ -90,6 +92,14 @@ class CheckpointStore:
         for step in self._list_steps():
             if not is_retained(step):
                 shutil.rmtree(self._get_step_directory(step), ignore_errors=True)
+
+    def delete_abandoned_writes(self) -> None:
+        """Delete the unfinished chunk files of dead processes. All writers share one host."""
+        for step in self._list_steps():
+            for path in self._list_files(step, f".*-*.chunks.*{TEMPORARY_SUFFIX}"):
+                if not Path("/proc", path.name[1:].partition("-")[0]).exists():
+                    with contextlib.suppress(OSError):
+                        path.unlink()
 
     def count_other_bytes(self, steps: Collection[int]) -> int:
         """Return the size of the chunk files of all steps except steps."""

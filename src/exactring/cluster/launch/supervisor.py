@@ -12,6 +12,7 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
+from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.handover.final_attempts import finish_handover
 from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
 from exactring.cluster.launch.logs import configure_logging
@@ -24,7 +25,6 @@ from exactring.cluster.network.credentials import (
 )
 from exactring.cluster.processes import (
     INTERVAL_REPLAY_EXIT_CODE,
-    UNRELEASED_EXIT_CODE,
     Child,
     ProcessGroup,
     raise_open_file_limit,
@@ -49,10 +49,10 @@ def run_supervisor(settings: WorkerSettings) -> None:
     Worker i listens on settings.port + i. Call this in a process that has only one thread.
     """
     _check_settings(settings)
-    signal.signal(signal.SIGTERM, lambda *_: os._exit(0))  # the directory is not yet this one's
     with closing(lock_data_directory(settings.data_directory)) as lock:
         # Until a ProcessGroup takes the signal over.
         signal.signal(signal.SIGTERM, lambda *_: _exit_before_start(settings))
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})  # see cli/__init__.py
         run_worker = load_worker()
         for item in list_worker_settings(settings):
             open_listener(item.host, item.port).close()  # a port in use is a usage error
@@ -67,7 +67,7 @@ def run_supervisor(settings: WorkerSettings) -> None:
                 for item in list_worker_settings(settings)
             )
             try:
-                is_interval_replay = _supervise_workers(group)
+                is_interval_replay = _supervise_workers(group, settings.exit_when_done)
             finally:
                 noticed_at_s = time.monotonic()
                 group.terminate_children(STOP_TIMEOUT_S)
@@ -141,6 +141,7 @@ def run_named_worker(
     run_worker: WorkerMain, settings: WorkerSettings, report: Callable[[ExactringError], None]
 ) -> int:
     configure_logging(format_worker_name(settings))
+    HistoryStore(settings.data_directory).checkpoints.delete_abandoned_writes()
     try:
         return run_worker(settings)
     except InputError as error:
@@ -148,7 +149,7 @@ def run_named_worker(
         return error.exit_code
 
 
-def _supervise_workers(group: ProcessGroup) -> bool:
+def _supervise_workers(group: ProcessGroup, exit_when_done: bool) -> bool:
     """Return whether the coordinator assigns the intervals of a replay instead of ranks."""
     finished_count = 0
     while not group.stop_signals and finished_count < len(group.children):
@@ -158,7 +159,7 @@ def _supervise_workers(group: ProcessGroup) -> bool:
                 raise InputError(f"worker {child.name} cannot take part, for the reason above")
             if exit_code == INTERVAL_REPLAY_EXIT_CODE:
                 return True
-            if exit_code in (0, UNRELEASED_EXIT_CODE):
+            if exit_code == 0 and exit_when_done:
                 finished_count += 1
             else:
                 group.schedule_restart(child, exit_code)

@@ -11,7 +11,7 @@ import heapq
 import itertools
 import zlib
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 import numpy as np
 
@@ -83,12 +83,14 @@ def place_copies(
     spare_machines: Collection[str] = (),
     other_chunks: Collection[int] = (),
     skipped_chunks: Collection[int] = (),
+    take_space: Callable[[str, int, bool], bool] = lambda *_: True,
 ) -> dict[str, list[int]]:
     """Return the chunks of a checkpoint that each machine must copy; present has those on disks.
 
     A chunk needs copy_count copies, in two failure domains. Those beyond replica_count go to
     spare_machines that depend only on its owner, so M machines still form at most M sets.
     other_chunks can be copied from machines outside present. skipped_chunks get no copy.
+    take_space is as in CopyBudget.
     """
     names, domains = list(present), list(map(map_failure_domains(zones).__getitem__, present))
     holders = _list_holders(layout, present.values())
@@ -115,9 +117,19 @@ def place_copies(
         machines, group = holders[chunk], groups[chunk]
         successors = spare_order[starts[group[0]] : starts[group[0]] + copy_count]
         candidates = [m for m in dict.fromkeys(group + successors) if m not in machines]
-        added = candidates[: max(0, copy_count - len(machines))]
-        if len(used_domains := {domains[m] for m in machines + added}) == 1:
-            added.append(next(m for m in group if domains[m] not in used_domains))
+        added: list[int] = []
+        # Any machine takes a required copy for which the candidates have no room.
+        for machine in itertools.chain(candidates, order):
+            used_domains = {domains[m] for m in machines + added}
+            is_short = len(used_domains) < MIN_HOLDER_COUNT
+            is_required = is_short and domains[machine] not in used_domains
+            is_planned = len(machines + added) < copy_count and machine in candidates
+            if machine in machines + added:
+                continue
+            if is_required or is_planned:
+                added += [machine] if take_space(names[machine], chunk, is_required) else []
+            elif not is_short:
+                break
         for machine in added:
             missing.setdefault(names[machine], []).append(chunk)
     return missing

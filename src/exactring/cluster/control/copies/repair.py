@@ -1,11 +1,13 @@
 """Copying the chunks of retained checkpoints up to the replica count, and to their spare disks."""
 
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
+from functools import partial
 
 from exactring.cluster import protocol
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.disk_space import CopyBudget
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT, place_copies
 from exactring.cluster.control.copies.spare_saves import SpareSaves
 from exactring.cluster.control.membership.generation import Generation
@@ -104,7 +106,7 @@ class Repair:
 
     def _start_round(self, published: History, checkpoints: Sequence[CheckpointId]) -> None:
         context, record, machines = self._context, published.record, self._machines
-        receivers: dict[CheckpointId, Collection[Machine]] = {}
+        receivers: dict[CheckpointId, set[Machine]] = {}
         busy = set(map(self._roster.get_machine, self._overdue))
         for items, is_archive in ((record.archives, True), (record.spare_saves[-1:], False)):
             if items:  # an archive that is also the spare save needs only the room for that
@@ -112,12 +114,15 @@ class Repair:
                 receivers |= dict.fromkeys(items, spare_machines - busy)
         fetches: dict[Machine, list[tuple[int, protocol.Fetch]]] = {}
         chunk_counts: Counter[Machine] = Counter()
-        is_partial = False
+        is_partial, budget = False, CopyBudget(context, record.step, machines)
         for checkpoint in reversed(checkpoints):
             if is_partial := max(chunk_counts.values(), default=0) >= ROUND_CHUNK_COUNT:
                 break
             if manifest := published.manifests.get(checkpoint.manifest_hash):
-                copies = self._plan_copies(checkpoint, manifest, receivers.get(checkpoint, ()))
+                spare_machines = receivers.get(checkpoint, set())
+                is_permanent = checkpoint not in (*record.recent_saves, *record.spare_saves)
+                take_space = partial(budget.take_space, is_permanent)
+                copies = self._plan_copies(checkpoint, manifest, spare_machines, take_space)
                 for machine, fetch in (item for item in copies if item[0] not in busy):
                     fetches.setdefault(machine, []).append((checkpoint.step, fetch))
                     chunk_counts[machine] += len(fetch.chunk_indices)
@@ -137,7 +142,11 @@ class Repair:
         self._next_round_at_s = context.now_s + RETRY_INTERVAL * context.timeout_s
 
     def _plan_copies(
-        self, checkpoint: CheckpointId, manifest: bytes, spare_machines: Collection[Machine]
+        self,
+        checkpoint: CheckpointId,
+        manifest: bytes,
+        spare_machines: Collection[Machine],
+        take_space: Callable[[str, int, bool], bool],
     ) -> list[tuple[Machine, protocol.Fetch]]:
         context, machines, leaving = self._context, self._machines, self._leaving_machines
         sources = [m for m in self._roster.machines.values() if self._roster.has_promised(m)]
@@ -157,6 +166,7 @@ class Repair:
             spare_machines={machine.id.name for machine in spare_machines},
             other_chunks=set().union(*(on_disk[name] for name in on_disk.keys() - zones.keys())),
             skipped_chunks=set().union(*(on_disk.get(name, ()) for name in leaving)),
+            take_space=take_space,
         )
         planner = FetchPlanner(manifest)
         if external := context.external_checkpoints.find_copy(checkpoint, context.now_s):

@@ -20,8 +20,8 @@ MAX_RECEIVED_BYTES = 48_000_000
 # With the time to publish a save and to copy it, at most a minute is recomputed.
 MAX_INTERVAL_S = 45.0
 MAX_INTERVAL_IN_TIMEOUTS = 9
-# Receiving and serving this much takes 1.7% of a core. It lengthens the interval of a cluster with
-# a large state and few cores.
+# Receiving and serving this much takes 1.7% of a core. A spare save that still lacks copies is not
+# replaced before they could be made at this rate, or a large state might never get them.
 MAX_RECEIVED_BYTES_PER_THREAD_S = 2_000_000
 # Spare copies leave room for this many saves: two more rolling ones and an archive.
 RESERVED_SAVE_COUNT = 3
@@ -89,7 +89,8 @@ class SpareSaves:
             self._save_interval_s = now_s - self._newest_at_s
             self._newest, self._newest_at_s = newest, now_s
         next_save_at_s = max(now_s, self._newest_at_s + self._save_interval_s)
-        if next_save_at_s < self._chosen_at_s + self._compute_interval_s(machines) and not is_last:
+        interval_s = self._compute_interval_s(machines, lacks_copies=len(record.spare_saves) > 1)
+        if next_save_at_s < self._chosen_at_s + interval_s and not is_last:
             return False
         if step == 0:  # it is an archive, or needs no disk
             self._chosen_at_s = self._newest_at_s
@@ -102,10 +103,10 @@ class SpareSaves:
             publisher.amend(spare_saves=())
         return False
 
-    def _compute_interval_s(self, machines: list[Machine]) -> float:
+    def _compute_interval_s(self, machines: list[Machine], lacks_copies: bool) -> float:
         byte_count = self.count_copies(len(machines)) * self._state_byte_count
         interval_s = min(MAX_INTERVAL_S, MAX_INTERVAL_IN_TIMEOUTS * self._context.timeout_s)
-        if byte_count <= interval_s * MAX_RECEIVED_BYTES_PER_THREAD_S * len(machines):
+        if not lacks_copies:
             return interval_s
         thread_count = sum(w.hello.thread_count for m in machines for w in m.workers.values())
         return max(interval_s, byte_count / thread_count / MAX_RECEIVED_BYTES_PER_THREAD_S)

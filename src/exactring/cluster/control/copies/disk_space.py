@@ -1,0 +1,51 @@
+"""The free space that the job's own saves still need, and that further copies must leave."""
+
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.spare_saves import RESERVED_SAVE_COUNT
+from exactring.cluster.control.roster import Machine
+from exactring.job.layout import STATE_BYTES_PER_VALUE
+
+MAX_RESERVED_ARCHIVE_COUNT = 16  # a job with more may be meant to be stopped long before its end
+
+
+def count_reserved_bytes(context: Context, step: int, machine_count: int) -> tuple[int, int]:
+    """Return each machine's bytes for the rolling saves, and for the archives, after step."""
+    run = context.run
+    if step >= run.job.steps:
+        return 0, 0
+    replica_count = run.options.count_replicas(machine_count, machine_count)
+    state_bytes = STATE_BYTES_PER_VALUE * context.layout.parameter_count
+    save_bytes = replica_count * state_bytes // machine_count
+    later_count = (run.job.steps - step) // context.archives.interval + 1
+    archive_count = min(later_count, MAX_RESERVED_ARCHIVE_COUNT)
+    return RESERVED_SAVE_COUNT * save_bytes, archive_count * save_bytes
+
+
+class CopyBudget:
+    """What each machine may copy in one round of a repair."""
+
+    def __init__(self, context: Context, step: int, machines: list[Machine]) -> None:
+        save_bytes, self._archive_bytes = count_reserved_bytes(context, step, len(machines) or 1)
+        self._sizes = (STATE_BYTES_PER_VALUE * context.layout.chunk_value_counts).tolist()
+        self._save_bytes = save_bytes
+        self._free_byte_counts = {
+            machine.id.name: machine.state.free_byte_count
+            for machine in machines
+            if machine.state and machine.state.free_byte_count is not None
+        }
+
+    def take_space(self, is_permanent: bool, machine: str, chunk: int, is_required: bool) -> bool:
+        """Return whether chunk fits on machine, and then count it.
+
+        A copy is_required if it is the second, or the first in a second zone. Saved data comes
+        before later saves, so that one leaves room for only one of them. Any other copy that
+        is_permanent also leaves room for the later archives.
+        """
+        if (free_byte_count := self._free_byte_counts.get(machine)) is None:
+            return True
+        reserved = self._save_bytes + is_permanent * self._archive_bytes
+        reserved = self._save_bytes // RESERVED_SAVE_COUNT if is_required else reserved
+        if free_byte_count - self._sizes[chunk] < reserved:
+            return False
+        self._free_byte_counts[machine] -= self._sizes[chunk]
+        return True

@@ -1,0 +1,130 @@
+"""The release condition, between data directories that serve each other over real connections."""
+
+import errno
+import itertools
+import shutil
+import time
+from contextlib import ExitStack, closing
+from random import Random
+
+import pytest
+
+from exactring.checkpoint.chunk_file import ChunkState
+from exactring.checkpoint.manifest import hash_chunk_state
+from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.handover.final_attempts import (
+    HANDOVER_TIMEOUT_S,
+    finish_handover,
+    write_peers,
+)
+from exactring.cluster.handover.receiver import CopyReceiver
+from exactring.cluster.handover.sender import CopySender
+from exactring.cluster.network.chunk_transfer import receive_request
+from exactring.cluster.protocol import Peer, Peers, Promise
+from exactring.cluster.record import MachineId
+from exactring.errors import IncompleteCopyError
+from exactring.transport.endpoint import Endpoint
+
+TIMEOUT_S = 60.0
+
+
+def build_chunk(step, index):
+    state = f"{step:4} {index:4}".encode()
+    return ChunkState(index, hash_chunk_state(state), state)
+
+
+class DataDirectory:
+    def __init__(self, path, zone, stack):
+        self.path, history = path, HistoryStore(path)
+        self.store, disk_id = history.checkpoints, history.open_for_writing()
+        history.store_promise(Promise(1, "leader", "0" * 64))
+        self.receiver = CopyReceiver(path, disk_id)
+        endpoint = stack.enter_context(closing(Endpoint("127.0.0.1", 0, None, self._serve_request)))
+        self.peer = Peer(MachineId(path.name, disk_id), ("127.0.0.1", endpoint.port), zone)
+
+    def _serve_request(self, connection):
+        self.receiver.serve_request(connection, receive_request(connection))
+
+    def write_chunk(self, step, index, is_damaged=False):
+        chunk = build_chunk(step, index)
+        self.store.write_chunks(step, [chunk._replace(content=b"x" * 9) if is_damaged else chunk])
+
+    def has_chunk(self, step, index):
+        return None not in self.store.read_chunks(step, [build_chunk(step, index)[:2]])
+
+
+@pytest.fixture
+def create_directories(tmp_path):
+    with ExitStack() as stack:
+        yield lambda zones: [
+            DataDirectory(tmp_path / f"m{index}", zone, stack) for index, zone in enumerate(zones)
+        ]
+
+
+def fail_writes(monkeypatch, directories):
+    write_chunks = CheckpointStore.write_chunks
+
+    def write_or_fail(store, *arguments):
+        if store.directory.parent in [item.path for item in directories]:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_chunks(store, *arguments)
+
+    monkeypatch.setattr(CheckpointStore, "write_chunks", write_or_fail)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_attempt_is_complete_exactly_if_two_remaining_disks_have_each_chunk(
+    create_directories, monkeypatch, seed
+):
+    random = Random(seed)
+    leaver, *others = create_directories([None] * random.randint(2, 7))
+    keys = list(itertools.product(range(3), range(4)))
+    for key in keys:
+        leaver.write_chunk(*key)
+        for other in random.sample(others, random.randint(0, min(3, len(others)))):
+            other.write_chunk(*key, is_damaged=random.random() < 0.3)
+    for other in others:
+        other.receiver.is_leaving = random.random() < 0.2
+    fail_writes(monkeypatch, full := [other for other in others if random.random() < 0.3])
+    result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
+    staying = [other for other in others if not other.receiver.is_leaving]
+    copy_count = min(sum(other.has_chunk(*key) for other in staying) for key in keys)
+    assert result.is_complete == (copy_count >= 2)
+    assert copy_count >= min(2, len(set(staying) - set(full)))
+
+
+def test_copies_go_to_two_zones_and_a_deleted_one_is_made_again(create_directories):
+    leaver, *others = create_directories("aaab")
+    for directory in (leaver, *others[:2]):
+        directory.write_chunk(1, 0)
+    sender = CopySender(leaver.path, None)
+    for _ in range(2):
+        assert sender.confirm_copies([other.peer for other in others], TIMEOUT_S).is_complete
+        assert others[2].has_chunk(1, 0)
+        shutil.rmtree(others[2].store.directory)
+
+
+def test_peers_list_their_disks_once_for_any_number_of_archives(create_directories, monkeypatch):
+    leaver, *others = create_directories([None] * 3)
+    for step in range(40):
+        leaver.store.write_chunks(step, [build_chunk(step, index) for index in range(64)])
+    listed, list_states = [], CheckpointStore.list_states
+    monkeypatch.setattr(
+        CheckpointStore, "list_states", lambda s: listed.append(s) or list_states(s)
+    )
+    result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
+    assert (result.is_complete, len(listed)) == (True, len(others))
+
+
+def test_exit_names_what_no_remaining_machine_could_take(create_directories, monkeypatch):
+    leaver, *others = create_directories([None] * 3)
+    leaver.write_chunk(7, 0)
+    fail_writes(monkeypatch, others)
+    write_peers(leaver.path, Peers([other.peer for other in others], 0, 5.0))
+    noticed_at_s = time.monotonic() - HANDOVER_TIMEOUT_S
+    with pytest.raises(IncompleteCopyError, match="no remaining machine has confirmed step 7 of"):
+        finish_handover(leaver.path, None, noticed_at_s)
+    for other in others:
+        other.receiver.is_leaving = True
+    finish_handover(leaver.path, None, noticed_at_s)  # a shutdown of the whole cluster
