@@ -71,11 +71,15 @@ def test_sigterm_to_train_writes_a_last_backup(job, tmp_path):
     )
 
 
-def test_sigterm_to_the_whole_cluster_writes_a_last_backup(job, tmp_path):
+@pytest.mark.parametrize("do_workers_exit_first", [False, True])
+def test_sigterm_to_the_whole_cluster_writes_a_last_backup(job, tmp_path, do_workers_exit_first):
     with ExitStack() as stack:
         processes, _ = start_cluster(stack, job)
-        for process in reversed(processes):
+        for process in processes[1:]:
             process.terminate()
+        for process in processes[1:] if do_workers_exit_first else ():
+            process.wait(COMMAND_TIMEOUT_S)
+        processes[0].terminate()
         status = json.loads(processes[0].communicate(timeout=COMMAND_TIMEOUT_S)[0])
         assert [process.wait(COMMAND_TIMEOUT_S) for process in processes] == [0, 0, 0]
     assert status["saved_step"] == open_run(tmp_path / "backup").read_status().backup_step

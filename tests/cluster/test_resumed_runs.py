@@ -70,7 +70,7 @@ def test_a_resumed_run_restarts_without_its_backup(backup, tmp_path, is_missing)
         flip_bit(path)
     if is_missing:
         shutil.rmtree(backup)
-    second = train_job(backup, tmp_path / "new", "--workers", 3)
+    second = train_job(backup, tmp_path / "new", "--workers", 4, "--machines", 4, "--replicas", 4)
     assert (second["state"], second["run_id"]) == ("finished", first["run_id"])
 
 

@@ -72,6 +72,18 @@ class Leader:
     def external_checkpoints(self) -> ExternalCheckpoints:
         return self._context.external_checkpoints
 
+    @property
+    def is_shutting_down(self) -> bool:
+        """Too few machines stay to save a step, so a job with a backup saves once and pauses."""
+        return self._state.recovery is not None and self._state.recovery.is_shutting_down
+
+    @property
+    def has_paused_for_shutdown(self) -> bool:
+        publisher, recovery = self._state.publisher, self._state.recovery
+        if not (publisher and recovery and recovery.is_shutting_down):
+            return False
+        return publisher.is_idle and recovery.generation is None and not recovery.is_stop_requested
+
     def handle(self, event: Event, now_s: float) -> list[Action]:
         context = self._context
         context.now_s, context.actions = now_s, []

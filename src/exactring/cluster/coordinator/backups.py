@@ -148,7 +148,7 @@ class BackupScheduler:
             self._send_deferred_messages()
 
     def _send_deferred_messages(self) -> None:
-        is_ending = self.is_stop_requested or self._leader.is_done
+        is_ending = self.is_stop_requested or self._leader.is_done or self._leader.is_shutting_down
         if self._deferred_messages and (not is_ending or self.has_final_backup_ended):
             now_s, messages = time.monotonic(), self._deferred_messages
             self._deferred_messages = []
@@ -167,7 +167,8 @@ class BackupScheduler:
             if published is None:
                 continue
             content = describe_content(published.record)
-            is_final = self._leader.is_done and content != self._final_content
+            is_idle = self._leader.is_done or self._leader.has_paused_for_shutdown
+            is_final = is_idle and content != self._final_content
             is_due = start_s >= due_at_s
             if published.record.step != seen_step and self._problem is None:
                 # At the due time the saved step may be old, so the last save before it is taken.

@@ -36,6 +36,7 @@ from exactring.numerics.optimizer.coefficients import check_min_codes
 
 # Each generation that trains without publishing leaves a save that only a publication deletes.
 MAX_ABANDONED_SAVES = 2
+SHUTDOWN_REASON = "saving needs 2 machines that have not received SIGTERM"
 # In failure timeouts: after a stop has timed out, until the stopped job recomputes lost chunks.
 RECOMPUTATION_RETRY_DELAY = 12
 
@@ -76,6 +77,7 @@ class Recovery:
             except OverflowRefusal as error:
                 context.fail(error.exit_code, str(error))
         self.lost_archives = LostArchives(context, roster)
+        self._shutdown_save_count: int | None = None  # of the generation, when a shutdown began
         self.has_unchecked_archives = False  # the job is complete, and awaits the disks' listings
         self._external: ExternalCheckpoint | None = None  # from which the last generation started
         self._external_problem: str | None = None  # why the last load of one failed
@@ -89,6 +91,10 @@ class Recovery:
     def is_stop_urgent(self) -> bool:
         """The stop does not wait for the recomputation of the saved step."""
         return self.is_exiting or self._context.now_s < self._urgent_until_s
+
+    @property
+    def is_shutting_down(self) -> bool:
+        return self._shutdown_save_count is not None
 
     def get_recomputed_step(self) -> int | None:
         """Return the step that the generation has reached, if that is before the published head."""
@@ -133,6 +139,7 @@ class Recovery:
         if self.is_complete and self._has_lost_saved_step(usable):
             self.end_generation("chunks of the saved step were lost")
             self.is_complete = False
+        self._detect_shutdown(usable)
         if self._may_adopt:
             self._adopt_generation(usable, workers)
         if self.generation:
@@ -187,6 +194,15 @@ class Recovery:
         self._context.is_pass_due = True
         self._roster.largest_ring_size = len(generation.workers)
         self._are_listings_outdated = True
+
+    def _detect_shutdown(self, usable: list[Machine]) -> None:
+        """The last backup needs the leaving workers, and a saved step that no longer advances."""
+        if self._context.run.options.backup_path is None:
+            return
+        if sum(not machine.is_leaving for machine in usable) >= min(MIN_HOLDER_COUNT, len(usable)):
+            self._shutdown_save_count = None
+        elif self._shutdown_save_count is None:
+            self._shutdown_save_count = self.generation.save_count if self.generation else 0
 
     def _check_health(self) -> None:
         context, health = self._context, self.health
@@ -385,6 +401,9 @@ class Recovery:
             recomputed_step = self.get_recomputed_step()
             if recomputed_step is None or recomputed_step >= self._get_stop_step():
                 generation.halt()
+        elif self._shutdown_save_count is not None:
+            if generation.save_count > self._shutdown_save_count or self.health.wait_reason:
+                self.end_generation(SHUTDOWN_REASON)
         else:
             self._prepare_successor(generation, workers)
         if self.is_complete or generation.is_halting:
@@ -414,6 +433,9 @@ class Recovery:
 
     def _start_generation(self, usable: list[Machine], workers: list[Worker]) -> None:
         survey = self._survey
+        if self.is_shutting_down and not self.is_stop_requested:
+            self.pause_reason = SHUTDOWN_REASON
+            return
         if self._resume_from_memory(usable, workers):
             return
         if not self._is_settled(len(workers)):
