@@ -3,10 +3,10 @@
 import pytest
 
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
-from tests.simulation.scaling import kill_machines
 from tests.simulation.test_correlated_faults import (
     count_fewest_copies,
     create_world,
+    destroy_machines,
     run_until_step,
 )
 
@@ -22,7 +22,7 @@ def train_through_zone_outage(save_count):
     world = create_world(6, 200, zones="abc", archive_interval=20, spare_copies=0, min_workers=3)
     set_free_space(world, save_count)
     run_until_step(world, 50)
-    kill_machines(world, [name for name, zone in world.zones.items() if zone == "a"])
+    destroy_machines(world, [name for name, zone in world.zones.items() if zone == "a"])
     run_until_step(world, 90)
     return world
 
