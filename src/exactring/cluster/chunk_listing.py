@@ -47,7 +47,7 @@ class ChunkListing:
     def list_chunks(self, checkpoint: CheckpointId, manifest: bytes) -> list[int]:
         """Return the sorted indices of checkpoint's chunks that the disk holds. Do not mutate."""
         rows = self._rows.get(checkpoint.step)
-        if not rows:
+        if not rows or not manifest:  # a missing manifest may still arrive
             return []
         cached = self._cache.get(checkpoint)
         if cached is None or cached[0] != rows:

@@ -7,6 +7,7 @@ from typing import TypeVar
 import msgspec
 
 from exactring.cluster.network.chunk_transfer import send_chunks, send_request
+from exactring.cluster.network.fragments import append_checksum, remove_checksum
 from exactring.cluster.network.handover_messages import (
     MAX_FRAME_BYTES,
     ChunkKey,
@@ -29,12 +30,13 @@ Value = TypeVar("Value")
 
 
 def send_value(connection: Connection, value: object) -> None:
-    connection.send_frame(msgspec.msgpack.encode(value))
+    connection.send_frame(append_checksum(msgspec.msgpack.encode(value)))
 
 
 def receive_value(connection: Connection, value_type: type[Value]) -> Value:
     try:
-        return msgspec.msgpack.decode(connection.receive_frame(MAX_FRAME_BYTES), type=value_type)
+        content = remove_checksum(connection.receive_frame(MAX_FRAME_BYTES))
+        return msgspec.msgpack.decode(content, type=value_type)
     except DECODE_ERRORS as error:
         raise ConnectionError(f"malformed handover frame: {error}") from error
 
