@@ -4,7 +4,7 @@ import pytest
 
 from exactring.cluster import protocol
 from exactring.cluster.control import events
-from tests.simulation.scaling import kill_machines
+from tests.simulation.scaling import kill_machines, run_until_event
 from tests.simulation.test_correlated_faults import (
     count_fewest_copies,
     create_world,
@@ -109,3 +109,22 @@ def test_job_that_was_stopped_long_ago_recomputes_its_lost_checkpoint():
     run_for(world, 10)
     assert count_fewest_copies(world, step) >= 2
     assert (get_status(world).state, get_status(world).saved_step) == ("stopped", step)
+
+
+def test_former_names_of_running_disks_are_neither_missing_nor_retired():
+    world = create_world(4)
+    run_until_step(world, 20)
+    old_names = sorted(world.workers)
+    kill_machines(world, old_names)
+    for name in old_names:
+        for by_name in (world.disks, world.zones, world.workers):
+            by_name[f"new-{name}"] = by_name.pop(name)
+        world.start_workers(f"new-{name}")
+    run_until_event(world, "training_resumed")
+    assert get_status(world).missing_machines == ()
+    assert set(old_names).isdisjoint(get_leader(world).list_machine_names())
+    get_coordinator(world).handle(events.RetireRequested(tuple(old_names)))
+    run_for(world, 2)
+    restart_coordinator(world)
+    run_until_step(world, world.published.record.step + 20)
+    assert not (world.refusals or world.published.record.absent)

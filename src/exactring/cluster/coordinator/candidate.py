@@ -14,6 +14,7 @@ import msgspec
 
 from exactring.cluster.control.events import Term
 from exactring.cluster.control.leader import Leader
+from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.driver import LeaderDriver, compute_disk_timeout_s
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.record import History
@@ -38,7 +39,7 @@ class Candidate:
         self._storage = storage
         self._event_log = event_log
         self._driver: LeaderDriver | None = None
-        self._started_at_unix_s = time.time()
+        self.command_log = CommandLog(settings, storage)
         self._may_lead_at_s = 0.0
         self._crash_count = 0
         self._job_content = msgspec.json.encode(settings.run.job)
@@ -85,7 +86,11 @@ class Candidate:
             await self._resign()
         try:
             may_lead = time.monotonic() >= self._may_lead_at_s
-            await self._storage.call_store(partial(store.poll, may_lead))
+            # It must lead to resume the job, so that its job file and options apply.
+            is_resuming = store.term_id is None and await self.command_log.poll_resume()
+            await self._storage.call_store(partial(store.poll, may_lead, is_resuming))
+            if self.driver and self.driver.record_count and store.term_id:
+                await self.command_log.record_publication(store.term_id)
         except StoreError as error:
             problem = str(error)
         if self._driver is not None and self._driver.term_id != store.term_id:
@@ -111,7 +116,9 @@ class Candidate:
             stored_epoch=await self._storage.read_epoch(),
             mirror=mirror,
             is_exclusive=self._settings.store_url is None,
-            process_started_at_unix_s=self._started_at_unix_s,
+            process_started_at_unix_s=self.command_log.started_at_unix_s,
+            commands=await self.command_log.start_term(term_id),
+            earlier_stops=self.command_log.earlier_stops,
             started_at_unix_s=time.time(),
         )
         if self._storage.store.term_id != term_id:

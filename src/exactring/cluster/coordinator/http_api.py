@@ -36,6 +36,7 @@ from exactring.cluster.protocol import WORKER_PATH
 from exactring.cluster.record import History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, Status
+from exactring.cluster.store.backend import StoreError
 from exactring.datasets.bitmap_cache import read_bitmap_part
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
@@ -89,7 +90,7 @@ class HttpApi:
                 web.get("/v1/lineage/{hash:[0-9a-f]{64}}", self._get_lineage),
                 web.get("/v1/own-events", self._get_own_events),
                 web.post("/v1/stop", route(self._post_stop)),
-                web.post("/v1/retire", route(_post_retire)),
+                web.post("/v1/retire", route(self._post_retire)),
                 web.post("/v1/exported", route(_post_exported)),
                 web.get(WORKER_PATH, self._serve_worker),
             ]
@@ -168,15 +169,41 @@ class HttpApi:
         return web.Response(body=await asyncio.to_thread(find_lineage, directory, settings_hash))
 
     async def _post_stop(self, _: web.Request, driver: LeaderDriver) -> web.Response:
-        record_count = driver.record_count
-        driver.dispatch(StopRequested(time.time()))
-        deadline_s = time.monotonic() + STOP_WAIT_S
-        while not (driver.is_done or driver.has_ended) and time.monotonic() < deadline_s:
-            await asyncio.sleep(TICK_INTERVAL_S)
+        leader, at_unix_s, deadline_s = driver.leader, time.time(), time.monotonic() + STOP_WAIT_S
+        sequence = leader.publisher.proposed_sequence if leader.publisher else 0
+        await _store_command(self._candidate.command_log.record_stop(driver.term_id, at_unix_s))
+        driver.dispatch(StopRequested(at_unix_s))
+        await _wait_until(lambda: driver.is_done or driver.has_ended, deadline_s)
         # The workers and this process may be exiting, so a read could no longer be confirmed.
-        if driver.leader.is_done and driver.record_count > record_count:
+        # A record that all voters stored after the request arrived is a confirmation too.
+        if leader.is_done and leader.published and leader.published.record.sequence > sequence:
             return _respond_with_json(driver.get_status(True))
         return _respond_with_json(await _read_status(driver))
+
+    async def _post_retire(self, request: web.Request, driver: LeaderDriver) -> web.Response:
+        try:
+            body = msgspec.json.decode(await request.read(), type=RetireRequest)
+        except DECODE_ERRORS as error:
+            text = f'expected {{"machines": [NAME, ...]}}: {error}'
+            raise web.HTTPBadRequest(text=text) from error
+        if driver.has_ended:
+            raise TermEndedError
+        leader, command_log = driver.leader, self._candidate.command_log
+        names, known_names = body.machines, leader.list_machine_names()
+        if unknown_names := sorted(set(names).difference(known_names, command_log.retired_names)):
+            raise web.HTTPBadRequest(
+                text=f"unknown machines {unknown_names}; the run's machines are {known_names}"
+            )
+        if not body.accept_unknown_saves and (problem := leader.find_retirement_problem(names)):
+            raise web.HTTPConflict(text=problem)
+        machines, deadline_s = leader.find_machines(names), time.monotonic() + STOP_WAIT_S
+        await _store_command(
+            command_log.record_retirement(driver.term_id, machines, body.accept_unknown_saves)
+        )
+        driver.dispatch(RetireRequested(names, body.accept_unknown_saves))
+        if publisher := leader.publisher:  # the voters store it too, if they can
+            await _wait_until(lambda: driver.has_ended or publisher.is_idle, deadline_s)
+        return _respond_with_json({"retired": names})
 
 
 async def get_health(_: web.Request) -> web.Response:
@@ -231,22 +258,16 @@ async def _get_checkpoint(request: web.Request, driver: LeaderDriver) -> web.Res
     return _respond_with_json(answer)
 
 
-async def _post_retire(request: web.Request, driver: LeaderDriver) -> web.Response:
+async def _store_command(write: Awaitable[None]) -> None:
     try:
-        body = msgspec.json.decode(await request.read(), type=RetireRequest)
-    except DECODE_ERRORS as error:
-        raise web.HTTPBadRequest(text=f'expected {{"machines": [NAME, ...]}}: {error}') from error
-    if driver.has_ended:
-        raise TermEndedError
-    names, known_names = body.machines, sorted(driver.leader.list_machine_names())
-    if unknown_names := sorted(set(names).difference(known_names)):
-        raise web.HTTPBadRequest(
-            text=f"unknown machines {unknown_names}; the run's machines are {known_names}"
-        )
-    if not body.accept_unknown_saves and (problem := driver.leader.find_retirement_problem(names)):
-        raise web.HTTPConflict(text=problem)
-    driver.dispatch(RetireRequested(names, body.accept_unknown_saves))
-    return _respond_with_json({"retired": names})
+        await asyncio.wait_for(write, STOP_WAIT_S)
+    except (StoreError, TimeoutError) as error:
+        raise web.HTTPServiceUnavailable(text=f"cannot store the command: {error!r}") from error
+
+
+async def _wait_until(condition: Callable[[], bool], deadline_s: float) -> None:
+    while not condition() and time.monotonic() < deadline_s:
+        await asyncio.sleep(TICK_INTERVAL_S)
 
 
 async def _post_exported(request: web.Request, driver: LeaderDriver) -> web.Response:

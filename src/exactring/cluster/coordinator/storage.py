@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from exactring import failpoints
+from exactring.cluster.control.commands import Commands
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.run_directory import EVENTS_FILE, read_event_log
 from exactring.cluster.rate_limit import RateLimiter
@@ -21,6 +22,7 @@ from exactring.cluster.record import CommitRecord, History
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import (
+    COMMANDS_KEY,
     EPOCH_KEY,
     LEASE_DURATION_S,
     OUTCOME_KEY,
@@ -76,6 +78,14 @@ class CoordinatorStorage:
     async def record_epoch(self, term_id: str, epoch: int) -> None:
         """Raises StoreError, also if term_id has lost the lease."""
         await self._write_value(term_id, EPOCH_KEY, encode_value(_Epoch(epoch)))
+
+    async def read_commands(self) -> Commands | None:
+        commands: Commands | None = await self._read_value(COMMANDS_KEY, Commands)
+        return commands
+
+    async def record_commands(self, term_id: str, commands: Commands) -> None:
+        """Raises StoreError, also if term_id has lost the lease."""
+        await self._write_value(term_id, COMMANDS_KEY, encode_value(commands))
 
     async def open_mirror(self) -> History | None:
         def open_and_read() -> History | None:

@@ -21,6 +21,7 @@ LEASE_DURATION_S = 4.0
 POLL_INTERVAL_S = 0.5
 RECORD_KEY = "witness"  # the last published commit record; existing stores use this key
 EPOCH_KEY = "epoch"  # the highest that a leader has chosen
+COMMANDS_KEY = "commands"  # the confirmed `stop` and `retire`
 OUTCOME_KEY = "outcome"  # the final status, for followers that exit when the job ends
 WAITING_WORKERS_KEY = "waiting-workers"  # changes while workers reach only a follower
 _MAX_UNCONFIRMED_WRITE_COUNT = 1  # beyond it, a candidate gives the others time to take the lease
@@ -53,7 +54,7 @@ class ControlStore:
         self.term_id: str | None = None  # set while this candidate leads
         self.leader_url: str | None = None
         self._backend = backend
-        self._url = url
+        self.url = url
         self._owner_id = owner_id or secrets.token_hex(16)
         self._unconfirmed_write_count = 0  # in a row: applied, although their requests failed
         self._is_exclusive = is_exclusive
@@ -62,11 +63,14 @@ class ControlStore:
         self._record_time_s = get_time_s()
         self._candidate_term_id = secrets.token_hex(8)
 
-    def poll(self, may_lead: bool = True) -> None:
-        """Renew the lease, or take it if it has expired, and update term_id and leader_url."""
+    def poll(self, may_lead: bool = True, may_preempt: bool = False) -> None:
+        """Renew the lease, or take it if it has expired, and update term_id and leader_url.
+
+        With may_preempt, the lease is also taken from a live leader.
+        """
         try:
             if self.term_id is None:
-                self._acquire_lease(may_lead)
+                self._acquire_lease(may_lead, may_preempt)
             elif self._is_exclusive:
                 self._read_lease()
             else:
@@ -99,19 +103,20 @@ class ControlStore:
         self.resign()
         self._backend.close()
 
-    def _acquire_lease(self, may_lead: bool) -> None:
+    def _acquire_lease(self, may_lead: bool, may_preempt: bool) -> None:
         lease = self._read_lease()
         is_available = (
             lease is None
             or lease.owner_id == self._owner_id  # this candidate, or its predecessor
             or self._is_exclusive
+            or may_preempt
             or self._has_lease_expired()
         )
         if self._unconfirmed_write_count > _MAX_UNCONFIRMED_WRITE_COUNT and not self._is_exclusive:
             # Each such write renews the lease for the others, although this candidate never leads.
             is_available = self._get_time_s() - self._record_time_s >= 2 * LEASE_DURATION_S
         if is_available and may_lead and self._write_lease({}):
-            self.term_id, self.leader_url = self._candidate_term_id, self._url
+            self.term_id, self.leader_url = self._candidate_term_id, self.url
 
     def _write_as_leader(self, updates: dict[str, bytes]) -> bool:
         if self._write_lease(updates):
@@ -125,7 +130,7 @@ class ControlStore:
         return True
 
     def _write_lease(self, updates: dict[str, bytes]) -> bool:
-        lease = Lease(self._candidate_term_id, self._url, secrets.token_hex(8), self._owner_id)
+        lease = Lease(self._candidate_term_id, self.url, secrets.token_hex(8), self._owner_id)
         record, start_s = msgspec.json.encode(lease), self._get_time_s()
         if not self._backend.write_if(_LEASE_KEY, self._record, {_LEASE_KEY: record} | updates):
             return False

@@ -1,6 +1,7 @@
 """Writing commit records to the voters, and publishing those that all of them have stored."""
 
 import functools
+from collections.abc import Iterable
 from typing import Any
 
 from msgspec.structs import replace
@@ -23,6 +24,7 @@ from exactring.cluster.record import (
     CommitRecord,
     History,
     LostHead,
+    MachineId,
     Membership,
     find_first_missing_step,
 )
@@ -47,14 +49,14 @@ class Publisher:
         self.missing_machines: list[str] = []
         absent = head.history.record.absent if head.history else ()
         memberships = absent, *head.memberships[::-1]
-        self.known_machines = {m.name: m for members in memberships for m in members}
+        self.known_machines = _index_by_name(m for members in memberships for m in members)
         self._proposal: History | None = None
         self._known_usable: list[Machine] = []  # the roster's list when known_machines was updated
         self._slow_voters = SlowVoters(context)
         self._frees_checkpoints = True  # the published record brought a new save
         self._memberships = head.memberships
         self._is_dirty = head.history is not None
-        self._sequence = 0
+        self.proposed_sequence = 0
         if head.history:
             context.retired_disk_ids.update(head.history.record.retired_disk_ids)
             self._revise_job(head.history)
@@ -172,7 +174,8 @@ class Publisher:
         usable = self._roster.list_usable()
         if usable is not self._known_usable:
             self._known_usable = usable
-            self.known_machines.update({machine.id.name: machine.id for machine in usable})
+            known = *self.known_machines.values(), *(machine.id for machine in usable)
+            self.known_machines = _index_by_name(known)
         if voters := self._choose_next_voters(self.latest, usable):
             self._propose_record(self.latest, tuple(machine.id for machine in voters))
         history = self._proposal or self.published
@@ -221,14 +224,14 @@ class Publisher:
         return [] if all(m.id in members and _has_stored(m, record) for m in voters) else voters
 
     def _propose_record(self, latest: History, members: Membership) -> None:
-        self._sequence += 1
+        self.proposed_sequence += 1
         retired = self._context.retired_disk_ids
         absent = set(self.known_machines.values()) - {m.id for m in self._roster.list_usable()}
         absent_members = sorted(member for member in absent if member.disk_id not in retired)
         record = replace(
             latest.record,
             epoch=self._context.epoch,
-            sequence=self._sequence,
+            sequence=self.proposed_sequence,
             members=members,
             is_first=latest.record.is_first and self.published is None,
             predecessors=list_predecessors(self._memberships, members),
@@ -318,6 +321,13 @@ class Publisher:
             self.latest = replace(stored, job=job)
             self.amend(job_hashes=(*record.job_hashes, job_hash))
             context.log("job_revised", job_hash=job_hash)
+
+
+def _index_by_name(machines: Iterable[MachineId]) -> dict[str, MachineId]:
+    """Keep the last disk of each name, and the last name of each disk."""
+    ordered = list(machines)
+    by_disk_id = {machine.disk_id: machine for machine in ordered}
+    return {machine.name: machine for machine in ordered if by_disk_id[machine.disk_id] == machine}
 
 
 def _has_stored(machine: Machine, record: CommitRecord) -> bool:
