@@ -75,3 +75,31 @@ def test_date_order_of_a_key_or_exclusion_column_carries_over(preparer, role):
     for _ in range(2):
         text = format_week(["01/02/2024", "02/02/2024", "03/02/2024"])
         assert list_excluded(preparer.prepare_text(text, preprocessing=preparer.output)) == [2]
+
+
+def test_column_with_its_own_mark_does_not_decide_that_of_the_others(preparer):
+    text = "amount;rate;default\n55.123;4.25;0\n900;3.75;1\n70;1.25;0\n"
+    preparer.prepare_text(
+        text, dialect=Dialect(decimal_mark=",", column_decimal_marks={"rate": "."})
+    )
+    row = preparer.write_file("".join(text.splitlines(True)[:2]))
+    assert (
+        preparer.encode_inputs(row).levels.tolist() == preparer.read_records().levels[:1].tolist()
+    )
+
+
+def test_missing_value_does_not_decide_the_date_order(preparer):
+    text = "late,default\n12/31/9999,0\n02/11/2023,1\n25/06/2023,0\n13/01/2023,1\n"
+    preparer.prepare_text(text, missing_values=["12/31/9999"])
+    rows = preparer.write_file("".join(text.splitlines(True)[:3]))
+    assert (
+        preparer.encode_inputs(rows).levels.tolist() == preparer.read_records().levels[:2].tolist()
+    )
+
+
+def test_missing_date_with_a_month_name_matches_in_any_spelling(preparer):
+    days = ["Dec 31, 9999", "Dec 31, 9999 23:59", "9999-12-31", "Jan 5, 2023"]
+    preparer.prepare_text(
+        format_csv({"late": days, "default": [0, 1] * 2}), missing_values=days[:1]
+    )
+    assert (preparer.read_records().levels[:, 0] == MISSING_LEVEL).tolist() == [1, 1, 1, 0]

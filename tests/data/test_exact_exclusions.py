@@ -13,6 +13,7 @@ from exactring.datasets.stored_exclusions import (
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
 from exactring.ingest.prepare import prepare_dataset
+from exactring.saved_state.checksums import write_checksums
 from tests.support.exclusions import (
     exclude_range,
     exclude_values,
@@ -178,7 +179,7 @@ def test_preprocessing_refuses_an_incomplete_or_altered_bundle(preparer, damage)
         lineage.unlink()
     if damage == "unlisted":
         (bundle / "SHA256SUMS").unlink()
-    with pytest.raises((InputError, MismatchError), match=r"lineage\.json|not a bundle"):
+    with pytest.raises((InputError, MismatchError), match=r"lineage\.json|SHA256SUMS"):
         select_rows(preparer, cells, preprocessing=bundle)
 
 
@@ -256,3 +257,108 @@ def test_invalid_cell_of_an_excluded_row_is_accepted_in_any_order(preparer):
     assert list_excluded(preparer.prepare_inputs(table, preprocessing=preparer.output)) == [0, 2]
     with pytest.raises(InputError, match="'legacy', which is not a number"):
         preparer.prepare_inputs(table, excluded_filters=filters[:1])
+
+
+def test_file_named_like_a_bundle_summary_does_not_hide_the_exclusions(preparer):
+    select_rows(preparer, cells := ["a", "b", "c"], exclude_values("id", "b"))
+    (preparer.directory / "bundle.json").write_text("{}")
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == [1]
+
+
+@pytest.mark.parametrize(
+    "spellings",
+    [("12345007-1", "000012345007-1"), ("12-3456007", "123456007"), ("7-1", "0000000007-1")],
+)
+def test_variant_does_not_depend_on_the_length_of_the_key(preparer, spellings):
+    for key, variant in (spellings, spellings[::-1]):
+        filters = [exclude_values("id", key)]
+        assert select_rows(preparer, ["a", variant, "c"], *filters, keys=["id"]) == [1]
+        select_rows(preparer, ["a", key, "c"], *filters, keys=["id"])
+        assert select_rows(preparer, ["a", variant, "c"], preprocessing=preparer.output) == [1]
+
+
+@pytest.mark.parametrize("role", ["numeric", "keys", "ignore"])
+@pytest.mark.parametrize("cells", [["25/01/2020", "01/02/2020"], ["2020-01", "2020-02"]])
+def test_excluded_date_carries_over_to_another_spelling(preparer, cells, role):
+    assert select_rows(preparer, cells, exclude_values("id", cells[1]), **{role: ["id"]}) == [1]
+    assert select_rows(preparer, ["2020-01-02", "2020-02-01"], preprocessing=preparer.output) == [1]
+
+
+def test_range_of_one_text_selects_the_same_records_next_week(preparer):
+    cells = ["AA", "Aa", "B", "C"]
+    assert select_rows(preparer, cells, exclude_range("id", "AA", "AA")) == [0]
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
+
+
+@pytest.mark.parametrize("cell_type", [pa.string(), pa.timestamp("ms")])
+@pytest.mark.parametrize(
+    ("minimum", "maximum", "expected"),
+    [
+        ("1.010", "1.010", [1]),
+        ("1.000", "1.000", [0]),
+        ("1", "1", [0, 1, 2]),
+        ("1.01", "2.00", [1, 2, 3]),
+    ],
+)
+def test_fraction_of_a_second_is_compared(preparer, cell_type, minimum, maximum, expected):
+    start = "2024-01-01 00:00:0"
+    cells = pa.array([start + text for text in ("1.000", "1.010", "1.100", "2.000", "2.500")])
+    table = pa.table({"id": cells.cast(cell_type), "age": range(5), "default": [0, 1, 0, 1, 0]})
+    column_filter = exclude_range("id", start + minimum, start + maximum)
+    selection = f'minimum = "{start}{minimum}"\nmaximum = "{start}{maximum}"'
+    if minimum == maximum:
+        column_filter = exclude_values("id", start + minimum)
+        selection = f'values = ["{start}{minimum}"]'
+    assert (
+        list_excluded(preparer.prepare_inputs(table, excluded_filters=[column_filter])) == expected
+    )
+    assert list_excluded(preparer.prepare_inputs(table, preprocessing=preparer.output)) == expected
+    preparer.prepare_inputs(table, keys=["id"])
+    assert list_job_excluded(preparer.output, f'column = "id"\n{selection}') == expected
+
+
+@pytest.mark.usefixtures("use_small_buffers")
+@pytest.mark.parametrize("plain_count", [2, 200])
+def test_key_file_has_the_numbers_of_grouped_cells(preparer, plain_count):
+    cells = [*map(str, range(301, 301 + plain_count)), "1.201", "12.000", "150"]
+    select_rows(preparer, cells, keys=["id"], dialect=COMMA, separator=";")
+    assert list_job_excluded(preparer.output, 'column = "id"\nmaximum = 200') == [plain_count + 2]
+
+
+def test_options_may_be_iterators(preparer):
+    filters = iter([ColumnFilter(column="id", values=iter(["b"]))])
+    result = preparer.prepare_text(
+        format_table(["a", "b", "c"]), ignore=iter(["id"]), excluded_filters=filters
+    )
+    assert (list_excluded(result), result.manifest.preprocessing.list_feature_names()) == (
+        [1],
+        ["age"],
+    )
+
+
+def test_only_an_excluded_row_may_have_invalid_bytes(preparer):
+    table = pa.table({"age": [b"20", b"inconnu\xe9", b"40"], "default": [0, 0, 1]})
+    path = preparer.write_file(b"age,default\n20,0\n\ninconnu\xe9,0\n40,1\n")
+    expected = preparer.prepare_text("age,default\n20,0\n30,0\n40,1\n", excluded_rows=[(1, 2)])
+    for source in (path, table):
+        assert preparer.prepare_inputs(source, excluded_rows=[(1, 2)])[0] == expected.dataset_hash
+    with pytest.raises(InputError, match=r"line 4.*--encoding"):
+        preparer.prepare_inputs(path, excluded_rows=[(0, 1)])
+
+
+def test_another_value_does_not_stand_for_an_unrecorded_exclusion(preparer):
+    select_rows(preparer, cells := ["L7", "L8", "L9"], exclude_values("id", "L7"))
+    (preparer.output / "exclusions.json").unlink()
+    with pytest.raises(InputError, match="did not store them"):
+        select_rows(preparer, cells, exclude_values("id", "L9"), preprocessing=preparer.output)
+
+
+def test_bundle_that_has_only_the_indices_of_a_job_exclusion_is_refused(preparer):
+    select_rows(preparer, cells := ["L7", "L8", "L9"], keys=["id"], format_version=1)
+    bundle = write_bundle_preprocessing(preparer.output, 'column = "id"\nvalues = ["L7"]')
+    (bundle / "lineage.json").unlink()
+    write_checksums(bundle)
+    with pytest.raises(InputError, match="did not store them"):
+        select_rows(preparer, cells, preprocessing=bundle)
+    options = {"preprocessing": bundle, "lifted_exclusions": ["id"]}
+    assert select_rows(preparer, cells, exclude_values("id", "L7"), **options) == [0]

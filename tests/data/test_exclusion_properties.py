@@ -187,14 +187,13 @@ def test_changing_an_excluded_row_changes_nothing(preparer, seed):
     ][seed % 4]
     options.setdefault("excluded_filters", []).append(exclude_range("limit", None, "2000"))
     cells = "", "25/03/2020", "03/25/2020", "12,50", "12.50", "1.234.567", "legacy", "€5", "9%"
-    outcomes = []
+    outcomes, selecting_name = [], (None, "borrower", "borrower", "opened")[seed % 4]
     for _ in range(3):
         paths = write_files(preparer, generator, columns)
         result = preparer.prepare_inputs(paths, keys=["borrower"], categorical=["tier"], **options)
         notation = json.loads((preparer.output / "notation.json").read_text())
         outcomes.append((result.dataset_hash, notation))
         for row in rows:
-            columns["opened"][row] = generator.choice(["25/03/2005", "03/25/2005"])
-            for name in sorted(columns.keys() - {"borrower", "opened"}):
+            for name in sorted(columns.keys() - {selecting_name}):
                 columns[name][row] = generator.choice(cells)
     assert outcomes[1:] == outcomes[:2]

@@ -2,6 +2,8 @@
 
 import shutil
 
+import msgspec
+
 from exactring.audit.lineage import collect_lineage
 from exactring.ingest.job_loading import collect_value_exclusions, load_job
 from exactring.ingest.options import ColumnFilter
@@ -41,5 +43,7 @@ def write_bundle_preprocessing(dataset, *sections):
     shutil.copytree(dataset, bundle / "preprocessing", ignore=ignore)
     exclusions = collect_value_exclusions(path, dataset, distinct)
     (bundle / "lineage.json").write_bytes(collect_lineage(job, paths, exclusions))
+    (bundle / "job.json").write_bytes(msgspec.json.encode(job))
+    (bundle / "bundle.json").write_text("{}")
     write_checksums(bundle)
     return bundle

@@ -149,7 +149,7 @@ def _check_exclusions(bundle: Bundle, exclusions: StoredExclusions) -> None:
     if column := find_dropped_column(read_bundle_exclusions(bundle.directory), exclusions):
         raise InputError(
             f"model.warm_start: {bundle.directory} excludes values of column {column!r} that "
-            f"neither the dataset nor the job excludes; run `prepare --preprocessing "
+            "neither the dataset nor the job excludes from step 1; run `prepare --preprocessing "
             f"{bundle.directory}`, with --lift-exclusion {column} to include those records again"
         )
 

@@ -236,6 +236,7 @@ class InputEncoder:
             return EncodedRows(batch, [raw_chunk.get_column(name, rules) for name in names])
 
         reader = TableReader(list_sources(inputs, warn), request, self._pool, self._notation)
+        reader.notations.missing_values = rules.missing_values
         reader.notations.set_kinds(
             get_feature_kinds(preprocessing) | dict.fromkeys(weight, "number")
         )

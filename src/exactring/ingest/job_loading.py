@@ -82,11 +82,15 @@ def load_job(
 
 
 def collect_value_exclusions(
-    job_path: Path, dataset: Path | None, distinct: Sequence[StoredExclusion]
+    job_path: Path,
+    dataset: Path | None,
+    distinct: Sequence[StoredExclusion],
+    is_initial: bool = False,
 ) -> StoredExclusions:
     """Return the exclusions by value of a valid job file and of its dataset.
 
-    distinct has what load_job passed to keep_distinct.
+    distinct has what load_job passed to keep_distinct. With is_initial, the job's exclusions
+    count only if they apply from step 1, except on a dataset of an earlier release.
     """
     if dataset is None:
         return StoredExclusions()
@@ -96,6 +100,8 @@ def collect_value_exclusions(
         from exactring.ingest.exclusions.key_columns import build_job_matcher  # loads PyArrow
 
         manifest = read_manifest(dataset)
+        if is_initial and manifest.format_version > 2:
+            sections = tuple(section for section in sections if section.from_step <= 1)
         matchers = (build_job_matcher(manifest, _build_filter(item, dataset)) for item in sections)
         added = [item for matcher in matchers for item in matcher.list_items()]
         return add_job_items(exclusions, [*added, *distinct])

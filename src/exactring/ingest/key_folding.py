@@ -3,6 +3,8 @@
 Stored digests depend on it, so docs/data-formats.md specifies it.
 """
 
+import sys
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -15,6 +17,7 @@ _ZERO, _NINE, _LOWER_A, _LOWER_Z, _POINT, _COMMA = b"09az.,"
 _SPACE, _HYPHEN, _UNDERSCORE, _APOSTROPHE, _QUOTE, _EQUALS = b" -_'\"="
 _CASE_OFFSET = ord("a") - ord("A")
 _MIN_SEGMENTED_BYTES = 11  # as 123-45-6789 has; a short 1-23 is another key than 12-3
+_MIN_SEGMENTED_DIGIT_COUNT = 9  # as 12-3456789 has
 _FLAG_WORDS = pa.array(["FALSE", "NO", "N", "TRUE", "YES", "Y"], pa.large_string())
 _FLAG_DIGITS = pa.array(list("000111"), pa.large_string())
 
@@ -26,10 +29,14 @@ def _is_digit(byte: int) -> bool:
 
 @compile_kernel(
     "void(Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True), int64[::1],"
-    " uint8[::1])"
+    " uint8[::1], int64)"
 )
 def _fold_texts(
-    offsets: Int64Array, content: Bytes, new_offsets: Int64Array, folded: Bytes
+    offsets: Int64Array,
+    content: Bytes,
+    new_offsets: Int64Array,
+    folded: Bytes,
+    min_segmented_bytes: int,
 ) -> None:
     size = 0
     for row in range(len(offsets) - 1):
@@ -48,11 +55,7 @@ def _fold_texts(
                 if index > start and byte in (_SPACE, _HYPHEN, _UNDERSCORE, _COMMA):
                     splits_digits = precedes_digit and _is_digit(content[index - 1])
                     groups_thousands = byte in (_SPACE, _COMMA) and (stop - index) % 4 == 0
-                    if (
-                        not splits_digits
-                        or groups_thousands
-                        or stop - start >= _MIN_SEGMENTED_BYTES
-                    ):
+                    if not splits_digits or groups_thousands or stop - start >= min_segmented_bytes:
                         continue
             is_in_prefix &= not (_is_digit(byte) or byte == _POINT)
             folded[size] = byte - _CASE_OFFSET * (_LOWER_A <= byte <= _LOWER_Z)
@@ -60,7 +63,7 @@ def _fold_texts(
         new_offsets[row + 1] = size
 
 
-def fold_keys(keys: pa.Array) -> pa.Array:
+def fold_keys(keys: pa.Array, min_segmented_bytes: int = _MIN_SEGMENTED_BYTES) -> pa.Array:
     """Return keys without case, padding zeros, separators and a spreadsheet's text guard.
 
     A flag like true or N becomes 1 or 0.
@@ -71,10 +74,33 @@ def fold_keys(keys: pa.Array) -> pa.Array:
         offsets, content = get_text_buffers(pc.utf8_upper(keys))
     new_offsets = np.zeros(len(offsets), np.int64)
     folded = np.empty(offsets[-1] - offsets[0], np.uint8)
-    _fold_texts(offsets, content, new_offsets, folded)
+    _fold_texts(offsets, content, new_offsets, folded, min_segmented_bytes)
     buffers = [None, pa.py_buffer(new_offsets), pa.py_buffer(folded)]
     texts = pa.Array.from_buffers(pa.large_string(), len(keys), buffers)
     positions = pc.index_in(texts, _FLAG_WORDS)
     if positions.null_count == len(keys):
         return texts
     return pc.coalesce(_FLAG_DIGITS.take(positions), texts)
+
+
+def list_folded_forms(keys: pa.Array, has_second_forms: bool = True) -> tuple[pa.Array, Int64Array]:
+    """Return the folded forms, and the index of the key of each. Variants have one in common.
+
+    fold_keys keeps a separator between digits by the length of the key, which padding changes.
+    So a key has the other choice as a second form if it is short without its padding, or if it
+    is short and has many digits. Reader version 3 has no second forms.
+    """
+    folded, rows = fold_keys(keys), np.arange(len(keys))
+    if not has_second_forms:
+        return folded, rows
+    separated, joined = fold_keys(keys, sys.maxsize), fold_keys(keys, 0)
+    is_short = pc.less(pc.binary_length(separated), _MIN_SEGMENTED_BYTES)
+    others = np.flatnonzero(pc.and_(is_short, pc.not_equal(separated, joined)))
+    if len(others) == 0:
+        return folded, rows
+    first, separated, joined = (texts.take(others) for texts in (folded, separated, joined))
+    is_joined = pc.equal(first, joined)
+    digit_counts = pc.count_substring_regex(joined, r"\d")
+    has_second = pc.or_(is_joined, pc.greater_equal(digit_counts, _MIN_SEGMENTED_DIGIT_COUNT))
+    second = pc.if_else(is_joined, separated, joined).filter(has_second)
+    return pa.concat_arrays([folded, second]), np.append(rows, others[np.asarray(has_second)])

@@ -22,7 +22,7 @@ from exactring.ingest.exclusions.carried_exclusions import (
     match_valid_cells,
 )
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
-from exactring.ingest.key_folding import fold_keys
+from exactring.ingest.key_folding import list_folded_forms
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.tables.values.keys import encode_keys
 from exactring.ingest.tables.values.text import build_text_array
@@ -35,14 +35,15 @@ class VariantSearch:
     """Finds the variants of the keys of index among the canonical keys of one file. Thread-safe."""
 
     def __init__(self, index: "FoldedIndex") -> None:
-        self._index = index
+        self._index, self._has_second_forms = index, index.has_second_forms
         self._has_exact_key = np.zeros(index.group_count, np.bool_)
-        self._variants: dict[str, int] = {}
+        self._variants: set[tuple[str, int]] = set()  # with a group of each
 
     def add_keys(self, keys: pa.Array) -> None:
-        groups = self._index.find_groups(fold_keys(keys))
+        folded, rows = list_folded_forms(keys, self._has_second_forms)
+        groups = self._index.find_groups(folded)
         if (groups >= 0).any():
-            keys, groups = keys.filter(groups >= 0), groups[groups >= 0]
+            keys, groups = keys.take(rows[groups >= 0]), groups[groups >= 0]
             is_exact = self._index.match_keys(keys)
             self._has_exact_key[groups[is_exact]] = True
             variants = keys.filter(~is_exact).to_pylist()
@@ -57,14 +58,16 @@ class VariantSearch:
     def list_variants(self, is_distinct: bool) -> list[str]:
         """Return those beside their excluded key if is_distinct is true, and else the others."""
         has_key = self._has_exact_key
-        return [key for key, group in self._variants.items() if has_key[group] == is_distinct]
+        distinct = {key for key, group in self._variants if has_key[group]}
+        return sorted(distinct if is_distinct else {key for key, _ in self._variants} - distinct)
 
 
 class FoldedIndex:
     """Canonical keys, in groups of one folded form."""
 
-    def __init__(self, keys: pa.Array) -> None:
-        self._keys, folded = keys, pc.unique(fold_keys(keys))
+    def __init__(self, keys: pa.Array, has_second_forms: bool) -> None:
+        self._keys, self.has_second_forms = keys, has_second_forms
+        folded = pc.unique(list_folded_forms(keys, has_second_forms)[0])
         self._groups, self.group_count = Vocabularies([folded]), len(folded)
 
     @functools.cached_property
@@ -87,8 +90,10 @@ class VariantMatcher:
 
     STATE_FIELDS = "_is_group_matched", "_examples", "distinct_keys"
 
-    def __init__(self, name: str, keys: pa.Array, carried: Iterable[StoredExclusion]) -> None:
-        self.name, self._index = name, FoldedIndex(keys)
+    def __init__(
+        self, name: str, keys: pa.Array, carried: Iterable[StoredExclusion], has_second_forms: bool
+    ) -> None:
+        self.name, self._index = name, FoldedIndex(keys, has_second_forms)
         digests = {item.kind: item.digests for item in carried if item.column == name}
         self._has_folded_digests = "folded" in digests
         self._carried = _build_matcher(name, digests.get("text", b"") + digests.get("folded", b""))
@@ -103,27 +108,28 @@ class VariantMatcher:
         """column must lack the rows that have an excluded key itself."""
         texts, _, codes = encode_keys(column)
         keys = texts.fill_null("")
-        folded = fold_keys(keys)
+        folded, owners = list_folded_forms(keys, self._index.has_second_forms)
         groups = self._index.find_groups(folded)
-        is_carried = self._match_carried(keys, folded)
-        is_candidate: Mask = (is_carried | (groups >= 0))[codes]
-        rows = np.unique(codes[is_candidate])  # of keys
+        is_carried = np.zeros(len(keys), np.bool_)
+        is_carried[owners[self._match_carried(keys.take(owners), folded)]] = True
+        rows = np.union1d(np.flatnonzero(is_carried), owners[groups >= 0])  # of keys
         rows = rows[~self._match_digests(self._distinct, keys.take(rows))]
         if len(new_rows := rows[~is_carried[rows]]) > 0:
             is_distinct = pc.is_in(keys.take(new_rows), self._search_distinct_keys(column))
             distinct_rows = new_rows[convert_to_mask(is_distinct)]
             self.distinct_keys.update(keys.take(distinct_rows).to_pylist())
             rows = np.setdiff1d(rows, distinct_rows)
-        self._is_group_matched[groups[rows][groups[rows] >= 0]] = True
+        self._is_group_matched[groups[np.isin(owners, rows) & (groups >= 0)]] = True
         with self._lock:
             examples = {*self._examples, *keys.take(rows).to_pylist()}
             self._examples = heapq.nsmallest(_MAX_LISTED_COUNT + 1, examples)
-        is_candidate[is_candidate] = np.isin(codes[is_candidate], rows)
-        return is_candidate
+        return np.isin(codes, rows)
 
     def match_found_keys(self, keys: pa.Array) -> Mask:
         """Return which of the constructor's keys had a variant that was excluded."""
-        return self._is_group_matched[self._index.find_groups(fold_keys(keys))]
+        folded, owners = list_folded_forms(keys, self._index.has_second_forms)
+        is_matched = self._is_group_matched[self._index.find_groups(folded)]
+        return np.isin(np.arange(len(keys)), owners[is_matched])
 
     def describe_variants(self) -> list[str]:
         messages = [describe_distinct_keys(self.name, self.distinct_keys)] * bool(

@@ -45,7 +45,7 @@ class LineageRecorder:
 
     def encode_lineage(self, dataset_hash: str, options: PrepareOptions, dialect: Dialect) -> bytes:
         """Wait for the hashes, and return the content of LINEAGE_NAME."""
-        filters = list(map(_describe_filter, options.excluded_filters))
+        filters = list(map(describe_filter, options.excluded_filters))
         lifted = [text.partition("=")[0] for text in options.lifted_exclusions]
         lineage = DatasetLineage(
             dataset_hash=dataset_hash,
@@ -93,7 +93,7 @@ def _encode_option(value: object) -> object:
     return list(value) if isinstance(value, Iterable) and not isinstance(value, str) else str(value)
 
 
-def _describe_filter(column_filter: ColumnFilter) -> dict[str, object]:
+def describe_filter(column_filter: ColumnFilter) -> dict[str, object]:
     """Values are often erasure requests, so only their count and their hash are kept."""
     if column_filter.values is None:
         return {name: value for name, value in vars(column_filter).items() if value is not None}

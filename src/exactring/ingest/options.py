@@ -5,7 +5,7 @@ import functools
 import itertools
 import math
 import unicodedata
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
@@ -43,6 +43,7 @@ class Dialect:
     reader_version: int = DEFAULT_READER_VERSION  # others rebuild datasets; see docs/data.md
 
     def __post_init__(self) -> None:
+        _convert_to_lists(self, ["column_names"])
         if self.column_names is not None and (
             isinstance(self.column_names, str) or not self.column_names
         ):
@@ -78,7 +79,8 @@ class ColumnFilter:
     maximum: str | None = None
 
     def __post_init__(self) -> None:
-        if isinstance(self.values, str | bytes | Iterator):
+        _convert_to_lists(self, ["values"])
+        if isinstance(self.values, str | bytes):
             raise InputError(
                 f"values = {self.values!r} of the exclusion on column {self.column!r} must be a "
                 "list of strings"
@@ -89,8 +91,6 @@ class ColumnFilter:
                 raise InputError(
                     f"the exclusion on column {self.column!r} has {value!r}, which is not a string"
                 )
-        if not isinstance(self.values, Sequence | None):  # a set, an array or a series
-            object.__setattr__(self, "values", sorted(map(str, self.values)))
         if (self.values is None) == (self.minimum is None and self.maximum is None):
             raise InputError(
                 f"the exclusion on column {self.column!r} needs either values, "
@@ -128,6 +128,7 @@ class PrepareOptions:
     keep_vocabularies: bool = False
 
     def __post_init__(self) -> None:
+        _convert_to_lists(self, list(vars(self)))
         for name, value in vars(self).items():
             if isinstance(value, str) and name not in ("label", "weight", "percent", "date_format"):
                 raise InputError(f"{name} = {value!r} must not be a single string")
@@ -184,6 +185,17 @@ def resolve_dialect(dialect: Dialect | None, options: PrepareOptions) -> Dialect
         keeps_notes = bool(options.excluded_rows) or dialect.reader_version == 1
         dialect = replace(dialect, keeps_padded_notes=keeps_notes)
     return dialect
+
+
+def _convert_to_lists(options: object, names: Sequence[str]) -> None:
+    """Replace each of these fields that is an iterator, a set or an array, since it is reread."""
+    for name in names:
+        value = getattr(options, name)
+        if isinstance(value, Iterable) and not isinstance(value, Sequence):
+            items = value.tolist() if hasattr(value, "tolist") else list(value)
+            object.__setattr__(
+                options, name, sorted(items, key=str) if isinstance(value, Set) else items
+            )
 
 
 def _is_valid_separator(separator: str) -> bool:

@@ -28,16 +28,17 @@ from exactring.ingest.exclusions.filters import (
 )
 from exactring.ingest.exclusions.ranges import ValueRange
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
-from exactring.ingest.key_folding import fold_keys
+from exactring.ingest.key_folding import list_folded_forms
 from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.tables.chunk import CellError, Column, Mask, convert_to_mask
 from exactring.ingest.tables.lines import get_text_buffers
 from exactring.ingest.tables.values.dates import build_date_like_pattern, parse_dates
-from exactring.ingest.tables.values.keys import encode_keys
+from exactring.ingest.tables.values.keys import encode_keys, parse_second_fractions
 from exactring.ingest.tables.values.notation import FixedNotation
 from exactring.ingest.tables.values.numbers import FloatArray, match_pattern, parse_numbers
 from exactring.ingest.tables.values.text import build_text_array, encode_texts, get_canonicalizer
+from exactring.job.arrays import Int64Array
 
 # A digest is the hash of a key's vocabulary hash. So a vocabulary's excluded keys can be found,
 # although the bundle has no line of theirs.
@@ -76,22 +77,41 @@ def _digest_filter(column_filter: ColumnFilter, rules: ValueRules) -> Iterator[S
 def digest_values(name: str, kind: ColumnKind, values: Sequence[str]) -> StoredExclusion:
     """Return ISO dates or numbers as reader versions 1 to 3 stored them."""
     if kind == "date":
-        return digest_dates(name, *parse_date_values(values))
+        return digest_tokens(name, kind, format_date_tokens(*parse_date_values(values)))
     with np.errstate(over="ignore"):  # a cell is compared in its own precision
         numbers = [np.array(values, np.float64).astype(dtype) for dtype in ("f4", "f8")]
     tokens = [_format_tokens("number", item) for item in numbers]
     return digest_tokens(name, kind, pa.concat_arrays(tokens))
 
 
-def digest_dates(name: str, seconds: FloatArray, is_day: Mask) -> StoredExclusion:
-    tokens = (_format_tokens(prefix, seconds) for prefix in ("day", "time"))
-    return digest_tokens(name, "date", pc.if_else(pa.array(is_day), *tokens))
+def format_date_tokens(seconds: FloatArray, is_day: Mask) -> pa.Array:
+    """Return the token of each whole day, or else of each whole second."""
+    return pc.if_else(pa.array(is_day), *(_format_tokens(p, seconds) for p in ("day", "time")))
+
+
+def append_fractions(tokens: pa.Array, fractions: pa.Array) -> pa.Array:
+    """Return the tokens of single instants, from those of their seconds."""
+    point = pa.scalar(".", pa.large_string())
+    return pc.binary_join_element_wise(tokens, fractions.fill_null("0"), point)
+
+
+def encode_date_tokens(column: Column) -> Iterator[tuple[pa.Array, Int64Array]]:
+    """Yield (tokens, codes) for the days, the seconds and the instants of the rows of column."""
+    seconds = _parse_date_cells(column)
+    for prefix, values in ("day", floor_to_days(seconds)), ("time", seconds):
+        distinct, codes = np.unique(values, return_inverse=True)
+        yield (tokens := _format_tokens(prefix, distinct)), codes
+    fractions = parse_second_fractions(column)
+    if fractions.null_count < len(fractions):
+        tokens, codes = tokens.take(codes), np.arange(len(codes))
+    yield append_fractions(tokens, fractions[: len(tokens)]), codes
 
 
 def digest_keys(name: str, keys: pa.Array, spellings: pa.Array) -> list[StoredExclusion]:
     """Return the items for extend_exclusions. spellings has the canonical text of each key."""
     items = [digest_tokens(name, "text", keys)] * (len(keys) > 0)
-    folded = fold_keys(spellings)
+    folded, rows = list_folded_forms(spellings)
+    keys = keys.take(rows)
     if (differs := pc.not_equal(folded, keys)).true_count:
         items.append(digest_tokens(name, "folded", folded.filter(differs)))
         owners = digest_tokens(name, "shared", keys.filter(differs))
@@ -136,10 +156,10 @@ class StoredMatcher:
         if item.kind == "number":
             return self._match_floats(column)
         if item.kind == "date":
-            times = parse_date_cells(column)
-            return self._match_values("day", floor_to_days(times)) | self._match_values(
-                "time", times
-            )
+            is_match = np.zeros(len(column.cells), np.bool_)
+            for tokens, rows in encode_date_tokens(column):
+                is_match |= self.match_hashes(hash_column_keys(item.column, tokens))[rows]
+            return is_match
         if item.kind == "missing":
             return match_missing(column)
         texts, numbers, codes = encode_keys(column)
@@ -155,7 +175,9 @@ class StoredMatcher:
 
     def _match_floats(self, column: Column) -> Mask:
         values = parse_numbers(column)
-        is_match = self._match_values("number", values)
+        distinct, codes = np.unique(values, return_inverse=True)
+        hashes = hash_column_keys(self._exclusion.column, _format_tokens("number", distinct))
+        is_match = self.match_hashes(hashes)[codes]
         if column.notation.reader_version > 3 and not pa.types.is_floating(column.cells.type):
             column.refuse_rows(
                 is_match & (abs(values) >= 2**53),
@@ -164,11 +186,6 @@ class StoredMatcher:
                 f"{column.name}=KEY with the excluded key",
             )
         return is_match
-
-    def _match_values(self, prefix: str, values: FloatArray) -> Mask:
-        distinct, codes = np.unique(values, return_inverse=True)
-        tokens = _format_tokens(prefix, distinct)
-        return self.match_hashes(hash_column_keys(self._exclusion.column, tokens))[codes]
 
 
 @functools.lru_cache(maxsize=1 << 10)
@@ -230,7 +247,7 @@ def match_missing(column: Column) -> Mask:
     return is_missing
 
 
-def parse_date_cells(column: Column) -> FloatArray:
+def _parse_date_cells(column: Column) -> FloatArray:
     """Like parse_dates, but among categories a text that resembles no date is NaN."""
     version = column.notation.reader_version
     if version < 4 or column.notation.get_kind(column.name) in ("date", "number"):

@@ -38,7 +38,7 @@ from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import Column, Mask
 from exactring.ingest.tables.lines import split_lines
 from exactring.ingest.tables.values.dates import parse_dates
-from exactring.ingest.tables.values.keys import encode_keys
+from exactring.ingest.tables.values.keys import encode_keys, parse_second_fractions
 from exactring.ingest.tables.values.notation import FixedNotation, Notation
 from exactring.ingest.tables.values.numbers import match_pattern, parse_numbers
 from exactring.ingest.tables.values.text import (
@@ -65,6 +65,11 @@ def format_keys(column: Column, kind: ColumnKind, is_exact: bool) -> pa.Array:
         seconds = parse_dates(column)
         ticks = np.nan_to_num(seconds, posinf=2**53, neginf=-(2**53)).astype("datetime64[s]")
         stamps = pa.array(ticks, mask=np.isnan(seconds))
+        if is_exact and (fractions := parse_second_fractions(column)).null_count < len(stamps):
+            times = pc.if_else(np.isfinite(seconds), stamps, None).cast(pa.large_string())
+            point = pa.scalar(".", pa.large_string())
+            whole = parse_texts(Column(column.name, column.spelling, stamps))
+            return pc.coalesce(pc.binary_join_element_wise(times, fractions, point), whole)
         return parse_texts(Column(column.name, column.spelling, stamps))
     if is_exact:
         return _format_exact_keys(column, kind)
@@ -160,7 +165,7 @@ def find_matching_records(
     ambiguous = list_ambiguous_numbers(column_filter.values or ()) if is_exact else []
     grouped = {text.replace(".", "").strip("+ "): text for text in ambiguous}
     grouped_keys = build_text_array(grouped)
-    search = VariantSearch(FoldedIndex(reporter.text_keys))
+    search = VariantSearch(FoldedIndex(reporter.text_keys, is_exact))
 
     def match_block(block: tuple[int, bytes]) -> tuple[int, Mask]:
         first_index, content = block

@@ -1,7 +1,7 @@
 """The exclusions of --preprocessing that --lift-exclusion leaves."""
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -26,7 +26,7 @@ from exactring.ingest.exclusions.carried_exclusions import (
 from exactring.ingest.exclusions.filters import classify_values
 from exactring.ingest.exclusions.matchers import build_matcher
 from exactring.ingest.exclusions.option_values import list_ambiguous_numbers
-from exactring.ingest.key_folding import fold_keys
+from exactring.ingest.key_folding import list_folded_forms
 from exactring.ingest.options import ColumnFilter, PrepareOptions, normalize_name
 from exactring.ingest.tables.values.notation import FixedNotation, NumberFormat
 from exactring.ingest.tables.values.text import build_text_array, get_canonicalizer
@@ -35,11 +35,16 @@ _Items = tuple[StoredExclusion, ...]
 
 
 def carry_exclusions(
-    stored: StoredExclusions, options: PrepareOptions, rules: ValueRules, notation: StoredNotation
+    stored: StoredExclusions,
+    options: PrepareOptions,
+    rules: ValueRules,
+    notation: StoredNotation,
+    repeated_columns: Collection[str],
 ) -> StoredExclusions:
     """Return the items of stored that options do not lift, and what they lift.
 
-    notation is that of the dataset of stored, in which a lifted value is written.
+    notation is that of the dataset of stored, in which a lifted value is written. For
+    repeated_columns, options provably has the exclusions that stored lacks.
     """
     items, lifted_columns = stored.items, set()
     for text in options.lifted_exclusions:  # COLUMN, COLUMN=VALUE or COLUMN=MIN..MAX
@@ -56,13 +61,12 @@ def carry_exclusions(
                 f"has exclusions on the columns {sorted({item.column for item in stored.items})}"
             )
         items = kept
-    repeated = {normalize_name(item.column) for item in options.excluded_filters}
     for item in items:
-        if item.kind == "unrecorded" and normalize_name(item.column) not in repeated:
+        if item.kind == "unrecorded" and normalize_name(item.column) not in repeated_columns:
             raise InputError(
-                f"{options.preprocessing} excludes values of column {item.column!r}, but is of an "
-                "earlier release, which did not store them; pass those exclusions once more, or "
-                f"pass --lift-exclusion {item.column} to include the records again"
+                f"{options.preprocessing} may exclude values of column {item.column!r}, but is of "
+                "an earlier release, which did not store them; pass all of those exclusions once "
+                f"more, and --lift-exclusion {item.column} to confirm that no other is needed"
             )
     lifted_items = tuple(
         item
@@ -109,10 +113,10 @@ def _lift_value(
     for key in keys:
         if _has_digest(items, digest := _digest_key(name, key), "text"):
             spellings = list_number_spellings(build_text_array(keys))
-            for folded in {*fold_keys(spellings).to_pylist()} - {key}:
+            for folded in {*list_folded_forms(spellings)[0].to_pylist()} - {key}:
                 kept = _release_folded_form(kept, _digest_key(name, folded), digest)
     for key in keys:
-        folded_digest = digest_tokens(name, "text", fold_keys(build_text_array([key])))
+        folded_digest = digest_tokens(name, "text", list_folded_forms(build_text_array([key]))[0])
         if _has_digest(kept, folded_digest, "text") or _has_digest(kept, folded_digest, "folded"):
             distinct = digest_tokens(name, "distinct", build_text_array([key]))
             kept = merge_exclusions([*kept, distinct])

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from dataclasses import replace
 from typing import Protocol
 
 import numpy as np
@@ -11,19 +12,19 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, ValueRules
 from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions, subtract_items
 from exactring.ingest.exclusions.carried_exclusions import (
-    digest_dates,
+    append_fractions,
     digest_filters,
     digest_keys,
     digest_tokens,
+    encode_date_tokens,
+    format_date_tokens,
     match_missing,
-    parse_date_cells,
     subtract_exclusions,
 )
 from exactring.ingest.exclusions.filters import (
     RowMatcher,
     classify_values,
     describe_misses,
-    floor_to_days,
     parse_date_values,
 )
 from exactring.ingest.exclusions.option_values import (
@@ -37,7 +38,11 @@ from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.tables.values.dates import count_period_days
-from exactring.ingest.tables.values.keys import encode_keys
+from exactring.ingest.tables.values.keys import (
+    FRACTION_PATTERN,
+    encode_keys,
+    parse_second_fractions,
+)
 from exactring.ingest.tables.values.notation import FixedNotation
 from exactring.ingest.tables.values.numbers import match_pattern
 from exactring.ingest.tables.values.text import build_text_array
@@ -70,8 +75,13 @@ def build_matcher(
     """notation is that of the filter's texts. None repeats reader versions 1 to 3."""
     if notation is None:
         return _ReleasedMatcher(column_filter, rules)
-    matcher_type = _RangeMatcher if column_filter.values is None else _ValueMatcher
-    return matcher_type(column_filter, rules, notation)
+    if column_filter.values is None:
+        bounds = ValueRange(column_filter, rules, notation)
+        if bounds.kind != "text" or not bounds.minimum or bounds.minimum != bounds.maximum:
+            return _RangeMatcher(column_filter, rules, bounds)
+        # It carries over as a value, so it has the variants of one from the start.
+        column_filter = ColumnFilter(column=column_filter.column, values=[bounds.minimum])
+    return _ValueMatcher(column_filter, rules, notation)
 
 
 class _ReleasedMatcher(RowMatcher):
@@ -102,6 +112,7 @@ class _ValueMatcher:
         keys, spellings = (a.take(encoded.codes) for a in (encoded.get_keys(), encoded.texts))
         is_iso_date = match_pattern(column.cells, r"^\d{4}-\d\d-\d\d(?:[ T].+)?$")
         self._read_dates(column, is_iso_date, notation)
+        self._date_table = Vocabularies([pc.unique(self._dates)])
         # 01/02/2020 is another day in a file with the other order, so its text is no key.
         has_key = convert_to_mask(keys.is_valid()).copy()
         has_key[self._date_indices] = is_iso_date[self._date_indices]
@@ -114,13 +125,13 @@ class _ValueMatcher:
         codes = np.asarray(self._key_codes)
         self._text_key_codes = np.concatenate([codes, codes[is_respelled]])
         self._key_count, self._has_matched = len(distinct.dictionary), False
-        self._is_matched = np.zeros(self._key_count + len(self._seconds), np.bool_)
+        self._is_matched = np.zeros(self._key_count + len(self._dates), np.bool_)
 
     def match_rows(self, column: Column) -> Mask:
         is_match = np.zeros(len(column.cells), np.bool_)
         if self._matches_missing:
             is_match |= match_missing(column)
-        if len(self._seconds) > 0:
+        if len(self._dates) > 0:
             is_match |= self._match_dates(column)
         if self._key_count > 0:
             *spellings, codes = encode_keys(column)
@@ -144,15 +155,15 @@ class _ValueMatcher:
 
     def list_items(self) -> list[StoredExclusion]:
         items = [StoredExclusion(column=self._name, kind="missing")] * self._matches_missing
-        if len(self._seconds) > 0:
-            items.append(digest_dates(self._name, self._seconds, self._is_day))
+        if len(self._dates) > 0:
+            items.append(digest_tokens(self._name, "date", self._dates))
         return items + digest_keys(self._name, self._keys, self._spellings)
 
     def subtract_stored(self, stored: StoredExclusions) -> ColumnFilter | None:
         digests = {i.kind: i.digest_array for i in stored.items if i.column == self._name}
         is_left = np.ones(len(self._values), np.bool_)
         if "date" in digests:
-            own = digest_dates(self._name, self._seconds, self._is_day).digest_array
+            own = digest_tokens(self._name, "date", self._dates).digest_array
             is_left[self._date_indices] = False
             is_left[self._date_indices[~np.isin(own, digests["date"])]] = True
         if "text" in digests:
@@ -181,25 +192,30 @@ class _ValueMatcher:
             else:
                 days = range(count_period_days(text, start))
                 targets += [(index, start + day * SECONDS_PER_DAY, True) for day in days]
-        indices, self._seconds, is_day = np.array(targets, np.float64).reshape(-1, 3).T.copy()
-        self._date_indices, self._is_day = indices.astype(np.int64), is_day.astype(np.bool_)
+        indices, seconds, is_day = np.array(targets, np.float64).reshape(-1, 3).T.copy()
+        self._date_indices = indices.astype(np.int64)
+        tokens = format_date_tokens(seconds, is_day.astype(np.bool_))
+        dates = replace(column, cells=column.cells.take(self._date_indices))
+        instants = append_fractions(tokens, parse_second_fractions(dates))
+        self._dates = pc.if_else(match_pattern(dates.cells, FRACTION_PATTERN), instants, tokens)
 
     def _match_dates(self, column: Column) -> Mask:
-        seconds, is_match = parse_date_cells(column), np.zeros(len(column.cells), np.bool_)
-        for values, is_target in (floor_to_days(seconds), self._is_day), (seconds, ~self._is_day):
-            is_match |= np.isin(values, self._seconds[is_target])
-            self._is_matched[self._key_count :][is_target & np.isin(self._seconds, values)] = True
+        is_match = np.zeros(len(column.cells), np.bool_)
+        for tokens, codes in encode_date_tokens(column):
+            is_found = self._date_table.find_categories(tokens) >= RESERVED_CATEGORY_COUNT
+            if is_found.any():
+                is_match |= is_found[codes]
+                is_matched = convert_to_mask(pc.is_in(self._dates, tokens.filter(is_found)))
+                self._is_matched[self._key_count :][is_matched] = True
         return is_match
 
 
 class _RangeMatcher:
     STATE_FIELDS = ("_has_matched",)
 
-    def __init__(
-        self, column_filter: ColumnFilter, rules: ValueRules, notation: FixedNotation
-    ) -> None:
+    def __init__(self, column_filter: ColumnFilter, rules: ValueRules, bounds: ValueRange) -> None:
         self._filter, self._rules, self._has_matched = column_filter, rules, False
-        self._range = ValueRange(column_filter, rules, notation)
+        self._range = bounds
         self.text_keys = build_text_array([])
 
     def match_rows(self, column: Column) -> Mask:

@@ -18,9 +18,13 @@ from exactring.ingest.exclusions.option_values import (
 )
 from exactring.ingest.options import ColumnFilter
 from exactring.ingest.tables.arrow_types import has_text_type
-from exactring.ingest.tables.chunk import Column, Mask
+from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.tables.values.dates import build_date_like_pattern
-from exactring.ingest.tables.values.keys import encode_keys
+from exactring.ingest.tables.values.keys import (
+    FRACTION_PATTERN,
+    encode_keys,
+    parse_second_fractions,
+)
 from exactring.ingest.tables.values.notation import AFFIX, FixedNotation, build_ambiguous_pattern
 from exactring.ingest.tables.values.numbers import (
     match_pattern,
@@ -60,7 +64,7 @@ class ValueRange:
             return _compare_numbers(column, ends)
         if self.kind == "text":
             self._refuse_ordered_cells(column, list(ends.values()))
-        compare = compare_texts if self.kind == "text" else compare_dates
+        compare = compare_texts if self.kind == "text" else _compare_instants
         is_match: Mask = np.logical_and.reduce([compare(column, *item) for item in ends.items()])
         return is_match
 
@@ -101,6 +105,17 @@ def _start_with_year(column: Column, texts: list[str]) -> bool:
         if math.isnan(seconds) or not text.startswith(str(np.datetime64(int(seconds), "s"))[:4]):
             return False
     return all(map(str.isdecimal, texts))
+
+
+def _compare_instants(column: Column, name: str, end: str) -> Mask:
+    """An end without a fraction of a second includes its whole second."""
+    is_match = compare_dates(column, name, end)
+    if fraction := re.search(FRACTION_PATTERN, end):
+        is_tied = np.logical_and.reduce([compare_dates(column, item, end) for item in _OPERATORS])
+        digits = parse_second_fractions(column).fill_null("")  # which sort as text
+        is_inside = convert_to_mask(pc.call_function(name, [digits, fraction[1].rstrip("0")]))
+        is_match &= is_inside | ~is_tied
+    return is_match
 
 
 def _compare_numbers(column: Column, ends: dict[str, str]) -> Mask:

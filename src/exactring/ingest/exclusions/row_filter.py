@@ -36,6 +36,7 @@ class RowFilter:
         notations: Sequence[FixedNotation | None],
         carried: Sequence[StoredExclusion],
         rules: ValueRules,
+        reader_version: int,
     ) -> None:
         self._carried, self._rules = carried, rules
         pairs = zip(filters, notations, strict=True)
@@ -54,7 +55,8 @@ class RowFilter:
         names = {item.column for item in carried if item.kind == "text"}
         names |= {name for name in {*self._filter_names} if len(self.list_keys(name)) > 0}
         self._variant_matchers = [
-            VariantMatcher(name, self.list_keys(name), carried) for name in sorted(names)
+            VariantMatcher(name, self.list_keys(name), carried, reader_version > 3)
+            for name in sorted(names)
         ]
 
     def list_keys(self, name: str) -> pa.Array:

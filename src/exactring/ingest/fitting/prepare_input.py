@@ -73,12 +73,14 @@ class PrepareInput:
             dialect=dialect,
             warn=warn,
             keeps_blank_rows=selector.keeps_blank_rows,
+            keeps_invalid_bytes=selector.has_excluded_rows,
             report_index=self._index_names.add,
         )
         if self.format_version == 1:
             sources = _remove_outer_partitions(sources, self._request.required_columns)
         self.reader = TableReader(sources, self._request, pool, stored_notation)
         self.notations = self.reader.notations
+        self.notations.missing_values = rules.missing_values
         if self.reader_version > 3 and selector.has_excluded_rows:
             self.reader.skip_excluded_evidence(selector)
         # Whether key files hold the keys of encode_keys, which a job then compares exactly.

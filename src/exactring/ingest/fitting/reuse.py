@@ -21,13 +21,16 @@ from exactring.datasets.manifest import (
 from exactring.datasets.stored_distributions import DISTRIBUTIONS_NAME
 from exactring.datasets.stored_exclusions import (
     EXCLUSIONS_NAME,
+    StoredExclusion,
     StoredExclusions,
+    merge_exclusions,
     read_bundle_exclusions,
     read_bundle_lineage,
     read_dataset_exclusions,
 )
 from exactring.datasets.stored_lineage import LINEAGE_NAME, read_dataset_lineage
 from exactring.datasets.stored_notation import NOTATION_NAME, copy_date_rules, read_notation
+from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.distributions.histograms import read_histograms
@@ -39,6 +42,7 @@ from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.schema import Schema
 from exactring.ingest.fitting.vocabularies.key_counts import KeyCounter
 from exactring.ingest.fitting.vocabularies.vocabulary_update import VocabularyUpdater
+from exactring.ingest.lineage import describe_filter
 from exactring.ingest.options import (
     DEFAULT_MAX_CATEGORIES,
     DEFAULT_MIN_CATEGORY_COUNT,
@@ -53,6 +57,10 @@ _VOCABULARY_DEFAULTS = {
     "min_category_count": DEFAULT_MIN_CATEGORY_COUNT,
     "max_categories": DEFAULT_MAX_CATEGORIES,
 }
+
+
+class _JobExclusions(msgspec.Struct):
+    exclusions: tuple[msgspec.Raw, ...] = ()
 
 
 class StoredFeatures:
@@ -114,10 +122,11 @@ class StoredFeatures:
     def list_exclusions(self, options: PrepareOptions, rules: ValueRules) -> StoredExclusions:
         """Return the stored exclusions by value that options do not lift."""
         if self._is_in_bundle:
-            stored = read_bundle_exclusions(self._directory.parent)
+            stored, repeated = self._read_bundle_exclusions(), set[str]()
         else:
             stored = read_dataset_exclusions(self._directory)
-        return carry_exclusions(stored, options, rules, self.notation)
+            repeated = self._list_repeated_columns(options, stored)
+        return carry_exclusions(stored, options, rules, self.notation, repeated)
 
     def build_schema(self, data: PrepareInput) -> Schema:
         """If the input lacks a column that only the stored options name, say how to drop it."""
@@ -155,6 +164,35 @@ class StoredFeatures:
                 data.selector.inspect_excluded = None
             columns = updater.write_vocabularies(directory)
         return FittedColumns(record_count, stored.numeric_columns, columns)
+
+    def _read_bundle_exclusions(self) -> StoredExclusions:
+        """The releases without reader versions kept only the indices of a job's exclusions."""
+        directory = self._directory.parent
+        stored, lineage = read_bundle_exclusions(directory), read_bundle_lineage(directory)
+        if lineage.exclusions or (lineage.dataset and "reader_version" in lineage.dataset.dialect):
+            return stored
+        try:
+            job = msgspec.json.decode(
+                BundleFiles(directory).read_file("job.json"), type=_JobExclusions
+            )
+        except DECODE_ERRORS as error:
+            raise InputError(f"cannot read the job of {directory}: {error}") from error
+        names = self._list_key_names() if job.exclusions else ()
+        added = (StoredExclusion(column=name, kind="unrecorded") for name in names)
+        return StoredExclusions(items=merge_exclusions([*stored.items, *added]))
+
+    def _list_repeated_columns(self, options: PrepareOptions, stored: StoredExclusions) -> set[str]:
+        """Return the columns for which options has each filter that the lineage has a hash of."""
+        lineage = read_dataset_lineage(self._directory)
+        if lineage is None or all(item.kind != "unrecorded" for item in stored.items):
+            return set()
+        given = [describe_filter(item) for item in options.excluded_filters]
+        given, recorded = (
+            [item | {"column": normalize_name(str(item.get("column")))} for item in items]
+            for items in (given, lineage.options.get("excluded_filters", ()))
+        )
+        absent = {str(item["column"]) for item in recorded if item not in given}
+        return {str(item["column"]) for item in recorded} - absent
 
     def _list_key_names(self) -> list[str]:
         return [column.name for column in self._manifest.key_columns]

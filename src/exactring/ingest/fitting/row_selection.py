@@ -62,7 +62,7 @@ class RowSelector:
     """Cells of excluded rows are never interpreted, so they may be invalid.
 
     carried are the exclusions of an earlier dataset, which apply besides those of options. lifted
-    records what --lift-exclusion removed from them. Call read_filters before select_rows.
+    records what --lift-exclusion removed from them. The filters of options need read_filters.
     """
 
     STATE_FIELDS = ("row_filter",)
@@ -81,7 +81,8 @@ class RowSelector:
         self._filter_notations = [
             (normalize_name(item.column), FilterNotation(item)) for item in self._filters
         ]
-        self.row_filter = RowFilter([], [], () if self._filters else carried, rules)
+        self.row_filter = RowFilter([], [], () if self._filters else carried, rules, 3)
+        self._reader_version = 3  # that of row_filter
         self._notations: list[FixedNotation | None] = []  # of the filters in row_filter
         self._assumed_filters: list[RowFilter] = []
         names = [name for name, _ in self._filter_notations] + [item.column for item in carried]
@@ -101,9 +102,10 @@ class RowSelector:
     def read_filters(self, notation: Notation) -> None:
         """Read the values of the options in notation, that of the first file, with its kinds."""
         self._assumed_filters, notation = [], notation.get_selection_notation()
-        if (notations := self._find_notations(notation)) != self._notations:
-            self.row_filter = RowFilter(self._filters, notations, self._carried, self._rules)
-            self._notations = notations
+        reading = self._find_notations(notation), notation.reader_version
+        if reading != (self._notations, self._reader_version):
+            self.row_filter = self._build_filter(notation)
+            self._notations, self._reader_version = reading
 
     def describe_readings(self, notation: Notation) -> dict[str, ExclusionReading]:
         """Return how the exclusions read their columns in the first file."""
@@ -176,8 +178,7 @@ class RowSelector:
     def match_in_any_notation(self, chunk: Chunk, notations: Sequence[Notation]) -> Mask:
         """Return the rows that are excluded whichever of notations applies."""
         filters = self._assumed_filters = self._assumed_filters or [
-            RowFilter(self._filters, self._find_notations(item), self._carried, self._rules)
-            for item in notations
+            self._build_filter(item) for item in notations
         ]
         is_match = match_in_any_notation(chunk, self._rules, filters, notations)
         return self._match_indices(chunk) | is_match
@@ -187,6 +188,10 @@ class RowSelector:
         if self._original is not None:
             return self._original.excluded_records.build_mask(start, stop)
         return convert_ranges_to_mask(self._excluded_ranges, start, stop)
+
+    def _build_filter(self, notation: Notation) -> RowFilter:
+        notations, version = self._find_notations(notation), notation.reader_version
+        return RowFilter(self._filters, notations, self._carried, self._rules, version)
 
     def _find_notations(self, notation: Notation) -> list[FixedNotation | None]:
         return [

@@ -22,7 +22,7 @@ from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.vocabularies.key_counts import KeyCounter
 from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.arrow_types import has_text_type
-from exactring.ingest.tables.chunk import Chunk, Column, convert_to_numpy
+from exactring.ingest.tables.chunk import CellError, Chunk, Column, convert_to_numpy
 from exactring.ingest.tables.request import build_missing_column_error, is_index_name
 from exactring.ingest.tables.values.dates import (
     STRPTIME_EARLIEST_YEAR,
@@ -70,7 +70,7 @@ class Schema:
         self._rules = get_text_rules(data.rules)
         self._surveys: dict[str, KindProfiles] = {}
         if data.selector.column_names:  # they need the notation, which numeric columns show
-            self._sample_columns(data.reader.read_chunks())
+            self._sample_columns(data.reader.read_chunks(), has_excluded_rows=True)
         self._sample_columns(data.iterate_included_chunks())
 
     def build_feature_parser(self) -> FeatureParser:
@@ -124,7 +124,7 @@ class Schema:
     def report_inferences(self) -> None:
         """Warn of the inferences that a user may want to override."""
         warn = self._data.warn
-        for name in self._samples.keys() - {*self.keys, *self.features}:
+        for name in self._samples.keys() - {*self.keys, *self.features, *self._compared_names}:
             problem = "is a row index" if self._samples[name].texts else "has no values"
             warn(f"column {self.spellings[name]!r} {problem} and is ignored")
         for name in (name for name in self._inferred_names if self.features[name] == "text"):
@@ -143,18 +143,13 @@ class Schema:
     def _build_profiles(self, names: list[str]) -> KindProfiles:
         return KindProfiles(names, self._rules, self._data.reader_version)
 
-    def _assign_kinds(self) -> None:
+    def _assign_kinds(self, is_final: bool = True) -> None:
         options = self._data.options
         profiles = {name: self._surveys.get(name, self._head) for name in self._samples}
-        self.keys: dict[str, ColumnKind] = {}
-        for name in sorted(set(map(normalize_name, options.keys))):
-            kind, counts = profiles[name].infer_kind(name), profiles[name].get_counts(name)
-            is_identifier = kind == "number" and counts["number"] == counts["digits"]
-            if self._data.has_exact_keys:
-                is_identifier = kind == "date" and not self._has_readable_dates(name)
-            # A key that only resembles a date keeps its text. A range still compares it as one.
-            is_identifier |= self._data.reader_version > 2 and profiles[name].is_doubtful_date(name)
-            self.keys[name] = "text" if is_identifier else kind
+        self.keys: dict[str, ColumnKind] = {
+            name: self._infer_key_kind(name, profiles[name])
+            for name in sorted(set(map(normalize_name, options.keys)))
+        }
         features: dict[str, ColumnKind] = {normalize_name(n): "text" for n in options.categorical}
         for name in map(normalize_name, options.numeric):
             features[name] = "date" if profiles[name].infer_kind(name, True) == "date" else "number"
@@ -163,17 +158,31 @@ class Schema:
             name
             for name, sample in self._samples.items()
             if name not in features
-            and name not in self.keys
+            and name not in {*self.keys, *self._compared_names}
             and sample.texts
             and not (name in index_names and _has_row_numbers(sample))
         }
         features |= {name: profiles[name].infer_kind(name) for name in self._inferred_names}
         if self._stored_kinds is not None:
             features, self._inferred_names = self._stored_kinds, set()
-        if not features:
+        if is_final and not features:
             raise InputError(f"no feature column is left among {list(self.spellings.values())}")
         self.features = dict(sorted(features.items()))
-        self._data.set_kinds(self.features, self.keys, self.notation)
+        compared = {
+            name: self._infer_key_kind(name, profiles[name])
+            for name in self._compared_names - self.features.keys()
+            if self._samples[name].texts
+        }
+        self._data.set_kinds(self.features, compared | self.keys, self.notation)
+
+    def _infer_key_kind(self, name: str, profiles: KindProfiles) -> ColumnKind:
+        kind, counts = profiles.infer_kind(name), profiles.get_counts(name)
+        is_identifier = kind == "number" and counts["number"] == counts["digits"]
+        if self._data.has_exact_keys or name in self._compared_names:
+            is_identifier = kind == "date" and not self._has_readable_dates(name)
+        # A key that only resembles a date keeps its text. A range still compares it as one.
+        is_identifier |= self._data.reader_version > 2 and profiles.is_doubtful_date(name)
+        return "text" if is_identifier else kind
 
     def _has_readable_dates(self, name: str) -> bool:
         """Return whether most first keys are dates, or all with --categorical. 20-45-77 is none."""
@@ -186,7 +195,7 @@ class Schema:
         is_categorical = name in map(normalize_name, self._data.options.categorical)
         return count == len(texts) if is_categorical else 2 * count > len(texts)
 
-    def _sample_columns(self, chunks: Iterator[Chunk]) -> None:
+    def _sample_columns(self, chunks: Iterator[Chunk], has_excluded_rows: bool = False) -> None:
         data, first = self._data, next(chunks, None)
         if first is None:
             raise InputError("the input has no rows")
@@ -197,17 +206,21 @@ class Schema:
         if self._stored_kinds is not None:
             names = {*map(normalize_name, data.options.numeric)}
         names |= {*map(normalize_name, data.options.keys)}
+        # The columns that are sampled only because an exclusion compares their cells.
+        compared = data.selector.column_names if data.reader_version > 3 else ()
+        self._compared_names = {*compared} - names - {data.weight}
+        names |= self._compared_names
         samples = self._samples = {name: _Sample() for name in sorted(names)}
         for chunk in itertools.chain([first], chunks):
             head = chunk.take_rows(np.arange(min(chunk.row_count, INFERENCE_ROW_COUNT - row_count)))
             row_count += head.row_count
             for name in samples.keys() & chunk.table.column_names:
-                if head.row_count > 0:
-                    samples[name].add_column(head.get_column(name, self._rules))
-                if not samples[name].texts and row_count == INFERENCE_ROW_COUNT:
-                    samples[name].texts.update(
-                        _find_first_value(chunk.get_column(name, self._rules))
-                    )
+                with contextlib.suppress(*[CellError] * has_excluded_rows):
+                    if head.row_count > 0:
+                        samples[name].add_column(head.get_column(name, self._rules))
+                    if not samples[name].texts and row_count == INFERENCE_ROW_COUNT:
+                        column = chunk.get_column(name, self._rules)
+                        samples[name].texts.update(_find_first_value(column))
             if row_count == INFERENCE_ROW_COUNT and all(item.texts for item in samples.values()):
                 break
         if row_count == 0:
@@ -218,7 +231,7 @@ class Schema:
             build_text_array(text for sample in samples.values() for text in sample.texts),
             np.repeat(np.arange(len(sizes), dtype=np.int32), sizes),
         )
-        self._assign_kinds()
+        self._assign_kinds(is_final=not has_excluded_rows)
 
 
 def _list_row_number_names(column_names: Collection[str]) -> set[str]:

@@ -56,7 +56,7 @@ class Column:
             return self
         return replace(
             self,
-            cells=self.cells.take(rows),
+            cells=simplify_cells(self.cells.take(rows)),  # the other rows' bytes may be no text
             describe_row=lambda row: self.describe_row(int(rows[row])),
         )
 
@@ -113,6 +113,8 @@ class Chunk:
     summaries: dict[int, str] = field(
         default_factory=dict
     )  # why these rows of table are no records
+    # The rows of table with bytes that are not UTF-8, and what builds the error for one.
+    undecodable: tuple[Int64Array, Callable[[int], InputError]] | None = None
     notation: Notation = field(default_factory=Notation)
     first_index: int = 0  # the global index of the first row of table
     cursor: ReadCursor = _START
@@ -142,7 +144,16 @@ class Chunk:
         return column.take_rows((np.arange(len(names))[:, None] * row_count + self.rows).ravel())
 
     def refuse_footer(self) -> None:
-        """Raise InputError if the chunk includes a row of totals or another summary."""
+        """Raise InputError if the chunk includes a row of totals or another summary.
+
+        It also refuses a row of undecodable.
+        """
+        if self.undecodable is not None:
+            invalid_rows, build_error = self.undecodable
+            if self.rows is not None:
+                invalid_rows = np.intersect1d(invalid_rows, self.rows)
+            if len(invalid_rows) > 0:
+                raise build_error(int(invalid_rows[0]))
         rows = np.fromiter(self.summaries, np.int64)
         if self.rows is not None and len(rows) > 0:
             rows = rows[np.isin(rows, self.rows)]

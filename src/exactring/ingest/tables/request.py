@@ -27,6 +27,7 @@ class ReadRequest:
     # Normalized. Their text is not needed, so a CSV block may give their plain numbers as floats.
     number_columns: frozenset[str] = frozenset()
     converts_periods: bool = True  # else a pandas Period is its ordinal number
+    keeps_invalid_bytes: bool = False  # until Chunk.refuse_footer, since the row may be excluded
     keeps_blank_rows: bool = False  # else a CSV row of bare separators is no record
     # Called with the normalized name of each required column that is a row index.
     report_index: Callable[[str], None] = lambda _: None

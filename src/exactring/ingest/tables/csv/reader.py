@@ -33,6 +33,7 @@ from exactring.ingest.tables.csv.header import (
     find_header,
     iterate_records,
 )
+from exactring.ingest.tables.csv.invalid_bytes import replace_invalid_bytes
 from exactring.ingest.tables.csv.quotes import check_quotes
 from exactring.ingest.tables.csv.records import BlockRecords
 from exactring.ingest.tables.csv.summary_rows import choose_probes, read_amounts
@@ -119,17 +120,19 @@ class _BlockParser:
                     f"skipped, from line {line} on"
                 )
         kept_rows: Int64Array | range = range(block.line_count)
-        table = None
+        table, is_undecodable = None, np.zeros(0, np.bool_)
         if self._modes is not None and not is_first and is_utf8(block.content):
             table = csv_fields.split_fields(block, separator, self._modes)
         if table is None or self._may_have_non_records(table):
             table = self._read_table(records, footer_count > 0)
             check_quotes(block, self._header, self._version, self._source.name)
-            kept_rows = range(table.num_rows)
+            kept_rows, is_undecodable = range(table.num_rows), np.zeros(table.num_rows, np.bool_)
+            if self._request.keeps_invalid_bytes and not is_utf8(block.content):
+                table, is_undecodable = replace_invalid_bytes(table)
             if self._may_have_non_records(table):
                 kept_rows = np.flatnonzero(~self._find_non_records(block, table))
             if len(kept_rows) < table.num_rows:
-                table = table.take(kept_rows)
+                table, is_undecodable = table.take(kept_rows), is_undecodable[kept_rows]
         csv_rows = None
         if field_count > 1 and self._probes and self._request.dialect.footer_rows != 0:
             csv_rows = CsvRows(
@@ -143,13 +146,21 @@ class _BlockParser:
             if is_first:
                 _ = records.spans  # on this thread, because the sequential one will need them
         table = table.rename_columns([*self._selection.positions] or table.column_names)
+
+        def describe_row(row: int) -> str:
+            return f"{self._source.name}, line {records.find_line(kept_rows[row])}"
+
         return Chunk(
             self._source.name,
             self._selection.spellings,
             table,
-            lambda row: f"{self._source.name}, line {records.find_line(kept_rows[row])}",
+            describe_row,
             separator,
             csv_rows,
+            undecodable=(
+                np.flatnonzero(is_undecodable),
+                lambda row: build_encoding_error(describe_row(row), self._request),
+            ),
         )
 
     def _plan_blocks(self) -> None:
@@ -207,7 +218,9 @@ class _BlockParser:
             ),
             pyarrow.csv.ConvertOptions(
                 # Checking each cell takes a third of the time. Ignored columns may have any bytes.
-                check_utf8=not reads_all and not is_utf8(block.content),
+                check_utf8=not (
+                    reads_all or self._request.keeps_invalid_bytes or is_utf8(block.content)
+                ),
                 column_types=dict.fromkeys(names, pa.string()),
                 include_columns=names if reads_all else self._selected_fields,
                 null_values=[""],
@@ -277,4 +290,5 @@ class _BlockParser:
             try:
                 "".join(fields[index] for index in self._selection.positions.values()).encode()
             except UnicodeError:
-                raise build_encoding_error(location, self._request) from None
+                if not self._request.keeps_invalid_bytes:
+                    raise build_encoding_error(location, self._request) from None

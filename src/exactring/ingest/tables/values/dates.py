@@ -243,7 +243,8 @@ def list_date_sentinels(
     """
     sentinels = []
     for text in missing_values:
-        if not (text[:1].isdigit() or text in _INFINITIES):
+        has_digit = any(map(str.isdigit, text if reader_version > 3 else text[:1]))
+        if not (has_digit or text in _INFINITIES):
             continue
         first = parse_date(text, rules)
         if reader_version > 1 and math.isnan(first):  # 12/31/9999 has only one reading

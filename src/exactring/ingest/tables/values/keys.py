@@ -11,8 +11,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from exactring.ingest.tables.arrow_types import has_text_type
-from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
+from exactring.ingest.tables.arrow_types import TICKS_PER_SECOND, has_text_type
+from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask, convert_to_numpy
 from exactring.ingest.tables.values.notation import AFFIX, GROUP_SPACES, build_ambiguous_pattern
 from exactring.ingest.tables.values.numbers import (
     build_number_pattern,
@@ -29,6 +29,7 @@ from exactring.ingest.tables.values.text import (
 )
 from exactring.job.arrays import Int32Array
 
+FRACTION_PATTERN = r"\d:\d\d:\d\d[.,](\d+)"  # of a second
 _DIGITS = rf"[.,]?\d[\d.,_{GROUP_SPACES}]*(?:[eE][-+]?\d{{1,3}})?"
 _CODE = r"^(?:-?\d+|[A-Za-z]+\d+|\d+[A-Za-z]+\d*)$"  # its own key, like 007, CAD12 and 1E5
 _PADDED = r"^[-+]?0\d"
@@ -71,6 +72,20 @@ def encode_keys(column: Column) -> CellKeys:
     # The canonical text of 2.000 is 2, which is another number if the point groups thousands.
     is_misleading = is_point_grouped & match_pattern(cells, r"^-?\d+\.000$")
     return CellKeys(pc.if_else(is_misleading, numbers, texts), numbers, codes)
+
+
+def parse_second_fractions(column: Column) -> pa.Array:
+    """Return the digits that parse_dates drops, without trailing zeros; null if there are none."""
+    cells = column.cells
+    if pa.types.is_timestamp(cells.type):
+        scale = TICKS_PER_SECOND[cells.type.unit]
+        ticks = convert_to_numpy(cells.cast(pa.int64()).fill_null(0)) % scale
+        padded = pa.array(ticks + scale, mask=ticks == 0).cast(pa.large_string())
+        return pc.utf8_rtrim(pc.utf8_slice_codeunits(padded, 1), "0")
+    if not has_text_type(cells):
+        return pa.nulls(len(cells), pa.large_string())
+    matches = pc.extract_regex(cells, r"\d:\d\d:\d\d[.,](?P<digits>\d*[1-9])")
+    return pc.struct_field(matches, "digits").cast(pa.large_string())
 
 
 def _convert_numbers(

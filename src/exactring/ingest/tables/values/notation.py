@@ -192,6 +192,7 @@ class NotationFinder:
         self.read_evidence_rows: Callable[[int], Iterable[pa.Table]] | None = None
         self.derived: list[NotationFinder] = []  # the first is that of the exclusions
         self._assumptions: dict[str, str] = {}
+        self.missing_values: tuple[str, ...] = ()  # those of ValueRules, which are no evidence
 
     def derive_finder(self, assumptions: dict[str, str]) -> "NotationFinder":
         """Return a finder with the same kinds. assumptions has evidence by kind, if any."""
@@ -205,6 +206,7 @@ class NotationFinder:
     ) -> None:
         """Name the columns whose values count as evidence, and forget earlier decisions."""
         for finder in self.derived:
+            finder.missing_values = self.missing_values
             finder.set_kinds(kinds, key_kinds)
         self.kinds, self._missing_value_marks = kinds | (key_kinds or {}), set()
         if self.read_evidence_rows is not None:  # which rows are excluded depends on the kinds
@@ -212,6 +214,9 @@ class NotationFinder:
             self.collect_evidence.cache_clear()
             self.has_unambiguous_mark.cache_clear()
         self.names = {kind: tuple(n for n in kinds if kinds[n] == kind) for kind in self.names}
+        if self.dialect.reader_version > 3:  # such a column says nothing about the others
+            own_marks = self.stored_column_marks | self.column_marks
+            self.names["number"] = tuple(n for n in self.names["number"] if n not in own_marks)
         self._marks, self._orders, self._shapes = set(), {}, {}
         self.currencies.clear()
         # That also keeps such a column out of the stacks, whose columns share one decimal mark.
@@ -229,9 +234,10 @@ class NotationFinder:
         with self._locks[source_index]:
             if key not in self._evidence:
                 tables = self._iterate_tables(source_index, names, head) if names else ()
-                choice = _search_tables(tables, names, patterns)
+                choice = _search_tables(map(self._remove_missing, tables), names, patterns)
                 if choice and self.read_evidence_rows is not None:  # which reads all columns
-                    choice = _search_tables(self.read_evidence_rows(source_index), names, patterns)
+                    rows = map(self._remove_missing, self.read_evidence_rows(source_index))
+                    choice = _search_tables(rows, names, patterns)
                 self._evidence[key] = choice
             return self._evidence[key]
 
@@ -271,6 +277,22 @@ class NotationFinder:
         for index in range(len(self._locks)):
             tables = self._read_columns(index, [name])
             yield (part for table in tables for part in table[name].chunks)
+
+    def _remove_missing(self, table: pa.Table) -> pa.Table:
+        """A code like 12/31/9999 may have the notation of another system."""
+        for item in self.missing_values if self.dialect.reader_version > 3 else ():
+            column_name, equals_sign, value = item.rpartition("=")
+            if not _is_evidence(value):
+                continue
+            for index, (name, cells) in enumerate(
+                zip(table.column_names, table.columns, strict=True)
+            ):
+                if (name == column_name or not equals_sign) and may_hold_text(cells.type):
+                    texts = _join_texts(table, [name])
+                    if len(texts) == len(cells):
+                        is_missing = pc.equal(pc.utf8_trim_whitespace(texts), value)
+                        table = table.set_column(index, name, pc.if_else(is_missing, None, texts))
+        return table
 
     def _has_unambiguous_mark(self, name: str, sentinels: tuple[float, ...]) -> bool:
         read_rows = self.read_evidence_rows or (lambda index: self._read_columns(index, [name]))
@@ -413,6 +435,12 @@ class FileNotation(Notation):
 
     def _find_evidence(self, kind: str, names: tuple[str, ...]) -> str | None:
         return self._finder.find_evidence(self._source_index, kind, names, self._head)
+
+
+@functools.lru_cache(maxsize=1 << 10)
+def _is_evidence(text: str) -> bool:
+    patterns = (pattern for group in _EVIDENCE_PATTERNS.values() for pattern in group.values())
+    return any(_has_match(pa.array([text]), pattern) for pattern in patterns)
 
 
 def _get_only(choices: set[Any]) -> Any:
