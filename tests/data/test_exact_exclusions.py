@@ -354,7 +354,7 @@ def test_another_value_does_not_stand_for_an_unrecorded_exclusion(preparer):
 
 
 def test_bundle_that_has_only_the_indices_of_a_job_exclusion_is_refused(preparer):
-    select_rows(preparer, cells := ["L7", "L8", "L9"], keys=["id"], format_version=1)
+    select_rows(preparer, cells := ["L7", "L8", "L9"], keys=["id"], format_version=2)
     bundle = write_bundle_preprocessing(preparer.output, 'column = "id"\nvalues = ["L7"]')
     (bundle / "lineage.json").unlink()
     write_checksums(bundle)

@@ -153,6 +153,11 @@ class StoredFeatures:
                 f"{self._directory} excludes {excluded_count} records, but format 1 does not say "
                 "by which options; pass any exclusions by value once more"
             )
+        if manifest.format_version == 1 and self._has_unrecorded_job_exclusions():
+            data.warn(
+                f"the job of {self._directory.parent} has exclusions, but its release did not "
+                "store their values; pass any exclusions by value once more"
+            )
         if data.options.keep_vocabularies:
             return self._copy_columns(passes, directory)
         with closing(KeyCounter(spill_path)) as counter, data.pool.drain_on_error():
@@ -166,20 +171,27 @@ class StoredFeatures:
         return FittedColumns(record_count, stored.numeric_columns, columns)
 
     def _read_bundle_exclusions(self) -> StoredExclusions:
-        """The releases without reader versions kept only the indices of a job's exclusions."""
-        directory = self._directory.parent
-        stored, lineage = read_bundle_exclusions(directory), read_bundle_lineage(directory)
-        if lineage.exclusions or (lineage.dataset and "reader_version" in lineage.dataset.dialect):
+        """Format 1 gets only a warning, since `prepare` is how its datasets are rebuilt."""
+        stored = read_bundle_exclusions(self._directory.parent)
+        if self._manifest.format_version == 1 or not self._has_unrecorded_job_exclusions():
             return stored
+        added = (StoredExclusion(column=name, kind="unrecorded") for name in self._list_key_names())
+        return StoredExclusions(items=merge_exclusions([*stored.items, *added]))
+
+    def _has_unrecorded_job_exclusions(self) -> bool:
+        """The releases without reader versions kept only the indices of a job's exclusions."""
+        if not (self._is_in_bundle and self._manifest.key_columns):
+            return False
+        lineage = read_bundle_lineage(directory := self._directory.parent)
+        if lineage.exclusions or (lineage.dataset and "reader_version" in lineage.dataset.dialect):
+            return False
         try:
             job = msgspec.json.decode(
                 BundleFiles(directory).read_file("job.json"), type=_JobExclusions
             )
         except DECODE_ERRORS as error:
             raise InputError(f"cannot read the job of {directory}: {error}") from error
-        names = self._list_key_names() if job.exclusions else ()
-        added = (StoredExclusion(column=name, kind="unrecorded") for name in names)
-        return StoredExclusions(items=merge_exclusions([*stored.items, *added]))
+        return bool(job.exclusions)
 
     def _list_repeated_columns(self, options: PrepareOptions, stored: StoredExclusions) -> set[str]:
         """Return the columns for which options has each filter that the lineage has a hash of."""
