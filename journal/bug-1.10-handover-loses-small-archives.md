@@ -1,0 +1,9 @@
+# Many small archives were not handed over in time
+
+**Found by** the independent test of scale. Half of 500 archives with 15 MB in all were lost, with exit code 0.
+
+**Cause.** All disks were listed again after every 128 chunks, and the worker exited after 25 s regardless.
+
+**Fix.** One listing serves a whole attempt, and the timeout counts from the last progress.
+
+**Test.** `tests/cluster/test_handover_copies.py::test_peers_list_their_disks_once_for_any_number_of_archives`. The script passes: 500 of 500 archives in 18 s on a busy host. The test uses the new modules, so it cannot run on the old code.
