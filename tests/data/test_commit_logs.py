@@ -67,12 +67,13 @@ def test_only_the_files_of_committed_transactions_are_read(tmp_path):
 def test_the_output_of_an_unfinished_batch_job_is_refused(tmp_path, pattern):
     name = "day=1/part-00000-a-c000.snappy.parquet"
     write_files(tmp_path, name, "_temporary/0/_temporary/attempt_1/day=1/part-00001-a.parquet")
-    inputs, warnings = tmp_path if pattern == "." else list(tmp_path.glob(pattern)), []
+    inputs = tmp_path if pattern == "." else list(tmp_path.glob(pattern))
     with pytest.raises(InputError, match="_temporary shows that a Spark or Hadoop job"):
         list_names(tmp_path, inputs)
     (tmp_path / "_SUCCESS").touch()
-    assert [source.path for source in list_sources(inputs, warnings.append)] == [tmp_path / name]
-    assert len(warnings) == 1 and "an earlier job did finish" in warnings[0]
+    for paths in (inputs, list(tmp_path.glob("_temporary/**/*.parquet"))):
+        with pytest.raises(InputError, match="_temporary shows that a Spark or Hadoop job"):
+            list_names(tmp_path, paths)
     (tmp_path / "_SUCCESS").unlink()  # a job can be configured to write none
     shutil.rmtree(tmp_path / "_temporary/0")
     assert list_names(tmp_path, inputs) == [name]
@@ -108,3 +109,16 @@ def test_a_file_that_is_replaced_after_it_was_listed_is_refused(tmp_path):
     shutil.move(tmp_path / "b.parquet", tmp_path / "a.parquet")
     with pytest.raises(InputError, match=r"a\.parquet was changed"):
         api.prepare(sources, tmp_path / "dataset", label="default")
+
+
+@pytest.mark.parametrize("directory", ["_temporary/0/task_1", ".spark-staging-1f3a/day=1"])
+def test_a_named_file_of_an_unfinished_task_is_refused(tmp_path, directory):
+    write_files(tmp_path, f"{directory}/part-00000-a.parquet")
+    with pytest.raises(InputError, match="shows that a Spark or Hadoop job"):
+        list_names(tmp_path, list(tmp_path.rglob("*.parquet")))
+
+
+def test_a_table_file_that_an_underscore_hides_is_named(tmp_path):
+    write_files(tmp_path, "a.parquet", "_b.parquet", "_metadata")
+    assert len(list_sources(tmp_path, (warnings := []).append)) == 1
+    assert len(warnings) == 1 and "_b.parquet is skipped" in warnings[0]

@@ -77,7 +77,9 @@ class _ProxyHandler(BaseHTTPRequestHandler):
             content = f"<Error><Code>{fault[1]}</Code><Message>Injected.</Message></Error>".encode()
             content = content if fault[1] else b"page not found"  # as from a gateway
             return self._send_response(fault[0], {"Content-Length": len(content)}, content)
-        if fault != "drop_request":
+        if fault == "empty_response":  # the connection closes after headers without a length
+            self._send_response(200, {"Connection": "close"}, b"")
+        elif fault != "drop_request":
             headers = {name: value for name, value in self.headers.items() if name != "Expect"}
             self._upstream.request(self.command, self.path, body, headers)
             response = self._upstream.getresponse()
@@ -86,6 +88,8 @@ class _ProxyHandler(BaseHTTPRequestHandler):
                 headers["Content-Length"] = len(content)
             if request.kind == "HEAD" and response.status == 404 and server.allowed_prefix:
                 response.status = 403  # the policy's ListBucket has a condition that HEAD lacks
+            if callable(fault):
+                content, fault = fault(content), None
             if fault != "drop_response":
                 stop = len(content) // 2 if fault == "truncate_body" else None
                 self._send_response(response.status, headers, content[:stop])
@@ -118,8 +122,8 @@ class S3Server:
         self.is_down = False
         self.throttle_interval = 0  # each request with a multiple of this number gets SlowDown
         self.allowed_prefix = ""  # as in a policy: other keys and listings are denied
-        # From a Request to None, (HTTP status, error code), "drop_request", "drop_response" or
-        # "truncate_body".
+        # From a Request to None, (HTTP status, error code), "drop_request", "drop_response",
+        # "truncate_body", "empty_response", or a function that alters the response's body.
         self.inject_fault = lambda request: None
         self.requests = []
 

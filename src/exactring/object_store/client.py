@@ -5,6 +5,7 @@ The standard AWS_* variables and ~/.aws configure it. boto3 is imported at the f
 
 import errno
 import os
+import re
 import threading
 import time
 from collections.abc import Iterator
@@ -19,6 +20,14 @@ MAX_ATTEMPT_COUNT = 6  # with the client's backoff, a request outlasts seconds o
 _MAX_IDLE_CONNECTION_COUNT = 32
 _CREDENTIAL_RELOAD_INTERVAL_S = 30.0
 _AMAZON_DOMAINS = ".amazonaws.com", ".amazonaws.com.cn", ".api.aws"
+_RESULT_TAGS = {
+    operation: re.compile(rb"<(\w+:)?%s" % root_name)
+    for operation, root_name in (
+        ("ListObjectsV2", b"List"),
+        ("CreateMultipartUpload", b"(Initiate|Create)"),
+        ("CompleteMultipartUpload", b"Complete"),
+    )
+}
 _CHECKSUM_SETTINGS = "request_checksum_calculation", "response_checksum_validation"
 
 
@@ -138,12 +147,27 @@ def _translate_response(url: str, error: Any) -> Exception:
     return (AccessDeniedError if code in ("AccessDenied", "403") else RequestRefusedError)(message)
 
 
+def _reject_cut_response(operation_model: Any, response_dict: dict[str, Any], **_: Any) -> None:
+    """Make a 200 response without its XML result a server error, which boto3 retries.
+
+    Without a Content-Length, a connection that closes after the headers gives an empty body.
+    """
+    pattern = _RESULT_TAGS.get(operation_model.name)
+    if (
+        pattern
+        and response_dict["status_code"] == 200
+        and not pattern.search(response_dict["body"])
+    ):
+        response_dict["status_code"] = 500
+
+
 def _create_client(limits: RequestLimits) -> Any:
     import boto3
     from botocore import UNSIGNED
     from botocore.config import Config
 
     session = boto3.Session(region_name=os.environ.get("AWS_REGION") or None)
+    session.events.register("before-parse.s3", _reject_cut_response)
     config = Config(
         connect_timeout=limits.connect_timeout_s,
         read_timeout=limits.read_timeout_s,

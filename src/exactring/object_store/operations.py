@@ -1,5 +1,6 @@
 """The S3 requests. Each one either succeeds or raises; see client.open_client for the errors."""
 
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -113,6 +114,16 @@ def read_range(version: ObjectVersion, offset: int, byte_count: int) -> bytes:
     return content
 
 
+def read_confirmed_range(version: ObjectVersion, offset: int, byte_count: int) -> bytes:
+    """Like read_range, for bytes that no hash covers: two downloads must agree."""
+    previous = read_range(version, offset, byte_count)
+    for _ in range(MAX_ATTEMPT_COUNT):
+        if (content := read_range(version, offset, byte_count)) == previous:
+            return content
+        previous = content
+    raise StoreUnavailableError(f"the downloads of {version.name} at {offset=} keep differing")
+
+
 def upload_file(name: ObjectName, source: Path) -> None:
     """Replace the object by the local file source. A failed multipart upload is aborted."""
     from boto3.s3.transfer import TransferConfig, create_transfer_manager
@@ -122,6 +133,7 @@ def upload_file(name: ObjectName, source: Path) -> None:
         multipart_chunksize=_PART_BYTES,
         max_concurrency=_UPLOAD_THREAD_COUNT,
         preferred_transfer_client="classic",
+        use_threads=threading.main_thread().is_alive(),  # afterwards boto3 can start none
     )
     with (
         open_client(str(name), WRITE_LIMITS) as client,

@@ -123,11 +123,21 @@ class S3Path(PosixPath):
     def rglob(self, pattern: Any, **_: Any) -> Generator[Self, None, None]:
         return self._list_paths(pattern, is_recursive=True)
 
-    def open(self, mode: str = "r", buffering: int = -1, *arguments: Any, **options: Any) -> Any:
-        """Open the object for reading. With buffering=0, a read requests only its own range."""
+    def open(
+        self,
+        mode: str = "r",
+        buffering: int = -1,
+        *arguments: Any,
+        confirms_reads: bool = False,
+        **options: Any,
+    ) -> Any:
+        """Open the object for reading. With buffering=0, a read requests only its own range.
+
+        With confirms_reads, and in text mode, each range is downloaded twice and compared.
+        """
         if mode not in ("r", "rb"):
             raise InputError(f"{self} is in an object store, and cannot be opened in mode {mode}")
-        file: Any = ObjectReader(self.stat(), has_read_ahead=buffering != 0)
+        file: Any = ObjectReader(self.stat(), buffering != 0, confirms_reads or mode == "r")
         return file if mode == "rb" else io.TextIOWrapper(file, *arguments, **options)
 
     def read_bytes(self) -> bytes:

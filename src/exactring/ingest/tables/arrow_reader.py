@@ -109,7 +109,7 @@ def _open_parquet(stream: Any, is_remote: bool, metadata: Any = None) -> pq.Parq
 
 def _open_stream(source: Source) -> Any:
     if isinstance(source.path, S3Path):
-        return source.path.open("rb", buffering=0)
+        return source.open_file(buffering=0)
     return pa.OSFile(source.name)  # a path given as text could be taken for a URL
 
 

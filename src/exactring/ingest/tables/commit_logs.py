@@ -3,7 +3,6 @@
 import functools
 import re
 from collections import defaultdict
-from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import unquote
@@ -19,7 +18,8 @@ _SPARK_LOG_NAME = "_spark_metadata"
 _SPARK_BATCH_NAME = re.compile(r"(\d+)(\.compact)?")
 _SPARK_FILE_NAME = re.compile(r"part-\d{5}-.+")
 _HADOOP_FILE_NAME = re.compile(r"part-([mr]-)?\d{5}\b.*")
-_HADOOP_STAGING_NAME, _HADOOP_SUCCESS_NAME = "_temporary", "_SUCCESS"
+_HADOOP_STAGING_NAME = "_temporary"
+_TASK_PATH = re.compile(rf".*?/({_HADOOP_STAGING_NAME}(?=/\d+/)|\.(spark|hive)-staging[^/]*(?=/))")
 _TRANSACTION_ID = re.compile(r"-tid-(\d+)-")
 # Writers such as Flume, Flink and `hadoop fs -put` rename a file when they commit it.
 _TEMPORARY_NAME = re.compile(
@@ -51,8 +51,8 @@ class _Transaction(msgspec.Struct):
 class CommitLogs:
     """Reads the markers of Spark's batch jobs and streaming sink, and of Databricks' writes."""
 
-    def __init__(self, listings: Listings, warn: Callable[[str], None]) -> None:
-        self._listings, self._warn = listings, warn
+    def __init__(self, listings: Listings) -> None:
+        self._listings = listings
         self._check_batch_job = functools.cache(self._check_batch_job)  # type: ignore[method-assign]
         self._read_spark_log = functools.cache(self._read_spark_log)  # type: ignore[method-assign]
         self._read_markers = functools.cache(self._read_markers)  # type: ignore[method-assign]
@@ -68,7 +68,11 @@ class CommitLogs:
             return "its name marks it as not committed by its writer"
         if names and _COPY_NAME.fullmatch(path.name):
             return "its name marks it as a backup or an unfinished download"
+        if names and path.name.startswith("_") and "=" not in path.name:
+            return "its name starts with an underscore, which hides it from Spark and Hive"
         file = path.parent.resolve() / path.name
+        if staging := _TASK_PATH.match(str(file)):
+            raise _build_unfinished_job_error(staging[0])
         if match := _TRANSACTION_ID.search(path.name):
             started_ids, transactions, removed_names = self._read_markers(file.parent)
             transaction = transactions.get(match[1])
@@ -105,13 +109,7 @@ class CommitLogs:
                 return
         except AccessDeniedError:  # root is outside the prefix that the policy allows
             return
-        problem = f"{staging} shows that a Spark or Hadoop job is writing to {root} or has failed"
-        if not (root / _HADOOP_SUCCESS_NAME).is_file():
-            raise InputError(
-                f"{problem}, so rows may be missing; let the job finish or run it again, or "
-                f"delete {_HADOOP_STAGING_NAME} if the files are complete"
-            )
-        self._warn(f"{problem}; an earlier job did finish, and any later rows may be incomplete")
+        raise _build_unfinished_job_error(str(staging))
 
     def _read_spark_log(self, root: Path) -> dict[str, set[str]] | None:
         """Return the URIs of the committed files by their name, or None if root has no log."""
@@ -147,6 +145,14 @@ class CommitLogs:
             elif match := re.fullmatch(r"_committed_(\w+)", path.name):
                 transactions[match[1]] = _decode_entry(path, path.read_bytes(), _Transaction)
         return started_ids, transactions, {n for t in transactions.values() for n in t.removed}
+
+
+def _build_unfinished_job_error(staging_directory: str) -> InputError:
+    return InputError(
+        f"{staging_directory} shows that a Spark or Hadoop job is writing there or has failed, so "
+        "rows may be missing; let the job finish or run it again, or delete that directory if the "
+        "other files are complete"
+    )
 
 
 def _decode_entry(path: Path, content: bytes, entry_type: type[Entry]) -> Entry:

@@ -46,6 +46,12 @@ class Source:
     def path(self) -> Path:
         return self.version if isinstance(self.version, S3Path) else parse_path(self.name)
 
+    def open_file(self, buffering: int = -1) -> Any:
+        """Open the file's bytes. No hash is known that would reveal a damaged download."""
+        if isinstance(path := self.path, S3Path):
+            return path.open("rb", buffering, confirms_reads=True)
+        return path.open("rb", buffering)
+
     def check_version(self) -> None:
         """Raise InputError if a local file has changed. Each read of an object checks that."""
         if isinstance(self.version, tuple) and _read_version(self.path) != self.version:
@@ -112,7 +118,7 @@ def _list_files(path: Path, warn: Warn, accepts_any_file: bool = False) -> list[
     else:
         root, files = path.parent, [path.pin_version() if isinstance(path, S3Path) else path]
     outer, sources = _parse_partition_values(_list_outer_partitions(root)), []
-    commit_logs = CommitLogs(listings, warn)
+    commit_logs = CommitLogs(listings)
     for file in files:
         if not accepts_any_file and (cause := commit_logs.explain_uncommitted_file(file, path)):
             warn(f"{file} is skipped: {cause}")
@@ -162,7 +168,9 @@ def _walk_directory(
         raise InputError(f"{directory} is a symbolic link to a directory that contains it")
     children = listings[directory] if listings else directory.iterdir()
     for path in sorted(children, key=_build_natural_key):
-        if path.name.startswith(".") or (path.name.startswith("_") and "=" not in path.name):
+        is_hidden = path.name.startswith("_") and "=" not in path.name
+        has_table_name = _CSV_NAME.fullmatch(path.name) or _PARQUET_NAME.fullmatch(path.name)
+        if path.name.startswith(".") or (is_hidden and (not has_table_name or path.is_dir())):
             continue
         if path.is_dir():
             yield from _walk_directory(path, (*ancestors, directory.resolve()), listings)

@@ -139,7 +139,7 @@ def open_as_utf8(source: Source, dialect: Dialect) -> Iterator[pa.NativeFile]:
     with contextlib.ExitStack() as stack:
         # Arrow's own files are read without the GIL.
         is_native = not isinstance(path, S3Path) and suffix not in (*DECOMPRESSORS, ".zip")
-        file = stack.enter_context(pa.OSFile(str(path)) if is_native else path.open("rb"))
+        file = stack.enter_context(pa.OSFile(str(path)) if is_native else source.open_file())
         if suffix == ".xz" and dialect.reader_version < 4:
             stream = pa.PythonFile(stack.enter_context(lzma.open(file)), "r")
         elif suffix in DECOMPRESSORS:
