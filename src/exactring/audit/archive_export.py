@@ -2,8 +2,8 @@
 
 import errno
 import logging
-from concurrent.futures import ThreadPoolExecutor
 
+from exactring.background import ThreadExecutor
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.client import UnavailableError, UnreachableError
 from exactring.cluster.record import CheckpointId, History
@@ -41,7 +41,7 @@ def export_archives(
         recompute_archive(history, archive, store, previous=previous, paths=paths, bitmaps=bitmaps)
 
     archives = [item for item in history.record.archives if item.step < history.record.step]
-    with ThreadPoolExecutor(COPY_THREAD_COUNT) as executor:
+    with ThreadExecutor(COPY_THREAD_COUNT) as executor:
         copy_errors = list(executor.map(copy_archive, archives))
     stored: list[CheckpointId] = []
     problems = []

@@ -1,10 +1,10 @@
 """Reading pages of a dataset straight from an object store, with ranged requests."""
 
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 
+from exactring.background import ThreadExecutor
 from exactring.datasets.batches import check_indices
 from exactring.datasets.dataset import PageReader, PageTable, check_file_size
 from exactring.datasets.manifest import RECORDS_NAME
@@ -46,7 +46,7 @@ class RemoteDataset:
         cuts = np.flatnonzero(is_cut) + 1
         parts = list(map(PageTable, *(np.split(array, cuts) for array in table)))
         groups = [parts[start::_REQUEST_THREAD_COUNT] for start in range(_REQUEST_THREAD_COUNT)]
-        with ThreadPoolExecutor(_REQUEST_THREAD_COUNT) as executor:
+        with ThreadExecutor(_REQUEST_THREAD_COUNT) as executor:
             list(executor.map(self._read_ranges, filter(None, groups) if len(offsets) else ()))
         if (bad_page := self.reader.find_bad_page(table)) is not None:
             raise self.reader.build_page_error(self.records_path, bad_page)

@@ -7,13 +7,13 @@ import numbers
 import os
 import threading
 from collections.abc import Iterable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from importlib.metadata import version
 from typing import Self
 
 import msgspec
 import numpy as np
 
+from exactring.background import ThreadExecutor
 from exactring.datasets.stored_lineage import DatasetLineage, SourceRecord, redact_source
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
@@ -29,7 +29,7 @@ class LineageRecorder:
     def __init__(self, sources: Sequence[Source]) -> None:
         self._sources = sources
         self._is_closed = threading.Event()
-        self._executor = ThreadPoolExecutor(_HASH_THREAD_COUNT, "lineage")
+        self._executor = ThreadExecutor(_HASH_THREAD_COUNT, "lineage")
         self._records = [self._executor.submit(self._describe_source, item) for item in sources]
 
     def __enter__(self) -> Self:
@@ -65,7 +65,7 @@ class LineageRecorder:
         digest, byte_count = hashlib.sha256(), 0
         buffer = np.empty(_READ_BYTES, np.uint8).data  # zeroing it would hold the GIL
         try:
-            with source.path.open("rb", buffering=0) as file:
+            with source.open_file(buffering=0) as file:
                 while not self._is_closed.is_set() and (size := file.readinto(buffer)):
                     digest.update(buffer[:size])
                     byte_count += size

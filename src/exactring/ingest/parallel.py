@@ -2,10 +2,11 @@
 
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from contextlib import contextmanager
 from typing import Self, TypeVar
 
+from exactring.background import ThreadExecutor
 from exactring.errors import InputError
 from exactring.forks import call_after_fork
 from exactring.resources import count_available_cores
@@ -33,7 +34,7 @@ class OrderedPool:
         call_after_fork(self._start_executor)
 
     def _start_executor(self) -> None:
-        self._executor = ThreadPoolExecutor(self.worker_count, "table")
+        self._executor = ThreadExecutor(self.worker_count, "table")
 
     def __enter__(self) -> Self:
         return self

@@ -5,11 +5,12 @@ import os
 import threading
 import weakref
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, wait
 from typing import TypeVar
 
 import numpy as np
 
+from exactring.background import ThreadExecutor
 from exactring.job.arrays import Bytes
 from exactring.kernels.buffers import allocate_arrays
 from exactring.kernels.parallel import THREAD_STATE_BYTES
@@ -30,7 +31,7 @@ class ThreadPool:
 
     def __init__(self, thread_count: int) -> None:
         self.thread_count = thread_count
-        self._executor = ThreadPoolExecutor(max(1, thread_count - 1), "compute")
+        self._executor = ThreadExecutor(max(1, thread_count - 1), "compute")
         self._queue: Bytes | None = None
         self._helpers: list[threading.Thread] = []
         self._stop_helpers: Callable[[], object] = lambda: None

@@ -1,9 +1,9 @@
 """Writing SHA256SUMS: the hash of every other file of a bundle, in the format of `sha256sum`."""
 
 import hashlib
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from exactring.background import ThreadExecutor
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, encode_checksums, list_file_names
 from exactring.files import write_durably
 
@@ -17,7 +17,7 @@ def hash_file(path: Path) -> str:
 
 def write_checksums(directory: Path) -> None:
     names = sorted(list_file_names(directory))
-    with ThreadPoolExecutor(HASH_THREAD_COUNT) as executor:
+    with ThreadExecutor(HASH_THREAD_COUNT) as executor:
         hashes = executor.map(hash_file, (directory / name for name in names))
         checksums = dict(zip(names, hashes, strict=True))
     write_durably(directory / CHECKSUMS_NAME, encode_checksums(checksums))

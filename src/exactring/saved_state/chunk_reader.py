@@ -3,8 +3,8 @@
 import logging
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 
+from exactring.background import ThreadExecutor
 from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.backup.shards import ShardStore
@@ -134,7 +134,7 @@ class _RemoteHolders:
 
     def fetch_states(self, keys: list[ChunkKey]) -> dict[ChunkKey, bytes]:
         states: dict[ChunkKey, bytes] = {}
-        with ThreadPoolExecutor(FETCH_THREAD_COUNT) as executor:
+        with ThreadExecutor(FETCH_THREAD_COUNT) as executor:
             while requests := self._assign_holders([key for key in keys if key not in states]):
                 for fetched in executor.map(self._fetch_from, requests, requests.values()):
                     states |= fetched

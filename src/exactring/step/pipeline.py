@@ -2,11 +2,12 @@
 
 import functools
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from exactring.background import ThreadExecutor
 from exactring.job.arrays import Int64Array
 from exactring.numerics.model.forward import ALL_UNITS
 from exactring.numerics.sampling.schedule import Schedule
@@ -66,7 +67,7 @@ class StepPipeline:
         executor.review_reports = functools.partial(review_reports, split)
         self.positions = range(*split.list_slices()[context.rank])
         self._later_steps: dict[int, InFlightStep] = {}
-        self._forward_thread = ThreadPoolExecutor(1, "compute-forward")
+        self._forward_thread = ThreadExecutor(1, "compute-forward")
 
     def prepare_first_step(self, number: int, cursor: int) -> None:
         """With all other workers, get the embedding rows that no earlier step has delivered."""

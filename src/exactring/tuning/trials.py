@@ -1,13 +1,13 @@
 """The cross-validated score of some settings. It is the same on every machine."""
 
 import math
-from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from exactring.background import ThreadExecutor
 from exactring.datasets.bitmaps import Bitmaps
 from exactring.datasets.source import RecordSource
 from exactring.errors import OverflowRefusal
@@ -93,7 +93,7 @@ class CrossValidation:
     def measure_score(self, settings: Settings) -> Score:
         """Return the weighted score of the held-out records; an overflow has infinite loss."""
         folds = range(self._fold_count)
-        with ThreadPoolExecutor(min(len(folds), count_available_cores())) as executor:
+        with ThreadExecutor(min(len(folds), count_available_cores())) as executor:
             try:
                 results = list(executor.map(lambda fold: self._run_fold(settings, fold), folds))
             except OverflowRefusal:
