@@ -22,6 +22,7 @@ from exactring.saved_state.checksums import write_checksums
 from tests.audit.conftest import build_loans
 from tests.audit.test_replay import write_warm_job
 from tests.support.bundles import edit_summary, forge_job, forge_ledger, train_and_export
+from tests.support.commands import run_command
 
 EXCLUSIONS = "".join(
     f'[[data.exclusions]]\nstart = 100\nstop = 200\nfrom_step = {step}\nreason = "duplicate"\n'
@@ -150,3 +151,11 @@ def test_another_parent_is_refused_or_shown_as_a_claim(bundle, tmp_path):
         verify_bundle(bundle)
     assert "Step 0 has another weights hash" in sections["Parent bundle of the warm start"]
     assert f"{parent_hash} (NOT checked)" in sections["Job"]
+
+
+def test_verify_says_that_the_chain_omits_later_exclusions(bundle):
+    original = verify_bundle(bundle)
+    forge_job(bundle, exclusions=Bundle(bundle).job.exclusions[:1])
+    result = run_command("verify", bundle, "--expect", original.chain_hash)
+    assert "Exclusions after step 2 are NOT verified" in result.stdout
+    run_command("verify", bundle, "--expect", original.bundle_hash, exit_code=4)

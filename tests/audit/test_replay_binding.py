@@ -209,3 +209,13 @@ def test_the_directory_of_a_follower_is_not_called_a_mismatch(bundle, tmp_path):
         shutil.copy(leader / name, follower)
     with pytest.raises(InputError, match="coordinator that led last"):
         write_report(bundle, tmp_path / "report.html", replay_directories=[follower])
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{"data_cursor": 1000}, {"loss": 0.5}, {"sample_count": 7}, {"tensor_hashes": ("0" * 8,)}],
+)
+def test_the_entry_of_step_0_follows_from_its_weights(warm_bundle, tmp_path, fields):
+    forge_ledger(bundle := shutil.copytree(warm_bundle, tmp_path / "bundle"), 0, **fields)
+    with pytest.raises(MismatchError, match="step 0"):
+        verify_bundle(bundle)

@@ -23,7 +23,7 @@ from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.checksums import write_checksums
 from tests.support.bundles import forge_job, forge_ledger
 from tests.support.commands import run_command
-from tests.support.s3_server import BUCKET, S3Server
+from tests.support.s3_server import BUCKET, S3Server, requires_s3
 
 CHUNKS_NAME = "checkpoints/step-000000012/all.chunks"
 
@@ -37,6 +37,7 @@ def test_only_the_names_of_the_format_are_accepted(bundle, name):
         Bundle(bundle)
 
 
+@requires_s3
 def test_a_listed_object_of_another_name_is_not_copied(bundle, tmp_path, monkeypatch):
     (bundle / ".profile").write_text("text from the bundle")
     write_checksums(bundle)

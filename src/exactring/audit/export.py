@@ -96,6 +96,11 @@ def _write_bundle(source: ClusterSource, reader: RunReader, directory: Path) -> 
     job, head = history.job, history.record.checkpoints[-1]
     archives, problems = export_archives(source, reader, history, store)
     checkpoints = (*archives, head)
+    if job.model.warm_start_hash is not None and checkpoints[0].step != 0:
+        raise InputError(
+            "the run has no checkpoint of step 0, which the bundle of a warm start needs; for a "
+            "replay, export the replayed bundle instead"
+        )
     _write_model(history, store, directory)
     dataset_path = None
     if job.data.dataset_hash is not None:

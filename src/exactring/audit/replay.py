@@ -26,6 +26,7 @@ from exactring.cluster.record import CheckpointId
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION, RunOptions, RunSettings
 from exactring.cluster.status import State, Status
+from exactring.datasets.bundle_files import check_outside_bundles
 from exactring.datasets.regular_files import read_regular_file
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError, build_error
@@ -77,8 +78,7 @@ def replay_bundle(
     the verdict "mismatch". A bundle that fails verification
     and a dataset with another hash raise MismatchError before any step.
     """
-    if run_directory.resolve().is_relative_to(bundle_directory.resolve()):
-        raise InputError(f"--run-dir {run_directory} is inside the bundle, which must not change")
+    check_outside_bundles(run_directory, f"--run-dir {run_directory}")
     signing_key = load_signing_key(signing_key_path)
     run = load_run_settings(
         bundle_directory,

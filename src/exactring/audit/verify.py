@@ -30,7 +30,7 @@ from exactring.job.constraints import describe_constraints
 from exactring.job.job_file import summarize_synthetic
 from exactring.job.layout import Layout
 from exactring.job.spec import Direction, hash_job_settings
-from exactring.ledger.entry import LedgerEntry
+from exactring.ledger.entry import LedgerEntry, link_entry
 from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.saved_state.bundle import (
     EVENTS_NAME,
@@ -171,6 +171,12 @@ def _check_job(bundle: Bundle, first_entry: LedgerEntry) -> None:
     job = bundle.job
     if job.model.warm_start_hash not in (None, first_entry.weights_hash):
         raise MismatchError("step 0 does not have the weights hash of the job's warm start")
+    # A replay of a warm start takes this entry as given, and its data_cursor decides the samples.
+    initial = LedgerEntry(
+        step=0, weights_hash=first_entry.weights_hash, tensor_hashes=first_entry.tensor_hashes
+    )
+    if first_entry != link_entry(job, None, initial):
+        raise MismatchError("step 0 of the ledger has samples, a data cursor or statistics")
     if bundle.summary.step > job.steps:
         raise MismatchError(f"the ledger has {bundle.summary.step} steps, the job {job.steps}")
     if job.synthetic is None:  # outside the `try`, because a failed read is not a mismatch

@@ -84,6 +84,8 @@ def run_verify(
         print(f"The bundle is {describe_signer(verification.signer, signers)}.")
         if not signers and (expected_hash or "").strip().lower() != verification.bundle_hash:
             print(UNCOVERED_CONTENT_NOTE)
+            if verification.step < verification.total_steps:
+                print(f"Exclusions after step {verification.step} are NOT verified either.")
 
 
 def run_rebuild(

@@ -248,7 +248,9 @@ def run_worker(
     """Start and supervise one machine's workers."""
     from exactring.cluster.launch.logs import configure_logging
     from exactring.cluster.launch.supervisor import run_supervisor
+    from exactring.datasets.bundle_files import check_outside_bundles
 
+    check_outside_bundles(data_directory.resolve().parent, f"--data-dir {data_directory}")
     configure_logging("supervisor")
     urls = parse_coordinator_urls(coordinator_urls, credentials is not None)
     host, port = parse_listen_address(listen or ("*:0" if credentials else "127.0.0.1:0"))

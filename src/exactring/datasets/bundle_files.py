@@ -19,7 +19,7 @@ from exactring.datasets.regular_files import (
     read_regular_file,
 )
 from exactring.errors import InputError, MismatchError
-from exactring.object_store import S3Path
+from exactring.object_store import AccessDeniedError, S3Path
 
 CHECKSUMS_NAME = "SHA256SUMS"
 SIGNER_NAME = "signer.pem"  # only in a signed bundle
@@ -63,6 +63,19 @@ class HashingReader:
 
 def is_bundle(path: Path) -> bool:
     return any((path / name).exists() for name in (SUMMARY_NAME, CHECKSUMS_NAME))
+
+
+def check_outside_bundles(path: Path, description: str) -> None:
+    """Raise InputError if path is a bundle or below one. description names the option."""
+    for directory in (path := path.resolve(), *path.parents):
+        try:
+            is_found = all((directory / name).is_file() for name in (SUMMARY_NAME, "ledger.jsonl"))
+        except (AccessDeniedError, OSError):  # a policy's prefix ends here, or the write fails too
+            return
+        if is_found:
+            raise InputError(
+                f"{description} is inside the bundle {directory}, which must not change"
+            )
 
 
 class BundleFiles:

@@ -9,7 +9,14 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
+from exactring.datasets.bundle_files import check_outside_bundles
 from exactring.datasets.manifest import MANIFEST_NAME
+from exactring.datasets.output_directories import (
+    INNER_STAGING_NAME,
+    list_content,
+    move_content,
+    needs_inner_staging,
+)
 from exactring.errors import InputError
 from exactring.files import create_directory, sync_directory
 from exactring.ingest.checkpoints import CHECKPOINT_NAME
@@ -42,15 +49,14 @@ def stage_dataset(output: Path) -> Iterator[Path]:
                 target.delete_leftovers(staging, _DATASET_FILE_NAME)
                 target.upload_directory(staging, MANIFEST_NAME)
                 return
-            if _check_existing_dataset(output, staging):
+            if _check_existing_dataset(output, staging) or root.parent == target:
                 for path in list(target.iterdir()):  # such as a withdrawn exclusion's file
                     is_absent = not (staging / path.name).exists()
                     if is_absent and _DATASET_FILE_NAME.fullmatch(path.name):
                         path.unlink()
-                for path in list(staging.iterdir()):
-                    path.replace(target / path.name)
-            else:
-                staging.rename(target)
+                move_content(staging, target, MANIFEST_NAME)
+                return
+            staging.rename(target)
             sync_directory(target)
             sync_directory(target.parent)
     except OSError as error:
@@ -59,6 +65,7 @@ def stage_dataset(output: Path) -> Iterator[Path]:
 
 def check_dataset_output(output: Path) -> None:
     target = output.resolve()
+    check_outside_bundles(target, f"--output {output}")
     try:
         if not (target / MANIFEST_NAME).is_file() and _has_other_content(target):
             raise InputError(f"--output {output} exists and is not a dataset")
@@ -75,6 +82,8 @@ def _lock_staging(target: Path) -> Iterator[Path]:
     if isinstance(target, S3Path):
         digest = hashlib.sha256(f"{os.getuid()} {target}".encode()).hexdigest()
         root = Path(tempfile.gettempdir(), f"exactring-{digest[:16]}.partial")
+    elif needs_inner_staging(target):
+        root = target / INNER_STAGING_NAME
     else:
         root = target.with_name(f".{target.name}.partial")
     create_directory(root)
@@ -94,9 +103,13 @@ def _lock_staging(target: Path) -> Iterator[Path]:
 
 def _has_other_content(target: Path) -> bool:
     """An interrupted upload leaves files of a dataset without its manifest."""
-    if isinstance(target, S3Path):
-        return not all(_DATASET_FILE_NAME.fullmatch(path.name) for path in target.iterdir())
-    return any(target.iterdir()) if target.is_dir() else target.exists()
+    if not target.is_dir():
+        # An empty object with a directory's name is a marker, as some tools write it.
+        return target.exists() and not (isinstance(target, S3Path) and target.stat().st_size == 0)
+    paths = list(target.iterdir()) if isinstance(target, S3Path) else list_content(target)
+    if isinstance(target, S3Path) or (target / INNER_STAGING_NAME).is_dir():
+        return not all(_DATASET_FILE_NAME.fullmatch(path.name) for path in paths)
+    return bool(paths)
 
 
 def _check_existing_dataset(output: Path, staging: Path) -> bool:

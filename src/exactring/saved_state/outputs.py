@@ -1,17 +1,26 @@
 """Output files and directories that appear complete or not at all."""
 
+import fcntl
+import os
 import re
+import shutil
 import tempfile
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import BinaryIO, cast
 
-from exactring.datasets.bundle_files import CHECKSUMS_NAME
+from exactring.datasets.bundle_files import CHECKSUMS_NAME, check_outside_bundles
+from exactring.datasets.output_directories import (
+    INNER_STAGING_NAME,
+    list_content,
+    move_content,
+    needs_inner_staging,
+)
 from exactring.errors import InputError
 from exactring.files import create_directory, replace_durably, stage_directory, sync_directory
-from exactring.object_store import AccessDeniedError, S3Path
-from exactring.saved_state.bundle import LEDGER_NAME, SUMMARY_NAME
+from exactring.object_store import S3Path
+from exactring.saved_state.bundle import SUMMARY_NAME
 
 # What the upload of a bundle writes before CHECKSUMS_NAME.
 _UPLOADED_NAME = re.compile(
@@ -26,7 +35,7 @@ def check_output_file(path: Path, suffixes: tuple[str, ...], inputs: Iterable[Pa
         raise InputError(f"--output {path} must end with {' or '.join(suffixes)}")
     if path.exists() and not path.is_file():
         raise InputError(f"--output {path} exists and is not a regular file")
-    _check_outside_bundles(path)
+    check_outside_bundles(path.resolve().parent, f"--output {path}")
     for input_path in inputs:
         if path.resolve().is_relative_to(input_path.resolve()):
             raise InputError(f"--output {path} is, or is inside, the input {input_path}")
@@ -57,12 +66,16 @@ def write_bundle_directory(directory: Path) -> Iterator[Path]:
         target = directory.resolve()
         if _has_other_content(target):
             raise InputError(f"--output {directory} exists and is not an empty directory")
-        _check_outside_bundles(target)
+        for parent in target.parents[:1]:
+            check_outside_bundles(parent, f"--output {target}")
         if isinstance(target, S3Path):
             with tempfile.TemporaryDirectory(prefix="exactring-") as name:
                 yield Path(name)
                 target.delete_leftovers(Path(name), _UPLOADED_NAME)
                 target.upload_directory(Path(name), CHECKSUMS_NAME, SUMMARY_NAME)
+            return
+        if needs_inner_staging(target):
+            yield from _stage_inside(target)
             return
         with stage_directory(target) as staging:
             yield staging
@@ -70,23 +83,35 @@ def write_bundle_directory(directory: Path) -> Iterator[Path]:
         sync_directory(target.parent)
 
 
+def _stage_inside(target: Path) -> Iterator[Path]:
+    """The lock is on target itself, because a lock file would be an extra file of the bundle."""
+    staging = target / INNER_STAGING_NAME
+    with ExitStack() as stack:
+        stack.callback(os.close, descriptor := os.open(target, os.O_RDONLY))
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        if _has_other_content(target):
+            raise InputError(f"--output {target} was written by another command")
+        shutil.rmtree(staging, ignore_errors=True)
+        create_directory(staging)
+        try:
+            yield staging
+        except BaseException:
+            shutil.rmtree(staging, ignore_errors=True)
+            raise
+        move_content(staging, target, CHECKSUMS_NAME)
+        staging.rmdir()
+
+
 def _has_other_content(target: Path) -> bool:
     if not isinstance(target, S3Path):
-        return target.exists() and (not target.is_dir() or any(target.iterdir()))
+        if not (target / INNER_STAGING_NAME).is_dir():
+            return target.exists() and (not target.is_dir() or bool(list_content(target)))
+    elif target.is_file() and target.stat().st_size > 0:  # an empty one marks a directory
+        return True
     names = [path.relative_to(target).as_posix() for path in target.rglob("*") if path.is_file()]
-    return bool(names) and not (SUMMARY_NAME in names and all(map(_UPLOADED_NAME.fullmatch, names)))
-
-
-def _check_outside_bundles(path: Path) -> None:
-    for parent in path.resolve().parents:
-        try:
-            is_bundle = (parent / SUMMARY_NAME).is_file() and (parent / LEDGER_NAME).is_file()
-        except AccessDeniedError:  # the policy's prefix ends here
-            return
-        if is_bundle:
-            raise InputError(
-                f"--output {path} is inside the bundle {parent}, which must not change"
-            )
+    if isinstance(target, S3Path) and names and SUMMARY_NAME not in names:
+        return True
+    return not all(_UPLOADED_NAME.fullmatch(x) or x.startswith(INNER_STAGING_NAME) for x in names)
 
 
 @contextmanager

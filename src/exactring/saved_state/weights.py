@@ -10,7 +10,7 @@ from exactring.checkpoint.model_file import MODEL_FILE_NAME, ModelFile
 from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
-from exactring.ledger.entry import LedgerEntry
+from exactring.ledger.entry import TENSOR_HASH_LENGTH, LedgerEntry
 from exactring.numerics.weights_hash import combine_digests, hash_master_chunk
 from exactring.saved_state.bundle import Bundle, get_chunks_name
 
@@ -39,6 +39,9 @@ def check_masters(
             f"{digest.weights_hash}, expected {entry.weights_hash}"
             + (f"; tensors {', '.join(names)} differ" if names else "")
         )
+    prefixes = tuple(value[:TENSOR_HASH_LENGTH] for value in digest.tensor_hashes)
+    if entry.step == 0 and entry.tensor_hashes != prefixes:  # a replay checks the later entries
+        raise MismatchError(f"{source_name} does not have the tensor_hashes of step 0")
 
 
 def read_bundle_masters(bundle: Bundle, layout: Layout, head: LedgerEntry) -> Iterator[Int32Array]:

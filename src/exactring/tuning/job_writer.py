@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from exactring.datasets.bitmaps import open_bitmaps
+from exactring.datasets.bundle_files import check_outside_bundles
 from exactring.datasets.manifest import read_data_summary, read_manifest
 from exactring.datasets.source import open_source
 from exactring.errors import InputError
@@ -149,6 +150,7 @@ def check_output_path(output_path: Path, input_directory: Path, input_kind: str)
         raise InputError(f"--output {output_path} exists; remove it or choose another name")
     if output_path.resolve().is_relative_to(input_directory.resolve()):
         raise InputError(f"--output {output_path} is inside the {input_kind} {input_directory}")
+    check_outside_bundles(output_path.resolve().parent, f"--output {output_path}")
 
 
 def _choose_trial_count(job: Job, requested_count: int | None) -> int:

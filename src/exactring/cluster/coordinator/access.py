@@ -19,7 +19,10 @@ def build_access_middleware(settings: CoordinatorSettings) -> Middleware:
     @web.middleware
     async def check_access(request: web.Request, handler: Handler) -> web.StreamResponse:
         # A browser sends Origin with every POST and WebSocket, and a rebound name as Host.
-        if hdrs.ORIGIN in request.headers:
+        # The other two headers show a page's plain GET, as for an image.
+        headers = request.headers
+        is_embedded = hdrs.REFERER in headers or headers.get("Sec-Fetch-Site", "none") != "none"
+        if hdrs.ORIGIN in headers or is_embedded:
             raise web.HTTPForbidden(text="requests from web pages are refused")
         if settings.credentials is not None:
             _check_certificate(request)
@@ -27,7 +30,10 @@ def build_access_middleware(settings: CoordinatorSettings) -> Middleware:
             raise web.HTTPForbidden(text="without credentials, Host must name this machine")
         else:
             _check_local_user(request)
-        return await handler(request)
+        try:
+            return await handler(request)
+        except web.RequestPayloadError as error:
+            raise web.HTTPBadRequest(text=f"cannot decode the request body: {error}") from error
 
     return check_access
 

@@ -85,6 +85,10 @@ class Agent:
                 if is_forced or (self._group.stop_signals and not is_running):
                     return
                 self._wait_for_runners(reply.poll_interval_s if reply else RETRY_INTERVAL_S)
+        except InputError as error:
+            with suppress(NotIntervalReplayError):
+                self._send_report(str(error))
+            raise
         finally:
             self._signal_runners(signal.SIGKILL)
             self._group.terminate_children(0.0)
@@ -92,7 +96,7 @@ class Agent:
     def _create_client(self, timeout_s: float = REPORT_TIMEOUT_S) -> IntervalClient:
         return IntervalClient(self._urls[0], self._settings.credentials, timeout_s)
 
-    def _send_report(self) -> Reply | None:
+    def _send_report(self, input_error: str | None = None) -> Reply | None:
         settings = self._settings
         worker_count = settings.machine_worker_count * settings.computes
         report = MachineReport(
@@ -100,6 +104,7 @@ class Agent:
             worker_count=worker_count,
             thread_count=0 if self._group.stop_signals else worker_count * settings.thread_count,
             memory_bytes=self._memory_bytes,
+            input_error=input_error,
             tasks=[runner.report for runner in self._runners.values()],
         )
         try:

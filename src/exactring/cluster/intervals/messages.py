@@ -54,6 +54,7 @@ class MachineReport(Struct, frozen=True, kw_only=True):
     thread_count: Natural  # of all its workers; 0 takes no new task
     memory_bytes: Natural
     tasks: list[TaskReport]
+    input_error: str | None = None  # with which the machine exits after this report
     protocol_version: int | None = None  # set by IntervalClient; earlier releases send none
 
 

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from exactring.cluster.coordinator.done_delivery import ACKNOWLEDGEMENT_TIMEOUT_FACTOR
 from exactring.cluster.intervals import sizing
 from exactring.cluster.intervals.messages import (
     Assignment,
@@ -15,7 +16,7 @@ from exactring.cluster.intervals.messages import (
 from exactring.cluster.intervals.progress import MAX_ATTEMPT_COUNT, Interval, Progress
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import State
-from exactring.errors import ExactringError, MismatchError
+from exactring.errors import ExactringError, InputError, MismatchError
 
 MIN_POLL_INTERVAL_S = 0.2
 POLL_INTERVAL_PER_MACHINE_S = 0.01  # so that all machines send 100 reports a second at most
@@ -40,6 +41,10 @@ class Machine:
         return self.report.machine.disk_id
 
     @property
+    def is_leaving(self) -> bool:
+        return self.report.worker_count > 0 and self.report.thread_count == 0
+
+    @property
     def has_free_slot(self) -> bool:
         return len(self.steps) < self.slot_count
 
@@ -52,6 +57,8 @@ class Scheduler:
         self.machines: dict[str, Machine] = {}  # those that report, by disk id
         self._now_s, self._stop_deadline_s = 0.0, math.inf
         self._started_at_s = math.inf
+        self._lost_machines: dict[str, Machine] = {}  # by disk id
+        self._input_errors: dict[str, str] = {}  # by disk id, until that machine computes a step
         self.computed_step_count = 0  # by all machines; a step counts for its leading copy only
         self._leading_steps: dict[Task, int] = {}
         self._advanced_at_s: dict[Task, float] = {}  # when each last made a step or was assigned
@@ -68,7 +75,22 @@ class Scheduler:
     def is_done(self) -> bool:
         is_idle = not any(machine.steps for machine in self.machines.values())
         is_stopped = self.is_stopping and (is_idle or self._now_s >= self._stop_deadline_s)
-        return not self._open_tasks or is_stopped or self._find_erratic_task() is not None
+        has_failed = self.has_bad_input or self._find_erratic_task() is not None
+        return not self._open_tasks or is_stopped or has_failed
+
+    @property
+    def has_bad_input(self) -> bool:
+        """One machine may have a bad copy of the data; a second one points to the dataset."""
+        return bool(self._open_tasks) and len(self._input_errors) >= 2
+
+    @property
+    def is_end_delivered(self) -> bool:
+        """Each machine knows of the end, has left, or has been silent for too long."""
+        timeout_s = ACKNOWLEDGEMENT_TIMEOUT_FACTOR * self._run.options.failure_timeout_s
+        return all(
+            item.knows_end or item.is_leaving or self._now_s - item.reported_at_s > timeout_s
+            for item in (self._lost_machines | self.machines).values()
+        )
 
     def request_stop(self, waits_for_snapshots: bool = True) -> None:
         timeout_s = STOP_TIMEOUT_FACTOR * self._run.options.failure_timeout_s * waits_for_snapshots
@@ -82,6 +104,8 @@ class Scheduler:
                 "gave another result; check the machines' hardware, and run it again"
             )
             return "failed", reason, ExactringError.exit_code
+        if self.has_bad_input:
+            return "failed", "; ".join(self._input_errors.values()), InputError.exit_code
         if not self._open_tasks:
             if mismatch := self.progress.find_mismatch(self._until_step):
                 return "failed", mismatch.message, MismatchError.exit_code
@@ -90,6 +114,8 @@ class Scheduler:
             return "stopped", None, 0
         if self.is_stopping and all(item.knows_stop for item in self.machines.values()):
             return "running", "writing the last snapshots", 0
+        if self._input_errors and not self.machines:
+            return "paused", "; ".join(self._input_errors.values()), 0
         if not self.machines:
             return "starting", "waiting for workers", 0
         if problem := self._find_problem():
@@ -110,7 +136,11 @@ class Scheduler:
             for item in report.tasks
             if item.is_running and item.task in self._open_tasks
         }
-        if not (self.is_stopping or self.is_done or self._find_problem()):
+        if any(machine.steps.values()):
+            self._input_errors.pop(machine.disk_id, None)
+        if report.input_error is not None:
+            self._record_input_error(machine)
+        elif not (self.is_stopping or self.is_done or self._find_problem()):
             self._assign_tasks(machine)
         machine.knows_stop, machine.knows_end = self.is_stopping, self.is_done
         return Reply(
@@ -127,9 +157,16 @@ class Scheduler:
         timeout_s = self._run.options.failure_timeout_s + 2 * self._get_poll_interval_s()
         for machine in list(self.machines.values()):
             if now_s - machine.reported_at_s > timeout_s:
-                del self.machines[machine.disk_id]
+                self._lost_machines[machine.disk_id] = self.machines.pop(machine.disk_id)
                 if not machine.knows_end:
                     self._log_event("machine_lost", {"machine": machine.report.machine.name})
+
+    def _record_input_error(self, machine: Machine) -> None:
+        name, reason = machine.report.machine.name, machine.report.input_error
+        self._input_errors[machine.disk_id] = f"machine {name}: {reason}"
+        self._lost_machines.pop(machine.disk_id, None)
+        del self.machines[machine.disk_id]
+        self._log_event("machine_lost", {"machine": name, "reason": reason})
 
     def _get_poll_interval_s(self) -> float:
         return max(MIN_POLL_INTERVAL_S, POLL_INTERVAL_PER_MACHINE_S * len(self.machines))

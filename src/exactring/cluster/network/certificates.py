@@ -21,6 +21,7 @@ from exactring.cluster.network.credentials import (
     READ_ONLY_PREFIX,
     load_client_context,
 )
+from exactring.datasets.bundle_files import check_outside_bundles
 from exactring.errors import InputError
 from exactring.files import create_directory, sync_directory, sync_file
 
@@ -48,6 +49,7 @@ def _generate_read_only_files() -> dict[str, bytes]:
 
 
 def _write_files(output_directory: Path, contents: dict[str, bytes]) -> None:
+    check_outside_bundles(output_directory, f"--output {output_directory}")
     try:
         for name in contents:
             if (output_directory / name).exists():
