@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import force_setattr
 
 from exactring.cluster.coordinator.candidate import Candidate
+from exactring.cluster.coordinator.job_guard import JobGuard
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
@@ -47,7 +48,7 @@ def storage(tmp_path, backend):
         storage = CoordinatorStorage(ControlStore(backend, "http://a"), lock)
         storage.store.poll()
         asyncio.run(storage.open_mirror())
-        asyncio.run(storage.record_history(storage.store.term_id, HISTORY))
+        asyncio.run(storage.record_history(storage.store.term_id, HISTORY, {}))
         asyncio.run(storage.record_epoch(storage.store.term_id, 17))
         yield storage
         asyncio.run(storage.close())
@@ -66,7 +67,7 @@ async def run_candidate(storage, directory, job=JOB):
         run=RunSettings(job=job), run_directory=directory, host="", port=0, store_url="memory"
     )
     with closing(EventLog(directory)) as event_log:
-        candidate = Candidate(settings, storage, event_log)
+        candidate = Candidate(settings, storage, event_log, JobGuard(settings, storage, None))
         task = asyncio.create_task(candidate.run())
         try:
             yield candidate

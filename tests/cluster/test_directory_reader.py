@@ -2,17 +2,19 @@
 
 import itertools
 import shutil
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
+from msgspec.structs import replace
 
 from exactring.cluster.client import UnavailableError
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.run_directory import STORE_FILE
-from exactring.cluster.protocol import Promise
+from exactring.cluster.disk.run_directory import STORE_FILE, ClusterInfo, write_cluster_info
+from exactring.cluster.protocol import Commit, Promise
 from exactring.cluster.record import MachineId
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.ledger.entry import decode_entries
+from exactring.locks import DirectoryLock
 from tests.cluster.test_history_store import JOB, LEDGER, commit_entries
 from tests.support.commands import run_command
 
@@ -34,7 +36,9 @@ def write_history(directory, published_step, stored_step=None, member_count=3):
 def read_steps(directory):
     """Return the set of the steps that the directory's readers answer with."""
     reader = DirectoryReader(directory)
-    steps = {reader.read_status().saved_step, reader.stop_job(1.0).saved_step}
+    steps = {reader.read_status().saved_step}
+    with suppress(UnavailableError):
+        steps.add(reader.stop_job(1.0).saved_step)
     with suppress(UnavailableError):
         steps.add(decode_entries(reader.read_ledger())[-1].step)
     with suppress(UnavailableError):
@@ -86,3 +90,51 @@ def test_train_directory_hides_a_record_that_a_voter_lacks(tmp_path):
     assert read_steps(tmp_path) == {OLD_STEP}
     shutil.rmtree(tmp_path / "coordinator")  # the third machine's disk may now be the old part
     assert read_steps(tmp_path) == {None}
+
+
+def write_unpublished_save(directory):
+    """Return the stores of three voters that have NEW_STEP, which is not published."""
+    write_history(directory / "coordinator", OLD_STEP)
+    paths = [directory / f"machines/machine-{index}" for index in range(3)]
+    for path in paths:
+        write_history(path, OLD_STEP, NEW_STEP)
+    return list(map(HistoryStore, paths))
+
+
+@pytest.mark.parametrize("mirrored_step", [OLD_STEP, NEW_STEP])
+def test_files_show_no_step_that_a_running_coordinator_has_not_published(tmp_path, mirrored_step):
+    write_unpublished_save(tmp_path)
+    write_history(tmp_path / "coordinator", mirrored_step)
+    write_cluster_info(tmp_path / "coordinator", ClusterInfo("", []))
+    with closing(DirectoryLock(tmp_path)), closing(DirectoryLock(tmp_path / "coordinator")):
+        reader = DirectoryReader(tmp_path)
+        for until_step in (None, NEW_STEP):
+            with pytest.raises(UnavailableError):
+                reader.read_history(until_step)
+        assert reader.read_history(OLD_STEP).record.step == OLD_STEP
+    assert read_steps(tmp_path) == {NEW_STEP}
+
+
+@pytest.mark.parametrize("added_count", [0, 1, 2])
+def test_crash_during_the_next_leaders_first_commit_does_not_go_back(tmp_path, added_count):
+    stores = write_unpublished_save(tmp_path)
+    assert read_steps(tmp_path) == {NEW_STEP}
+    record = stores[0].read_stored_record()
+    added = tuple(MachineId(f"machine-{3 + i}", f"disk-{3 + i}") for i in range(added_count))
+    record = replace(record, epoch=2, sequence=1, members=record.members + added)
+    for store in stores:
+        store.store_promise(Promise(2, "next"))
+        store.store_commit(Commit(record, "next", None, []), [])
+        assert store.read_stored_record() == record
+        is_unknown = added_count and store is stores[-1]
+        assert read_steps(tmp_path) == {None if is_unknown else NEW_STEP}
+
+
+def test_stop_fails_in_a_directory_without_a_coordinator(tmp_path):
+    write_history(tmp_path, OLD_STEP)
+    with pytest.raises(UnavailableError, match="the job may be training"):
+        DirectoryReader(tmp_path).stop_job(0.1)
+    with closing(DirectoryLock(tmp_path)):  # as by a worker
+        assert DirectoryReader(tmp_path).read_status().state != "starting"
+        with pytest.raises(UnavailableError, match="the job may be training"):
+            DirectoryReader(tmp_path).stop_job(0.1)

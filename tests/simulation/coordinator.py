@@ -6,6 +6,7 @@ from exactring.cluster import protocol
 from exactring.cluster.control import events
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.control.leader import Leader
+from exactring.errors import InputError
 from tests.simulation.clock import Process
 
 LEASE_S = 1.0
@@ -27,6 +28,10 @@ class Coordinator(Process):
         self._run, self._started_at_s = world.run, world.clock.now_s
         stop = self._store.commands.stopped_at_unix_s
         self._earlier_stops = () if stop is None else (stop,)
+        self._may_be_outdated = world.has_outdated_followers
+        if world.earlier_runs:
+            self._run = world.clock.random.choice([world.run, *world.earlier_runs])
+            self._may_be_outdated = world.clock.random.random() < 0.7
         self.call_later(0, self._tick)
 
     def kill(self):
@@ -79,6 +84,8 @@ class Coordinator(Process):
         if leader is None:
             return
         for action in meter.handle(leader, event, now_s) if meter else leader.handle(event, now_s):
+            if self._exit_if_refused():
+                return
             match action:
                 case events.Send(_, protocol.Peers()):
                     pass  # only a real supervisor hands over without a leader
@@ -88,7 +95,8 @@ class Coordinator(Process):
                     self.connections[connection_id].send_to_worker(message)
                 case events.Close(connection_id) if connection_id in self.connections:
                     self.connections.pop(connection_id).close_from_coordinator()
-                case events.Record(history):
+                case events.Record(history, files):
+                    self._world.check_revision_files(history, files)
                     self.call_later(self.clock.draw_delay_s(), self._record, leader, history)
                 case events.RecordEpoch(epoch):
                     self.call_later(self.clock.draw_delay_s(), self._record_epoch, leader, epoch)
@@ -100,6 +108,18 @@ class Coordinator(Process):
                     self._world.log(self.host, "resigned", reason)
                     self._end_term()
                     return
+
+    def _exit_if_refused(self):
+        """Only a new process with an earlier job file is refused. The operator starts another."""
+        if self._may_be_outdated or self._run not in self._world.earlier_runs:
+            return False
+        if self.leader.get_status(False).exit_code != InputError.exit_code:
+            assert self.leader.published is None or self._run.origin, "an earlier job file leads"
+            return False
+        self._world.log(self.host, "is refused")
+        self.kill()
+        self.clock.call_later(LEASE_S, self._world.start_coordinator, self.host)
+        return True
 
     def _holds_lease(self, leader):
         if leader is self.leader and self._store.holder != self._leader_id:
@@ -148,6 +168,7 @@ class Coordinator(Process):
                 is_exclusive=self._world.is_exclusive,
                 process_started_at_unix_s=self._started_at_s,
                 started_at_unix_s=now_s,
+                may_be_outdated=self._may_be_outdated,
                 commands=store.commands.remove_stops(self._earlier_stops),
                 earlier_stops=self._earlier_stops,
             )

@@ -25,6 +25,7 @@ class Disk:
         self.state = protocol.MachineState()
         self.job, self.entries, self.manifests = None, [], {}
         self.jobs = {}  # by hash: every revision that it has stored
+        self.files = {}  # the revision files by hash; each has one part
         self.chunks = {}  # step -> chunk indices
 
     def take_snapshot(self):
@@ -52,6 +53,10 @@ class Disk:
                 self.state = replace(state, published=state.record)
                 if request.frees_checkpoints:
                     self.delete_checkpoints(state.record.retention)
+            case protocol.StoreFilePart(file_hash, 0, content):
+                self.files = self.files | {file_hash: content}
+            case protocol.ReadFilePart(file_hash, 0):
+                return [protocol.FilePart(self.files.get(file_hash, b""))]
             case protocol.ReadHistory():
                 reply = protocol.HistoryReply(state.record, self.job, dict(self.manifests))
                 return [*protocol.split_pages(self.entries), reply]
@@ -62,6 +67,7 @@ class Disk:
             replace(
                 self.state,
                 manifest_hashes=hashes,
+                file_hashes=tuple(self.files),
                 listing=listing,
                 free_byte_count=self.free_byte_count,
             )

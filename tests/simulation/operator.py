@@ -4,7 +4,9 @@ import dataclasses
 
 from msgspec.structs import replace
 
+from exactring.cluster.record import hash_content
 from exactring.job.spec import Exclusion
+from tests.support.lineages import encode_lineage, encode_values
 
 POLL_INTERVAL_S = 0.3
 
@@ -19,6 +21,8 @@ class Operator:
             clock.call_later(clock.random.uniform(0, 6), self._stop_and_resume)
         if scenario.has_revision:
             clock.call_later(clock.random.uniform(1, 6), self._add_exclusion)
+        if scenario.edit_count:
+            clock.call_later(clock.random.uniform(1, 3), self._add_value, 1)
 
     def _stop_and_resume(self):
         """Resume only after a reader has seen the stopped state with its saved step."""
@@ -53,8 +57,38 @@ class Operator:
         world = self._world
         if len(world.published.record.job_hashes) > 1:
             world.run = dataclasses.replace(world.run, job=old_job)
+            world.has_outdated_followers = True
         else:
             self._clock.call_later(POLL_INTERVAL_S, self._restore_job_file, old_job)
+
+    def _add_value(self, value):
+        """Exclude the values 1 to value. The last one may have no record, and keep the job hash."""
+        world, job = self._world, self._world.run.job
+        if not world.published:
+            self._clock.call_later(POLL_INTERVAL_S, self._add_value, value)
+            return
+        runs, world.earlier_runs = [*world.earlier_runs, world.run], []
+        if self._clock.random.random() < 0.7:
+            from_step = max(record.head_step for record in world.proposals) + 1
+            exclusion = Exclusion(start=value, stop=value + 1, from_step=from_step)
+            job = replace(job, exclusions=(*job.exclusions, exclusion))
+        lineage, values = encode_lineage(range(1, value + 1)), encode_values(range(1, value + 1))
+        world.ledger, world.final_status = world.get_ledger(job), None
+        world.lineages[hash_content(values)] = lineage
+        self._restart_coordinators(
+            job=job, lineage=lineage, excluded_values=values, origin=None, expected_ledger=()
+        )
+        self._mix_job_files(runs, value)
+
+    def _mix_job_files(self, earlier_runs, value):
+        world = self._world
+        if world.published.record.values_hash != hash_content(world.run.excluded_values):
+            self._clock.call_later(POLL_INTERVAL_S, self._mix_job_files, earlier_runs, value)
+            return
+        world.earlier_runs = earlier_runs
+        self._restart_coordinators()
+        if value < world.scenario.edit_count:
+            self._clock.call_later(self._clock.random.uniform(1, 4), self._add_value, value + 1)
 
     def _restart_coordinators(self, **settings):
         world = self._world

@@ -293,7 +293,9 @@ class Worker(Process):
             assert fetch.state_hashes == self._world.hash_chunks(step, fetch.chunk_indices)
             return set(fetch.chunk_indices)
         if fetch.source in ("initial", "origin"):
-            assert step == self._world.scenario.origin_step
+            scenario = self._world.scenario  # an edited job file has no origin
+            is_initial = scenario.edit_count and fetch.source == "initial"
+            assert step == (0 if is_initial else scenario.origin_step)
             assert (fetch.source == "initial") == (step == 0)
             return set(fetch.chunk_indices)
         if not self._world.can_talk(self, source):

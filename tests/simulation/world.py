@@ -32,6 +32,7 @@ class Scenario(NamedTuple):
     until_step: int | None = None  # the job is resumed without it once it has stopped
     has_stop: bool = False  # likewise followed by a resume
     has_revision: bool = False
+    edit_count: int = 0  # each adds an excluded value; coordinators then have mixed job files
     has_joint_rollback: bool = False  # of the store and of one disk
     has_outdated_half: bool = False  # an old store meets only the machines that are as old
     has_lost_voters: bool = False  # all are destroyed at once, and later retired
@@ -67,6 +68,8 @@ class World:
             self.is_exclusive = scenario.is_exclusive
         if scenario.has_separate_stores:
             self.is_exclusive, self.separate_stores = True, {"coordinator-1": Store()}
+        self.earlier_runs, self.has_outdated_followers = [], False
+        self.lineages = {}  # by the hash of the job file's excluded values
         self.meter = None  # a LeaderMeter
         self.cut_links, self.full_disks, self.stalls = set(), set(), {}
         self.create_heartbeat = None  # from a machine name; replaces the workers' own heartbeats
@@ -213,6 +216,10 @@ class World:
             assert len(self._written_disks[step, chunk]) >= 2, f"{step=} {chunk=} has one copy"
             zones = self._written_zones[step, chunk]
             assert len(zones) >= 2 or step in self._one_zone_steps, f"{step=} {chunk=} has one zone"
+
+    def check_revision_files(self, history, files):
+        record = history.record
+        assert files.get(record.lineage_hash) == self.lineages.get(record.values_hash)
 
     def _are_all_lost(self, members, record):
         """Return whether each of members has a new disk, or is retired according to record."""

@@ -15,6 +15,7 @@ from exactring.audit.warm_start import read_warm_start, resolve_warm_start
 from exactring.cluster.disk.resolved_job import restore_run_settings
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY
 from exactring.cluster.settings import Origin, ReplayedBundle, RunOptions, RunSettings
+from exactring.datasets.lineage_revisions import encode_job_values
 from exactring.datasets.manifest import read_manifest
 from exactring.datasets.remote_dataset import read_records_version
 from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions
@@ -131,7 +132,12 @@ def _load_job_file_settings(
     job, paths, exclusions = _load_job_file(path, dataset)
     lineage = collect_lineage(job, paths, exclusions)
     return RunSettings(
-        job=job, paths=paths, options=options, lineage=lineage, job_file_hash=job_file_hash
+        job=job,
+        paths=paths,
+        options=options,
+        lineage=lineage,
+        excluded_values=encode_job_values(exclusions, paths.dataset),
+        job_file_hash=job_file_hash,
     )
 
 

@@ -24,6 +24,7 @@ PROTOCOL_VERSION = 5  # it covers the ring's frames too
 WORKER_PATH = "/v1/worker"
 MAX_MESSAGE_BYTES = 128 << 20
 ENTRIES_PER_PAGE = 2000
+FILE_PART_BYTES = 1 << 20  # a shorter part is the last of its file
 MAX_EPOCH = 1 << 30  # a generation number is its epoch times 2**32, and must fit 63 bits
 
 Positive = Annotated[int, Meta(ge=1, le=1 << 20)]
@@ -81,6 +82,25 @@ class ReadHistory(Message, frozen=True):
     """Answered by ledger pages and HistoryReply."""
 
 
+class StoreFilePart(Message, frozen=True):
+    """Store a part of a file that the next Commit names. Answered by MachineState."""
+
+    file_hash: Hash
+    offset: Natural
+    content: bytes
+
+
+class ReadFilePart(Message, frozen=True):
+    """Answered by FilePart."""
+
+    file_hash: Hash
+    offset: Natural
+
+
+class FilePart(Message, frozen=True):
+    content: bytes
+
+
 class StoredRun(Struct, frozen=True):
     name: str  # of its directory
     settings_hash: Hash
@@ -109,6 +129,8 @@ class MachineState(Message, frozen=True, kw_only=True):
     record: CommitRecord | None = None
     published: CommitRecord | None = None  # the newest record known to be published
     manifest_hashes: tuple[str, ...] = ()  # those of the record's manifests that are on the disk
+    file_hashes: tuple[str, ...] = ()  # of its intact revision files
+    partial_file_sizes: dict[str, Natural] = {}  # by hash, of those that it is receiving
     listing: dict[int, bytes] | None = None  # chunk_listing rows by step; answers only a Probe
     runs: MachineRuns = MachineRuns()  # likewise
     free_byte_count: Natural | None = None  # of the disk; None if unknown
@@ -551,7 +573,9 @@ class RequestPlan(Message, frozen=True):
     """The source of a RelayedStart has failed. Answered by PlanContent."""
 
 
-MachineRequest = Probe | Promise | Commit | MarkPublished | ReadHistory
+MachineRequest = (
+    Probe | Promise | Commit | MarkPublished | ReadHistory | StoreFilePart | ReadFilePart
+)
 GenerationMessage = (
     MemoryReport
     | EntriesSent
@@ -596,6 +620,7 @@ WorkerMessage = (
     | LedgerPage
     | MachineState
     | HistoryReply
+    | FilePart
     | EpochConfirmation
     | GenerationMessage
     | DiskFailed

@@ -1,5 +1,6 @@
 """The commit record: what the machines of a run have agreed is saved."""
 
+import hashlib
 from collections.abc import Sequence
 from typing import Annotated, Literal
 
@@ -10,6 +11,7 @@ from exactring.ledger.entry import LedgerEntry
 
 Hash = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 Natural = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+EMPTY_HASH = hashlib.sha256().hexdigest()
 
 
 class MachineId(Struct, frozen=True, order=True):
@@ -94,6 +96,10 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     job_hashes: Annotated[
         tuple[Hash, ...], Meta(min_length=1)
     ]  # every revision, the current one last
+    # The SHA-256 of two files of the current revision, which every voter stores with its bitmaps.
+    lineage_hash: Hash | None = None  # None in the records of earlier releases
+    values_hash: Hash = EMPTY_HASH  # of the job file's exclusions by value
+    is_resumed: bool | None = None  # the run began from a bundle or backup; None if unknown
     step: Natural
     data_cursor: Natural
     chain_hash: Hash
@@ -135,6 +141,18 @@ class History(Struct, frozen=True):
     job: Job
     entries: list[LedgerEntry]  # steps 0 to record.step
     manifests: dict[str, bytes]  # by manifest hash
+
+
+def hash_content(content: bytes) -> str:
+    return hashlib.sha256(content).hexdigest()
+
+
+def list_revision_files(record: CommitRecord | None, job: Job) -> list[str]:
+    """Return the hashes of the non-empty files that record and the exclusions of job name."""
+    hashes = {item.bitmap_hash for item in job.exclusions}
+    if record:
+        hashes |= {record.lineage_hash, record.values_hash}
+    return sorted(filter(None, hashes - {EMPTY_HASH}))
 
 
 def find_first_missing_step(stored: CommitRecord | None, entries: Sequence[LedgerEntry]) -> int:

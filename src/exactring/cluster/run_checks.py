@@ -3,9 +3,12 @@
 from pathlib import Path
 from typing import get_args
 
+from exactring.cluster.record import CommitRecord
 from exactring.cluster.settings import RunSettings
 from exactring.collective.plan import Collective
 from exactring.errors import InputError
+from exactring.job.revision import describe_refusal, list_changed_settings
+from exactring.job.spec import Job
 from exactring.object_store import parse_path
 
 MIN_FAILURE_TIMEOUT_S = 0.25  # the leader checks heartbeats every 50 ms
@@ -45,10 +48,26 @@ def check_archive_count(run: RunSettings) -> None:
         )
 
 
+def find_foreign_run_problem(
+    run: RunSettings, stored_job: Job | None, stored_record: CommitRecord | None
+) -> str | None:
+    """Return why the job of the run directory, or the record of the store, rules out run."""
+    if stored_job and (changes := list_changed_settings(stored_job, run.job)):
+        return describe_refusal("; ".join(changes))
+    if stored_record and stored_record.settings_hash != run.hash_settings():
+        return describe_refusal(
+            f"the store has run {stored_record.run_id}, with other settings or data. "
+            "A new job needs its own --run-dir and its own name in --store"
+        )
+    return None
+
+
 def check_run_settings(run: RunSettings) -> None:
     """Raise InputError for a bad option, and OverflowRefusal for a job with no provable bound."""
+    from exactring.datasets.bitmaps import open_bitmaps
     from exactring.job.layout import Layout
     from exactring.numerics.model.checks.bounds import prove_bounds
+    from exactring.numerics.sampling.schedule import Schedule
 
     options = run.options
     check_range("failure_timeout", options.failure_timeout_s, MIN_FAILURE_TIMEOUT_S, MAX_DURATION_S)
@@ -71,3 +90,5 @@ def check_run_settings(run: RunSettings) -> None:
     for path in filter(None, (run.paths.dataset, run.paths.warm_start, options.backup_path)):
         encode_path(path)
     prove_bounds(run.job, Layout(run.job))
+    if run.job.exclusions:  # the workers would refuse an edit only after it has been stored
+        Schedule(run.job, open_bitmaps(run.job, run.paths))

@@ -28,15 +28,16 @@ from exactring.cluster.disk.preprocessing_files import (
     find_sidecar,
 )
 from exactring.cluster.disk.run_directory import (
+    CLUSTER_FILE,
     COORDINATOR_DIRECTORY,
     MACHINES_DIRECTORY,
     list_machine_directories,
     read_cluster_info,
     read_event_log,
 )
-from exactring.cluster.record import CheckpointId, CommitRecord, History
+from exactring.cluster.record import EMPTY_HASH, CheckpointId, CommitRecord, History, hash_content
 from exactring.cluster.status import Status
-from exactring.errors import InputError
+from exactring.errors import InputError, MismatchError
 from exactring.ledger.entry import encode_entries
 from exactring.locks import is_directory_locked
 from exactring.object_store import parse_path
@@ -85,7 +86,7 @@ class DirectoryReader:
         if client := self.find_client():
             with suppress(UnreachableError):
                 return client.read_status()
-        if is_directory_locked(self.directory):
+        if self._expects_coordinator():
             return Status(state="starting", reason="the coordinator does not answer yet")
         return self.read_stored_status()
 
@@ -95,6 +96,9 @@ class DirectoryReader:
             return Status(state="stopped", reason="no step has been published")
         history = stored.history
         record, entry = history.record, history.entries[-1]
+        if not stored.is_head and (failure := record.failure):
+            message, exit_code = failure.message, failure.exit_code
+            return Status(state="failed", reason=message, exit_code=exit_code, run_id=record.run_id)
         if not stored.is_head:
             return Status(state="stopped", reason=UNKNOWN_HEAD_REASON, run_id=record.run_id)
         is_final = _is_final(history)
@@ -133,7 +137,7 @@ class DirectoryReader:
         return read_event_log(self._coordinator_directory)
 
     def read_preprocessing_file(self, file_hash: str) -> bytes:
-        if (content := find_preprocessing_file(self._coordinator_directory, file_hash)) is not None:
+        if (content := self._find_hashed_file(file_hash)) is not None:
             return content
         raise InputError(
             f"{self.directory} lacks the preprocessing file {file_hash}; "
@@ -144,7 +148,18 @@ class DirectoryReader:
         return find_sidecar(self._coordinator_directory, dataset_hash, kind)
 
     def read_lineage(self, settings_hash: str) -> bytes:
-        return find_lineage(self._coordinator_directory, settings_hash)
+        """Return the lineage of the job with that hash_job or hash_job_settings, or no bytes."""
+        stored = self._read_stored_history(is_head_only=True)
+        unhashed = find_lineage(self._coordinator_directory, settings_hash)
+        lineage_hash = stored.history.record.lineage_hash if stored else None
+        if lineage_hash is None or lineage_hash == hash_content(unhashed):
+            return unhashed
+        lineage = b"" if lineage_hash == EMPTY_HASH else self._find_hashed_file(lineage_hash)
+        if lineage is None:
+            raise MismatchError(
+                f"the lineage in {self.directory}, file {lineage_hash}, is missing or damaged"
+            )
+        return lineage
 
     def read_dataset_path(self, dataset_hash: str) -> str | None:
         content = find_dataset_path(self._coordinator_directory, dataset_hash)
@@ -152,15 +167,42 @@ class DirectoryReader:
 
     def stop_job(self, timeout_s: float) -> Status:
         """Save and stop the job if it is running, and return its final status."""
-        deadline_s = time.monotonic() + timeout_s
-        while is_directory_locked(self.directory):
+        deadline_s, started_at_unix_s = time.monotonic() + timeout_s, time.time()
+        while self._expects_coordinator():
             if client := self.find_client():
                 with suppress(UnreachableError):
                     return client.stop_job(deadline_s - time.monotonic())
             if time.monotonic() >= deadline_s:
                 raise UnavailableError(f"no coordinator answers for {self.directory}")
             time.sleep(RETRY_INTERVAL_S)
-        return self.read_stored_status()
+        status = self.read_stored_status()
+        record = HistoryStore(self.directory).read_published_record()
+        # The coordinator may have exited before its answer to this request.
+        has_stopped = record is not None and (record.stopped_at_unix_s or 0) >= started_at_unix_s
+        has_all_machines = (self.directory / MACHINES_DIRECTORY).is_dir()
+        if status.state == "finished" or has_stopped or has_all_machines:
+            return status
+        raise UnavailableError(
+            f"no coordinator is running in {self.directory}, and the job may be training; "
+            "pass the coordinators' URLs"
+        )
+
+    def _find_hashed_file(self, file_hash: str) -> bytes | None:
+        content = find_preprocessing_file(self._coordinator_directory, file_hash)
+        if content is not None or not self._is_local_cluster:
+            return content
+        stores = (HistoryStore(path).revision_files for path in self.list_store_directories())
+        return next(filter(None, (store.find_file(file_hash) for store in stores)), None)
+
+    def _expects_coordinator(self) -> bool:
+        """Return whether `train` or `coordinator` has locked the directory, and not a worker."""
+        has_history = (self.directory / "history").is_dir()
+        is_machine = has_history and not (self.directory / CLUSTER_FILE).exists()
+        return not is_machine and is_directory_locked(self.directory)
+
+    def _is_coordinator_running(self) -> bool:
+        directory = self._coordinator_directory
+        return (directory / CLUSTER_FILE).exists() and is_directory_locked(directory)
 
     def _require_stored_history(self, until_step: int | None) -> History:
         stored = self._read_stored_history()
@@ -176,13 +218,21 @@ class DirectoryReader:
         )
 
     def _read_stored_history(self, is_head_only: bool = False) -> _StoredHistory | None:
-        stores = [HistoryStore(directory) for directory in self.list_store_directories()]
+        """A running coordinator stores a record before it publishes it, and so do its voters."""
+        stored = None if self._is_coordinator_running() else self._read_files(is_head_only, False)
+        if stored is None or self._is_coordinator_running():
+            return self._read_files(is_head_only, self._is_coordinator_running())
+        return stored
+
+    def _read_files(self, is_head_only: bool, is_running: bool) -> _StoredHistory | None:
+        skipped = self._coordinator_directory if is_running else None
+        stores = [HistoryStore(path) for path in self.list_store_directories() if path != skipped]
         copies = [(record, store) for store in stores if (record := store.read_published_record())]
         if len({record.run_id for record, _ in copies}) > 1:
             raise InputError(f"{self.directory} holds the data directories of different runs")
         for _, store in sorted(copies, key=lambda copy: copy[0].order, reverse=True):
             if history := store.read_history(is_published=True, is_head_only=is_head_only):
-                if self._is_local_cluster and not _is_final(history):
+                if self._is_local_cluster and not (is_running or _is_final(history)):
                     return self._find_local_head(history, is_head_only)
                 return _StoredHistory(history, _is_final(history))
         return None
@@ -199,12 +249,19 @@ class DirectoryReader:
         # The machines learn of a publication after the readers, and the coordinator's copy may be
         # old. A record that its voters have stored is saved, whether it was published or not.
         newest = max(records.values(), key=lambda record: record.order, default=published.record)
-        if newest.step > published.record.step and _is_stored_by_members(newest, records):
-            for store in stores.values():
-                history = store.read_history(is_published=False, is_head_only=is_head_only)
-                if history and history.record == newest:
-                    return _StoredHistory(history, newest.lost_head is None)
-            return _StoredHistory(published, False)
+        if newest.step > published.record.step:
+            candidates = (record for record in records.values() if record.step == newest.step)
+            saved = [record for record in candidates if _is_stored_by_members(record, records)]
+            for name in sorted(records, key=lambda name: records[name].order, reverse=True):
+                if records[name] in saved and (
+                    history := stores[name].read_history(
+                        is_published=False, is_head_only=is_head_only
+                    )
+                ):
+                    return _StoredHistory(history, history.record.lost_head is None)
+            # A later leader may have overwritten a saved record that a reader has seen.
+            if saved or newest.epoch != published.record.epoch:
+                return _StoredHistory(published, False)
         record = published.record
         mirrored = HistoryStore(self._coordinator_directory).read_published_record()
         voter_count = sum(member.name in records for member in record.members)
@@ -219,6 +276,7 @@ class BackupReader(DirectoryReader):
 
     def __init__(self, directory: Path) -> None:
         self.directory = self._coordinator_directory = directory
+        self._is_local_cluster = False
         self.store = BackupStore(directory)
         self._archives: tuple[CheckpointId, ...] = ()  # of the history that was read last
 
@@ -248,12 +306,14 @@ class BackupReader(DirectoryReader):
 
 
 def _is_final(history: History) -> bool:
-    return history.record.failure is not None or history.record.step == history.job.steps
+    """An overflow is not final, because an edit may avoid it."""
+    return history.record.step == history.job.steps
 
 
 def _is_stored_by_members(record: CommitRecord, records: dict[str, CommitRecord]) -> bool:
     """records are by machine name. From five members on, one of them may have an old disk."""
-    missing_count = sum(records.get(member.name) != record for member in record.members)
+    copies = (records.get(member.name) for member in record.members)
+    missing_count = sum(not c or c.order < record.order or c.step < record.step for c in copies)
     return missing_count <= (len(record.members) >= ROLLBACK_TOLERANT_MEMBER_COUNT)
 
 

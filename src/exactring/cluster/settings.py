@@ -93,6 +93,7 @@ class RunSettings:
     replayed_bundle: ReplayedBundle | None = None
     intervals: IntervalSettings | None = None  # None: one ring computes all steps in order
     lineage: bytes = b""  # opaque: the coordinator stores it for `export`
+    excluded_values: bytes = b""  # those of lineage that come from the job file
     job_file_hash: str | None = None  # of a backup's path, or of a job file with a dataset in S3
     is_restored: bool = False  # from the run directory, because the object store is down
     # If it is restored instead of read from a backup: the step that the machines' run must have.

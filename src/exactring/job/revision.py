@@ -36,6 +36,10 @@ def find_revision_problem(stored: Job, edited: Job, saved_step: int) -> str | No
     return "; ".join(changes) or None
 
 
+def describe_refusal(problem: str) -> str:
+    return f"the job differs from that of the run: {problem}"
+
+
 def _flatten_settings(table: dict[str, Any], prefix: str = "") -> dict[str, Any]:
     flat: dict[str, Any] = {}
     for key, value in table.items():

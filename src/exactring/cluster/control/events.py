@@ -24,6 +24,10 @@ class Term:
     is_exclusive: bool  # no other coordinator can use the store, as with SQLite
     process_started_at_unix_s: float
     started_at_unix_s: float = 0.0  # of the term
+    # This process has led the run or followed its leader, so it may have missed an edit.
+    may_be_outdated: bool = False
+    files: dict[str, bytes] = field(default_factory=dict)  # its revision files, by hash
+    unhashed_lineage: bytes = b""  # its copy, for a record without a lineage_hash
     commands: Commands = field(default_factory=Commands)  # that earlier terms have confirmed
     earlier_stops: tuple[float, ...] = ()  # the store had them before this process started
 
@@ -108,12 +112,13 @@ class Close:
 
 @dataclass(frozen=True)
 class Record:
-    """Write history.record to the store, then HistoryStore.store_published(history).
+    """Store files, write history.record to the store, then history to the coordinator's copy.
 
     At most one is under way, and history does not change meanwhile. Answer with Recorded.
     """
 
     history: History
+    files: dict[str, bytes]  # those of its revision, by hash
 
 
 @dataclass(frozen=True)

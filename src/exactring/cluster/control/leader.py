@@ -9,9 +9,12 @@ from weakref import WeakSet
 
 from exactring.cluster import protocol
 from exactring.cluster.control import events, reporting
+from exactring.cluster.control.commit.discovery import Head
+from exactring.cluster.control.commit.file_transfer import FileLoader
 from exactring.cluster.control.commit.history_copies import HistoryCopies
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.commit.reads import ReadConfirmer
+from exactring.cluster.control.commit.revisions import choose_revision
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoints
 from exactring.cluster.control.copies.repair import Repair
@@ -22,11 +25,11 @@ from exactring.cluster.control.membership.recovery import Recovery
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.control.term_state import TermState
 from exactring.cluster.record import History, MachineId, find_first_missing_step
+from exactring.cluster.run_checks import find_foreign_run_problem
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, State, Status
-from exactring.errors import InputError
+from exactring.errors import InputError, MismatchError
 from exactring.job.layout import Layout
-from exactring.job.revision import list_changed_settings
 
 MAX_TICK_GAP_S = 4 * events.TICK_INTERVAL_S  # beyond it, the leader itself was not running
 ISOLATION_LIMIT = 3  # failure timeouts
@@ -47,15 +50,16 @@ class Leader:
         self._repair = Repair(context, self._roster)
         self._handover = Handover(self._state)
         self._history_copies = HistoryCopies(context, self._roster)
+        self._file_loader = FileLoader(context, self._roster)
         self._statuses: dict[bool, Status] = {}  # by is_confirmed; valid until the next pass
         self._ticked_at_s = self._connected_at_s = self._pass_due_at_s = now_s
         self._unobserved_s = 0.0  # in which the leader did not run, since the last pass
         self._logged_state: tuple[State, str | None] = ("starting", None)
         self._rate = reporting.SampleRate(run.job.global_batch_size)
         self._notified_workers: WeakSet[Worker] = WeakSet()
-        if term.mirror and (changes := list_changed_settings(term.mirror.job, run.job)):
-            message = f"the job differs from that of the run: {'; '.join(changes)}"
-            context.fail(InputError.exit_code, message)
+        stored_job = term.mirror.job if term.mirror else None
+        if problem := find_foreign_run_problem(run, stored_job, term.stored_record):
+            context.fail(InputError.exit_code, problem)
         self.needs_backup = False  # the machines lack its step, and it was unreadable at the start
         # As of the last pass: the state is final, and no record, repair or copy is under way.
         self.is_done = context.failure is not None
@@ -83,6 +87,10 @@ class Leader:
         if not (publisher and recovery and recovery.is_shutting_down):
             return False
         return publisher.is_idle and recovery.generation is None and not recovery.is_stop_requested
+
+    @property
+    def revision_files(self) -> dict[str, bytes]:
+        return self._context.revision_files
 
     def handle(self, event: Event, now_s: float) -> list[Action]:
         context = self._context
@@ -200,6 +208,9 @@ class Leader:
             case protocol.HistoryReply() if machine.pending_request_worker is worker:
                 machine.pending_request_worker = None
                 self._discovery.receive_history(worker, message)
+            case protocol.FilePart() if machine.pending_request_worker is worker:
+                machine.pending_request_worker = None
+                self._file_loader.receive_part(machine, message)
             case protocol.DiskFailed(reason, is_reply):
                 if is_reply and machine.pending_request_worker is worker:
                     machine.pending_request_worker, machine.is_stale = None, True
@@ -247,7 +258,8 @@ class Leader:
             self._reads.add_read(request_id)
 
     def _is_head_final(self, published: History) -> bool:
-        return published.record.failure is not None or published.record.step == published.job.steps
+        """An overflow is not final, because an edit may avoid it."""
+        return published.record.step == published.job.steps
 
     def _retire_machines(self, names: tuple[str, ...]) -> None:
         context = self._context
@@ -307,9 +319,15 @@ class Leader:
         if required_step is not None and head_step < required_step:
             self.needs_backup = True
             return
-        publisher = Publisher(context, self._roster, head, run_id)
-        if context.failure:
+        if head.history and not self._file_loader.load_files(head.history):
+            self._discovery.head, self._discovery.reason = None, "loading the job's exclusions"
             return
+        try:
+            history = choose_revision(context, head.history, self._file_loader.files)
+        except (InputError, MismatchError) as error:
+            context.fail(error.exit_code, str(error))
+            return
+        publisher = Publisher(context, self._roster, Head(history, head.memberships), run_id)
         stopped_at_unix_s = head.history.record.stopped_at_unix_s if head.history else None
         if stopped_at_unix_s is not None and self._state.stopped_at_unix_s is None:
             # Only a stop that the store has lost is ordered by comparing clocks.

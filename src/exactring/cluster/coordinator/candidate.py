@@ -16,8 +16,9 @@ from exactring.cluster.control.events import Term
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.driver import LeaderDriver, compute_disk_timeout_s
+from exactring.cluster.coordinator.job_guard import JobGuard
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
-from exactring.cluster.record import History
+from exactring.cluster.record import CommitRecord, History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import POLL_INTERVAL_S
@@ -26,12 +27,17 @@ from exactring.job.spec import Job
 
 HAND_OVER_DELAY_S = 3 * POLL_INTERVAL_S  # after resigning, so that another candidate wins
 MAX_CONSECUTIVE_CRASHES = 10
+_DirectoryContent = tuple[History | None, dict[str, bytes], bytes]
 _logger = logging.getLogger(__name__)
 
 
 class Candidate:
     def __init__(
-        self, settings: CoordinatorSettings, storage: CoordinatorStorage, event_log: EventLog
+        self,
+        settings: CoordinatorSettings,
+        storage: CoordinatorStorage,
+        event_log: EventLog,
+        guard: JobGuard,
     ) -> None:
         self.problem: str | None = None  # why the last poll or the start of a term failed
         self.has_polled = asyncio.Event()
@@ -42,6 +48,8 @@ class Candidate:
         self.command_log = CommandLog(settings, storage)
         self._may_lead_at_s = 0.0
         self._crash_count = 0
+        self.guard = guard
+        self._has_published = False  # in any term of this process
         self._job_content = msgspec.json.encode(settings.run.job)
         self._job_checksum = zlib.crc32(self._job_content)
         self._write_problem: str | None = None  # of the last term that has ended
@@ -77,6 +85,7 @@ class Candidate:
 
     async def _poll(self) -> None:
         store, problem = self._storage.store, None
+        self._has_published |= bool(self._driver and self._driver.record_count)
         if self._driver is not None and self._driver.leader.needs_backup:
             step = self._settings.run.required_step
             raise ExactringError(f"the backup cannot be read, and no machine has its step {step}")
@@ -109,7 +118,7 @@ class Candidate:
 
     async def _start_term(self, term_id: str) -> LeaderDriver:
         stored_record = await self._storage.read_stored_record()
-        mirror = await self._open_mirror(stored_record.step if stored_record else 0)
+        mirror, files, unhashed_lineage = await self._open_mirror(stored_record)
         term = Term(
             leader_id=secrets.token_hex(16),
             stored_record=stored_record,
@@ -120,6 +129,9 @@ class Candidate:
             commands=await self.command_log.start_term(term_id),
             earlier_stops=self.command_log.earlier_stops,
             started_at_unix_s=time.time(),
+            may_be_outdated=self.guard.has_followed or self._has_published,
+            files=files,
+            unhashed_lineage=unhashed_lineage,
         )
         if self._storage.store.term_id != term_id:
             raise StoreError("the lease was lost while the history was read")
@@ -128,10 +140,16 @@ class Candidate:
         leader = Leader(self._settings.run, term, time.monotonic())
         return LeaderDriver(leader, term_id, self._storage, self._event_log, self._settings)
 
-    async def _open_mirror(self, entry_count: int) -> History | None:
+    async def _open_mirror(self, record: CommitRecord | None) -> _DirectoryContent:
         """Renew the lease meanwhile, because reading a long ledger takes longer than it lasts."""
         storage, failure_timeout_s = self._storage, self._settings.run.options.failure_timeout_s
-        opening = asyncio.create_task(storage.open_mirror())
+
+        async def read_directory() -> _DirectoryContent:
+            mirror = await storage.open_mirror()
+            known = record or (mirror.record if mirror else None)
+            return mirror, *await storage.read_revision_files(known, self._settings.run)
+
+        opening, entry_count = asyncio.create_task(read_directory()), record.step if record else 0
         try:
             async with asyncio.timeout(compute_disk_timeout_s(failure_timeout_s, entry_count)):
                 while not (await asyncio.wait([opening], timeout=POLL_INTERVAL_S))[0]:

@@ -24,7 +24,6 @@ from exactring.cluster.protocol import (
     WorkerMessage,
     encode_message,
 )
-from exactring.cluster.record import History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
@@ -189,9 +188,9 @@ class LeaderDriver:
                 self._backups.observe_message(connection_id, None)
                 if connection := self._connections.get(connection_id):
                     connection.close()
-            case events.Record(history):
+            case events.Record(history, _):
                 entry_count = 0 if self.record_count else len(history.entries)
-                self._start_write(partial(self._record_history, history), "the head", entry_count)
+                self._start_write(partial(self._record_history, action), "the head", entry_count)
             case events.RecordEpoch(epoch):
                 self._start_write(partial(self._record_epoch, epoch), "the epoch")
             case events.AnswerRead(request_id, is_confirmed):
@@ -229,8 +228,8 @@ class LeaderDriver:
         if not self.has_ended:
             self._recorder = asyncio.create_task(run_write())
 
-    async def _record_history(self, history: History) -> events.Event:
-        await self._storage.record_history(self.term_id, history)
+    async def _record_history(self, action: events.Record) -> events.Event:
+        await self._storage.record_history(self.term_id, action.history, action.files)
         self.record_count += 1
         return events.Recorded()
 

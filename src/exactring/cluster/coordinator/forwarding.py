@@ -7,7 +7,7 @@ from exactring.cluster.network.connector import UserCheckingConnector
 from exactring.cluster.network.credentials import load_client_context
 from exactring.cluster.settings import CoordinatorSettings
 
-FORWARDED_HEADER = "Exactring-Forwarded"
+FORWARDED_HEADER = "Exactring-Forwarded"  # the hash of the follower's settings
 CONNECT_TIMEOUT_S = 1.0
 READ_TIMEOUT_S = 5.0
 
@@ -20,7 +20,7 @@ class Forwarder:
                 ssl=load_client_context(credentials) if credentials else True
             ),
             timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
-            headers={FORWARDED_HEADER: "1"},
+            headers={FORWARDED_HEADER: settings.run.hash_settings()},
         )
 
     async def forward(self, request: web.Request, leader_url: str) -> web.Response | None:
@@ -37,6 +37,14 @@ class Forwarder:
                 return web.Response(status=response.status, body=content, headers=headers)
         except (aiohttp.ClientError, OSError):
             return None
+
+    async def fetch(self, url: str) -> bytes:
+        """Return the body of a successful GET, and else no bytes."""
+        try:
+            async with self._session.get(url, allow_redirects=False) as response:
+                return await response.read() if response.ok else b""
+        except (aiohttp.ClientError, OSError):
+            return b""
 
     async def close(self) -> None:
         await self._session.close()

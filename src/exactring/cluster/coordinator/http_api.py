@@ -21,14 +21,13 @@ from exactring.cluster.coordinator import metrics
 from exactring.cluster.coordinator.access import build_access_middleware
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
-from exactring.cluster.coordinator.forwarding import Forwarder
+from exactring.cluster.coordinator.file_routes import LeaderHandler, build_file_routes
+from exactring.cluster.coordinator.forwarding import FORWARDED_HEADER, Forwarder
+from exactring.cluster.coordinator.job_guard import REVISION_PATH, Revision
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.disk.preprocessing_files import (
-    PREPROCESSING_DIRECTORY,
     SIDECAR_NAMES,
     find_dataset_path,
-    find_lineage,
-    find_preprocessing_file,
     find_sidecar,
 )
 from exactring.cluster.disk.resolved_job import RESOLVED_JOB_KIND
@@ -37,9 +36,7 @@ from exactring.cluster.record import History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, Status
 from exactring.cluster.store.backend import StoreError
-from exactring.datasets.bitmap_cache import read_bitmap_part
 from exactring.decoding import DECODE_ERRORS
-from exactring.errors import InputError
 from exactring.ledger.entry import encode_entries
 
 JSON_LINES_TYPE = "application/x-ndjson"
@@ -49,8 +46,6 @@ MAX_STEP_DIGITS = 19
 _SIDECAR_PATH = (
     "/v1/{kind:" + "|".join([*SIDECAR_NAMES, RESOLVED_JOB_KIND]) + "}/{hash:[0-9a-f]{64}}"
 )
-
-LeaderHandler = Callable[[web.Request, LeaderDriver], Awaitable[web.StreamResponse]]
 
 
 class RetireRequest(msgspec.Struct, forbid_unknown_fields=True):
@@ -67,6 +62,7 @@ class HttpApi:
         event_log: EventLog,
     ) -> None:
         self._settings = settings
+        self._settings_hash = settings.run.hash_settings()
         self._candidate = candidate
         self._forwarder = forwarder
         self._event_log = event_log
@@ -83,11 +79,10 @@ class HttpApi:
                 web.get("/v1/history", route(_get_history)),
                 web.get("/v1/checkpoint", route(_get_checkpoint)),
                 web.get("/v1/events", route(self._get_events)),
-                web.get("/v1/preprocessing/{hash:[0-9a-f]{64}}", self._get_preprocessing_file),
-                build_bitmap_route(self._settings),
+                web.get(REVISION_PATH, route(_get_revision)),
+                *build_file_routes(self._settings, route),
                 web.get("/v1/dataset-path/{hash:[0-9a-f]{64}}", self._get_dataset_path),
                 web.get(_SIDECAR_PATH, self._get_sidecar),
-                web.get("/v1/lineage/{hash:[0-9a-f]{64}}", self._get_lineage),
                 web.get("/v1/own-events", self._get_own_events),
                 web.post("/v1/stop", route(self._post_stop)),
                 web.post("/v1/retire", route(self._post_retire)),
@@ -103,10 +98,14 @@ class HttpApi:
         respond_without_leader: Callable[[Status], web.Response] | None = None,
     ) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:
+            if request.headers.get(FORWARDED_HEADER, self._settings_hash) != self._settings_hash:
+                raise web.HTTPServiceUnavailable(text="the store's leader has another job")
             if driver := self._candidate.driver:
                 with suppress(TermEndedError):
                     return await handle(request, driver)
-            elif leader_url := self._candidate.leader_url:
+            elif (
+                leader_url := self._candidate.leader_url
+            ) and await self._candidate.guard.may_forward():
                 response = await self._forwarder.forward(request, leader_url)
                 if response is not None:
                     return response
@@ -145,13 +144,6 @@ class HttpApi:
     async def _get_own_events(self, _: web.Request) -> web.Response:
         return web.Response(body=await self._event_log.read_lines(), content_type=JSON_LINES_TYPE)
 
-    async def _get_preprocessing_file(self, request: web.Request) -> web.Response:
-        directory, file_hash = self._settings.run_directory, request.match_info["hash"]
-        content = await asyncio.to_thread(find_preprocessing_file, directory, file_hash)
-        if content is None:
-            raise web.HTTPNotFound(text="the coordinator has no preprocessing file with this hash")
-        return web.Response(body=content)
-
     async def _get_dataset_path(self, request: web.Request) -> web.Response:
         directory, dataset_hash = self._settings.run_directory, request.match_info["hash"]
         return web.Response(
@@ -163,10 +155,6 @@ class HttpApi:
         kind = request.match_info["kind"]
         content = await asyncio.to_thread(find_sidecar, directory, dataset_hash, kind)
         return web.Response(body=content)
-
-    async def _get_lineage(self, request: web.Request) -> web.Response:
-        directory, settings_hash = self._settings.run_directory, request.match_info["hash"]
-        return web.Response(body=await asyncio.to_thread(find_lineage, directory, settings_hash))
 
     async def _post_stop(self, _: web.Request, driver: LeaderDriver) -> web.Response:
         leader, at_unix_s, deadline_s = driver.leader, time.time(), time.monotonic() + STOP_WAIT_S
@@ -211,16 +199,10 @@ async def get_health(_: web.Request) -> web.Response:
     return web.Response(text="ok\n")
 
 
-def build_bitmap_route(settings: CoordinatorSettings) -> web.RouteDef:
-    async def get_bitmap_part(request: web.Request) -> web.Response:
-        path = settings.run_directory / PREPROCESSING_DIRECTORY / request.match_info["hash"]
-        try:
-            part = await asyncio.to_thread(read_bitmap_part, path, int(request.match_info["part"]))
-        except InputError as error:
-            raise web.HTTPNotFound(text="the coordinator has no bitmap with this hash") from error
-        return web.Response(body=part)
-
-    return web.get("/v1/bitmap/{hash:[0-9a-f]{64}}/{part:[0-9]{1,9}}", get_bitmap_part)
+async def _get_revision(_: web.Request, driver: LeaderDriver) -> web.Response:
+    if (history := driver.leader.published) is None:
+        raise _build_unknown_head_error(driver.leader)
+    return _respond_with_json(Revision(history.record, history.job))
 
 
 async def _get_ledger(request: web.Request, driver: LeaderDriver) -> web.StreamResponse:

@@ -13,8 +13,10 @@ from aiohttp import web
 from exactring.cluster.control.events import TICK_INTERVAL_S, StopRequested
 from exactring.cluster.coordinator.backups import check_backup_path
 from exactring.cluster.coordinator.candidate import Candidate
+from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.http_api import HttpApi
+from exactring.cluster.coordinator.job_guard import JobGuard, find_directory_problem
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.disk.resolved_job import store_job_inputs
 from exactring.cluster.disk.run_directory import (
@@ -56,6 +58,8 @@ def run_coordinator(
     backend = _open_backend(settings)
     with open_coordinator(settings, advertised_host, listener) as (listener, lock, url, event_log):
         owner_id = compute_directory_id(lock.directory, url)
+        if settings.store_url is not None and (refusal := find_directory_problem(settings)):
+            return refusal
         store = ControlStore(backend, url, settings.store_url is None, owner_id=owner_id)
         return asyncio.run(
             _serve_requests(settings, listener, CoordinatorStorage(store, lock), event_log)
@@ -111,7 +115,9 @@ async def _serve_requests(
     for number in (signal.SIGTERM, signal.SIGINT):
         if signal.getsignal(number) != signal.SIG_IGN:
             asyncio.get_running_loop().add_signal_handler(number, stop_signals.append, number)
-    candidate, forwarder = Candidate(settings, storage, event_log), Forwarder(settings)
+    forwarder = Forwarder(settings)
+    guard = JobGuard(settings, storage, forwarder)
+    candidate = Candidate(settings, storage, event_log, guard)
     application = HttpApi(settings, candidate, forwarder, event_log).build_application()
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
     async with AsyncExitStack() as stack:
@@ -128,8 +134,10 @@ async def _serve_requests(
         listener.listen(socket.SOMAXCONN)
         tasks = [election, asyncio.create_task(_wait_for_stop(candidate, stop_signals))]
         tasks.append(asyncio.create_task(_wait_for_end(settings, candidate, storage, stop_signals)))
+        if settings.store_url is not None:
+            tasks.append(asyncio.create_task(guard.wait_for_refusal()))
         if settings.exit_when_done and settings.store_url is not None:
-            outcome = storage.wait_for_outcome(lambda: candidate.driver is not None)
+            outcome = guard.wait_for_outcome(lambda: candidate.driver is not None)
             tasks.append(asyncio.create_task(outcome))
         for task in tasks:
             stack.callback(task.cancel)
@@ -179,15 +187,26 @@ async def _wait_for_end(
             return status
 
 
+async def _confirm_head(driver: LeaderDriver) -> bool:
+    """Return whether the voters confirm that no newer leader has published."""
+    try:
+        return await driver.read(lambda _, is_confirmed: is_confirmed)
+    except TermEndedError:
+        return False
+
+
 async def _wait_for_stop(candidate: Candidate, stop_signals: list[int]) -> Status:
     """After a stop signal, save, back up and return. A second Ctrl-C waits for neither."""
     while not stop_signals:
         await asyncio.sleep(TICK_INTERVAL_S)
     if driver := candidate.driver:
+        was_confirmed, record_count = await _confirm_head(driver), driver.record_count
         driver.dispatch(StopRequested(None))
         while not driver.has_ended and signal.SIGINT not in stop_signals[1:]:
             if driver.is_done:
-                return driver.get_status(True)
+                # The workers of a shutdown may be gone, but then the last save confirms the head.
+                has_saved = was_confirmed and driver.record_count > record_count
+                return driver.get_status(has_saved or await _confirm_head(driver))
             await asyncio.sleep(TICK_INTERVAL_S)
     reason = "the coordinator exited without a final save"
     lacks_backup = driver is not None and not driver.has_complete_backup

@@ -5,7 +5,7 @@ import logging
 import os
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -16,9 +16,15 @@ import msgspec
 from exactring import failpoints
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.preprocessing_files import (
+    find_hashed_files,
+    find_lineage,
+    store_hashed_files,
+)
 from exactring.cluster.disk.run_directory import EVENTS_FILE, read_event_log
 from exactring.cluster.rate_limit import RateLimiter
-from exactring.cluster.record import CommitRecord, History
+from exactring.cluster.record import CommitRecord, History, list_revision_files
+from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import (
@@ -60,6 +66,7 @@ class CoordinatorStorage:
         self.store = store
         self._lock = lock
         self._mirror = HistoryStore(lock.directory)
+        self._stored_files: tuple[str, set[str]] | None = None  # a term id, and their hashes
         self._store_thread = ThreadPoolExecutor(1, "store")
         self._disk_thread = ThreadPoolExecutor(1, "mirror")
 
@@ -95,8 +102,29 @@ class CoordinatorStorage:
 
         return await asyncio.wrap_future(self._disk_thread.submit(open_and_read))
 
-    async def record_history(self, term_id: str, history: History) -> None:
-        """Write the record to the store, then the mirror; raises StoreError or OSError."""
+    async def read_revision_files(
+        self, record: CommitRecord | None, run: RunSettings
+    ) -> tuple[dict[str, bytes], bytes]:
+        """Return Term.files and Term.unhashed_lineage."""
+
+        def read_files() -> tuple[dict[str, bytes], bytes]:
+            directory, lineage = self._lock.directory, b""
+            if record and record.lineage_hash is None:
+                lineage = find_lineage(directory, record.job_hashes[-1])
+                lineage = lineage or find_lineage(directory, record.settings_hash)
+            hashes = set(list_revision_files(record, run.job)).difference(run.paths.bitmaps)
+            return find_hashed_files(directory, hashes), lineage
+
+        return await asyncio.wrap_future(self._disk_thread.submit(read_files))
+
+    async def record_history(
+        self, term_id: str, history: History, files: Mapping[str, bytes]
+    ) -> None:
+        """Write files, the record to the store, then the mirror; raises StoreError or OSError."""
+        if self._stored_files != (term_id, set(files)):
+            future = self._disk_thread.submit(store_hashed_files, self._lock.directory, files)
+            await asyncio.wrap_future(future)
+            self._stored_files = term_id, set(files)
         value = encode_value(history.record)
         await asyncio.wrap_future(
             self._disk_thread.submit(failpoints.hit, "coordinator.before_record")

@@ -28,7 +28,15 @@ from exactring.cluster.disk.blobs import (
     write_blob,
 )
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
-from exactring.cluster.protocol import ENTRIES_PER_PAGE, Commit, MachineState, Promise, Start
+from exactring.cluster.disk.revision_files import REVISION_FILES_NAME, RevisionFileStore
+from exactring.cluster.protocol import (
+    ENTRIES_PER_PAGE,
+    Commit,
+    MachineState,
+    Promise,
+    Start,
+    StoreFilePart,
+)
 from exactring.cluster.record import CommitRecord, History, Retention, find_first_missing_step
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
@@ -74,6 +82,7 @@ class HistoryStore:
     def __init__(self, directory: Path) -> None:
         self.checkpoints = CheckpointStore(directory / "checkpoints")
         self._directory = directory / "history"
+        self.revision_files = RevisionFileStore(self._directory / REVISION_FILES_NAME)
         self._lock_path = directory / "history.lock"
         self._disk_id: str | None = None
         self._durable_state: _State | None = None
@@ -129,6 +138,8 @@ class HistoryStore:
         return replace(
             _describe_state(state),
             manifest_hashes=manifest_hashes,
+            file_hashes=self.revision_files.list_intact_hashes(),
+            partial_file_sizes=self.revision_files.list_partial_sizes(),
             listing=listing,
             free_byte_count=shutil.disk_usage(self._directory).free,
         )
@@ -200,6 +211,11 @@ class HistoryStore:
                     settings_hash=promise.settings_hash or state.settings_hash,
                 )
                 self._write_state(state)
+
+    def store_file_part(self, request: StoreFilePart) -> None:
+        with wait_for_lock(self._lock_path):
+            self._read_state()  # a wiped directory must not be created again
+            self.revision_files.store_part(request)
 
     def store_commit(self, commit: Commit, entries: Sequence[LedgerEntry]) -> None:
         """Store the record, unless it is stale or entries do not fit; the state shows which."""
@@ -337,7 +353,7 @@ class HistoryStore:
     def _delete_unused_files(self, state: _State) -> None:
         used_names = {"state.json", *(blob.name for blob in (state.job, state.ledger) if blob)}
         for path in self._directory.iterdir():
-            if path.name not in used_names:
+            if path.name not in used_names and path.name != REVISION_FILES_NAME:
                 path.unlink()
 
     def _read_state(self) -> _State:

@@ -3,10 +3,12 @@
 Files are named by their SHA-256, so a start with another job's dataset overwrites nothing.
 """
 
-import hashlib
 import os
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
+from exactring.cluster.disk.revision_files import read_hashed_file
+from exactring.cluster.record import hash_content
 from exactring.cluster.settings import RunSettings
 from exactring.datasets.manifest import (
     compute_max_vocabulary_bytes,
@@ -31,6 +33,8 @@ SIDECAR_NAMES = {"notation": NOTATION_NAME, "distributions": DISTRIBUTIONS_NAME}
 
 def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
     _store_lineage(run, run_directory)
+    own_files = {hash_content(item): item for item in (run.lineage, run.excluded_values) if item}
+    store_hashed_files(run_directory, own_files)
     dataset = run.paths.dataset
     if dataset is None:
         return
@@ -57,10 +61,23 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
         write_durably(run_directory / PREPROCESSING_DIRECTORY / f"{dataset_hash}.{kind}", content)
 
 
-def _store_lineage(run: RunSettings, run_directory: Path) -> None:
-    """The first start's lineage stays: a later one may read a copy of the dataset without it.
+def store_hashed_files(run_directory: Path, files: Mapping[str, bytes]) -> None:
+    """Write each of files, which are by SHA-256, whose copy is absent or damaged."""
+    for file_hash, content in files.items():
+        if find_preprocessing_file(run_directory, file_hash) is None:
+            create_directory(run_directory / PREPROCESSING_DIRECTORY)
+            write_durably(run_directory / PREPROCESSING_DIRECTORY / file_hash, content)
 
-    A revision of the job has its own, because the lineage includes the exclusions by value.
+
+def find_hashed_files(run_directory: Path, hashes: Iterable[str]) -> dict[str, bytes]:
+    """Return the intact files among hashes."""
+    return {h: content for h in hashes if (content := find_preprocessing_file(run_directory, h))}
+
+
+def _store_lineage(run: RunSettings, run_directory: Path) -> None:
+    """Store the first start's lineage by job hash, for the records that have no lineage_hash.
+
+    Those are the records of a parallel replay, and of earlier releases.
     """
     for job_hash in {hash_job_settings(run.job), hash_job(run.job)}:
         if run.lineage and not find_lineage(run_directory, job_hash):
@@ -96,8 +113,4 @@ def _read_optional_file(run_directory: Path, name: str) -> bytes:
 
 def find_preprocessing_file(run_directory: Path, file_hash: str) -> bytes | None:
     """Return the content whose SHA-256 is file_hash, or None if it is absent or damaged."""
-    try:
-        content = (run_directory / PREPROCESSING_DIRECTORY / file_hash).read_bytes()
-    except OSError:
-        return None
-    return content if hashlib.sha256(content).hexdigest() == file_hash else None
+    return read_hashed_file(run_directory / PREPROCESSING_DIRECTORY / file_hash)

@@ -7,9 +7,10 @@ import msgspec
 from exactring.cluster.disk.preprocessing_files import (
     PREPROCESSING_DIRECTORY,
     copy_preprocessing_files,
+    find_hashed_files,
     find_lineage,
-    find_preprocessing_file,
 )
+from exactring.cluster.record import EMPTY_HASH, Hash, hash_content
 from exactring.cluster.settings import RunOptions, RunSettings
 from exactring.decoding import DECODE_ERRORS
 from exactring.files import create_directory, write_durably
@@ -25,6 +26,8 @@ class _ResolvedJob(msgspec.Struct, frozen=True):
     dataset: str | None
     warm_start: str | None
     row_maps: tuple[RowMap, ...]
+    lineage_hash: Hash | None = None  # None if an earlier release stored it
+    values_hash: Hash = EMPTY_HASH
     resumed_step: int | None = None  # of the backup that the job came from
 
 
@@ -41,6 +44,8 @@ def store_job_inputs(run: RunSettings, run_directory: Path) -> None:
         str(paths.dataset) if paths.dataset else None,
         warm_start,
         paths.row_maps,
+        hash_content(run.lineage),
+        hash_content(run.excluded_values),
         run.expected_ledger[-1].step if run.expected_ledger else None,
     )
     for name in filter(None, (run.job_file_hash, warm_start and hash_job_settings(run.job))):
@@ -69,16 +74,20 @@ def restore_run_settings(
     except (OSError, *DECODE_ERRORS):
         return None
     hashes = stored.job.list_bitmap_hashes()
-    bitmaps = {h: bitmap for h in hashes if (bitmap := find_preprocessing_file(run_directory, h))}
-    if hash_job(stored.job) != stored.job_hash or bitmaps.keys() != set(hashes):
+    required = {*hashes, stored.lineage_hash or EMPTY_HASH, stored.values_hash}
+    files = find_hashed_files(run_directory, required) | {EMPTY_HASH: b""}
+    if hash_job(stored.job) != stored.job_hash or not required.issubset(files):
         return None
+    bitmaps, lineage_hash = {item: files[item] for item in hashes}, stored.lineage_hash
+    lineage = files[lineage_hash] if lineage_hash else find_lineage(run_directory, stored.job_hash)
     warm_start = parse_path(stored.warm_start) if stored.warm_start else None
     dataset = parse_path(stored.dataset) if stored.dataset else None
     return RunSettings(
         job=stored.job,
         paths=JobPaths(dataset, warm_start, stored.row_maps, bitmaps),
         options=options,
-        lineage=find_lineage(run_directory, stored.job_hash),
+        lineage=lineage,
+        excluded_values=files[stored.values_hash],
         is_restored=True,
         required_step=stored.resumed_step,
     )

@@ -15,10 +15,10 @@ from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.coordinator import metrics
 from exactring.cluster.coordinator.access import build_access_middleware
+from exactring.cluster.coordinator.file_routes import build_bitmap_route
 from exactring.cluster.coordinator.http_api import (
     JSON_LINES_TYPE,
     STOP_WAIT_S,
-    build_bitmap_route,
     parse_step,
 )
 from exactring.cluster.coordinator.server import SHUTDOWN_TIMEOUT_S, open_coordinator

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from exactring.checkpoint.manifest import hash_manifest
 from exactring.cluster import protocol
 from exactring.cluster.control.commit.discovery import Head
+from exactring.cluster.control.commit.file_transfer import build_store_request
 from exactring.cluster.control.commit.quorum import (
     count_required_members,
     find_missing_writers,
@@ -27,9 +28,9 @@ from exactring.cluster.record import (
     MachineId,
     Membership,
     find_first_missing_step,
+    hash_content,
 )
-from exactring.errors import CorruptionError, InputError, MismatchError
-from exactring.job.revision import find_revision_problem
+from exactring.errors import CorruptionError, MismatchError
 from exactring.job.spec import hash_job
 from exactring.ledger.entry import LedgerEntry
 
@@ -59,7 +60,6 @@ class Publisher:
         self.proposed_sequence = 0
         if head.history:
             context.retired_disk_ids.update(head.history.record.retired_disk_ids)
-            self._revise_job(head.history)
             self._withhold_steps_before_origin()
         self._job_checksum = ValueChecksum("job", self.latest and self.latest.job)
         if self.latest and hash_job(self.latest.job) != self.latest.record.job_hashes[-1]:
@@ -189,7 +189,7 @@ class Publisher:
         if self._proposal and self._is_stored(history.record, recipients):
             self.check_record()
             self.recording, self._proposal = history, None
-            self._context.actions.append(Record(history))
+            self._context.actions.append(Record(history, self._context.revision_files))
 
     def _list_current_members(self) -> Membership:
         if self._proposal:
@@ -252,6 +252,9 @@ class Publisher:
             request = protocol.MarkPublished(self.published.record.order, self._frees_checkpoints)
             self._roster.request(machine, request)
         elif proposal and not _has_stored(machine, proposal.record):
+            if file_request := build_store_request(state, self._context.revision_files):
+                self._roster.request(machine, file_request)
+                return
             has_job = state.record and state.record.job_hashes[-1] == proposal.record.job_hashes[-1]
             missing_hashes = sorted(proposal.manifests.keys() - set(state.manifest_hashes))
             manifests = [proposal.manifests[manifest_hash] for manifest_hash in missing_hashes]
@@ -282,6 +285,9 @@ class Publisher:
             is_first=True,
             settings_hash=self._context.run.hash_settings(),
             job_hashes=(self.job_hash,),
+            lineage_hash=hash_content(self._context.run.lineage),
+            values_hash=hash_content(self._context.run.excluded_values),
+            is_resumed=bool(self._context.run.expected_ledger),
             step=entry.step,
             data_cursor=entry.data_cursor,
             chain_hash=entry.chain_hash,
@@ -304,23 +310,6 @@ class Publisher:
         if latest and run.origin and latest.record.head_step < run.origin.step:
             entry = run.expected_ledger[run.origin.step]
             self.amend(lost_head=LostHead(entry.step, entry.chain_hash))
-
-    def _revise_job(self, stored: History) -> None:
-        """Adopt added exclusions. The stored revision wins over a file of an earlier one."""
-        context, record = self._context, stored.record
-        job, job_hash = context.run.job, hash_job(context.run.job)
-        if job_hash in record.job_hashes[:-1]:
-            context.log("stored_revision_kept", job_hash=record.job_hashes[-1])
-        elif job_hash != record.job_hashes[-1]:
-            if problem := find_revision_problem(stored.job, job, record.step):
-                context.fail(
-                    InputError.exit_code, f"the job differs from that of the run: {problem}"
-                )
-                self.latest = None
-                return
-            self.latest = replace(stored, job=job)
-            self.amend(job_hashes=(*record.job_hashes, job_hash))
-            context.log("job_revised", job_hash=job_hash)
 
 
 def _index_by_name(machines: Iterable[MachineId]) -> dict[str, MachineId]:

@@ -97,6 +97,10 @@ def _perform_request(
             failpoints.hit("commit.after_store")
         case protocol.MarkPublished(order, frees_checkpoints):
             store.mark_published(order, frees_checkpoints)
+        case protocol.StoreFilePart():
+            store.store_file_part(request)
+        case protocol.ReadFilePart():
+            return store.revision_files.read_part(request)
         case protocol.ReadHistory():
             history = store.read_history(is_published=False, is_head_only=True)
             if history is None:

@@ -1,0 +1,143 @@
+"""Comparing what a new leader was given, a job file, bundle or backup, with the stored run."""
+
+import dataclasses
+from collections.abc import Mapping, Sequence
+
+from msgspec.structs import replace
+
+from exactring.cluster.control.context import Context
+from exactring.cluster.record import EMPTY_HASH, History, hash_content, list_revision_files
+from exactring.datasets.lineage_revisions import find_removed_column, merge_lineages
+from exactring.errors import InputError, MismatchError
+from exactring.job.revision import describe_refusal, find_revision_problem
+from exactring.job.spec import Job, hash_job
+from exactring.ledger.entry import LedgerEntry, hash_job_input
+
+
+def choose_revision(
+    context: Context, stored: History | None, files: Mapping[str, bytes]
+) -> History | None:
+    """Return stored with the revision that this term trains, and make context agree with it.
+
+    files has all revision files that could be found, by hash. Raises InputError for a refused
+    job, and MismatchError for a ledger that is not that of its job.
+    """
+    run, files, history = context.run, dict(files), stored
+    if run.replay_id is None:
+        _check_ledger(run.job, run.expected_ledger, "the bundle or backup")
+    if stored is None:
+        hashes = [hash_content(item) for item in (run.lineage, run.excluded_values) if item]
+        hashes += list_revision_files(None, run.job)
+    else:
+        _check_ledger(stored.job, stored.entries, "the run")
+        if problem := _find_problem(context, stored, files):
+            if not _may_keep_stored_revision(context, stored):
+                raise InputError(describe_refusal(problem))
+            _adopt_stored_job(context, stored)
+            history = stored
+        else:
+            history = _apply_edit(context, stored)
+        _check_common_steps(context.run.expected_ledger, stored)
+        history = _update_lineage(context, history, files)
+        hashes = list_revision_files(history.record, history.job)
+    if missing := [file_hash for file_hash in hashes if file_hash not in files]:
+        raise InputError(describe_refusal(_describe_missing_file(missing[0])))
+    context.revision_files = {file_hash: files[file_hash] for file_hash in hashes}
+    return history
+
+
+def _find_problem(context: Context, stored: History, files: Mapping[str, bytes]) -> str | None:
+    """Return why the given job is neither the stored revision nor a valid edit of it."""
+    run, record = context.run, stored.record
+    if (job_hash := hash_job(run.job)) != record.job_hashes[-1]:
+        if problem := find_revision_problem(stored.job, run.job, record.head_step):
+            return problem
+        if job_hash in record.job_hashes:
+            return f"revision {job_hash} was replaced by {record.job_hashes[-1]}"
+    if record.values_hash in (EMPTY_HASH, hash_content(run.excluded_values)):
+        return None
+    if record.values_hash not in files:
+        return _describe_missing_file(record.values_hash)
+    column = find_removed_column(files[record.values_hash], run.lineage)
+    return None if column is None else f"an excluded value or range of {column=} was removed"
+
+
+def _describe_missing_file(file_hash: str) -> str:
+    return (
+        f"no machine has the file {file_hash} of the run's exclusions; "
+        "start the coordinator with the job file of the last edit"
+    )
+
+
+def _may_keep_stored_revision(context: Context, stored: History) -> bool:
+    """A former follower may take over, and a resumed run may restart with its bundle or backup."""
+    run, record = context.run, stored.record
+    if hash_job(run.job) not in record.job_hashes:
+        return False
+    count = len(run.expected_ledger)
+    is_ancestor = 0 < count <= len(stored.entries) and (
+        run.expected_ledger[-1] == stored.entries[count - 1]
+    )
+    if run.required_step is not None:  # the store of the backup that it resumed from is down
+        is_ancestor = run.required_step <= record.step
+    return context.term.may_be_outdated or (is_ancestor and record.is_resumed is not False)
+
+
+def _adopt_stored_job(context: Context, stored: History) -> None:
+    """Replace the given job, and drop the given steps that the stored job computes otherwise."""
+    run = context.run
+    entries = run.expected_ledger[: _find_foreign_step(stored.job, run.expected_ledger)]
+    origin = run.origin if run.origin and run.origin.step < len(entries) else None
+    context.run = dataclasses.replace(run, job=stored.job, expected_ledger=entries, origin=origin)
+    context.log("stored_revision_kept", job_hash=stored.record.job_hashes[-1])
+
+
+def _apply_edit(context: Context, stored: History) -> History:
+    run, record = context.run, stored.record
+    if run.excluded_values:
+        record = replace(record, values_hash=hash_content(run.excluded_values))
+    if (job_hash := hash_job(run.job)) == record.job_hashes[-1]:
+        return replace(stored, record=record)
+    context.log("job_revised", job_hash=job_hash)
+    # An overflow and an export concern only the revision that had them.
+    job_hashes = (*record.job_hashes, job_hash)
+    record = replace(record, job_hashes=job_hashes, failure=None, exported_step=None)
+    return replace(stored, record=record, job=run.job)
+
+
+def _update_lineage(context: Context, history: History, files: dict[str, bytes]) -> History:
+    """Add the given lineage to the stored one, and the result to files."""
+    record, lineage = history.record, context.run.lineage
+    if record.lineage_hash is None:
+        lineage = merge_lineages(context.term.unhashed_lineage, lineage)
+    elif record.lineage_hash not in files:  # every copy is lost, so the given one replaces it
+        values = files.get(record.values_hash)
+        if values and find_removed_column(values, lineage):
+            return history
+    elif files[record.lineage_hash] != lineage:
+        lineage = merge_lineages(files[record.lineage_hash], lineage)
+    if (lineage_hash := hash_content(lineage)) == record.lineage_hash:
+        return history
+    files[lineage_hash] = lineage
+    if record.lineage_hash or lineage != context.term.unhashed_lineage:
+        record = replace(record, exported_step=None)
+    return replace(history, record=replace(record, lineage_hash=lineage_hash))
+
+
+def _find_foreign_step(job: Job, entries: Sequence[LedgerEntry]) -> int | None:
+    """Return the first step of entries at which other exclusions start than those of job."""
+    steps = {item.from_step for item in job.exclusions if item.from_step < len(entries)}
+    steps.update(entry.step for entry in entries[1:] if entry.job_input_hash)
+    differing = (s for s in steps if entries[s].job_input_hash != hash_job_input(job, s))
+    return min(differing, default=None)
+
+
+def _check_ledger(job: Job, entries: Sequence[LedgerEntry], owner: str) -> None:
+    if (step := _find_foreign_step(job, entries)) is not None:
+        raise MismatchError(f"step {step} of {owner} has other exclusions than its job")
+
+
+def _check_common_steps(entries: Sequence[LedgerEntry], stored: History) -> None:
+    for given, entry in zip(entries, stored.entries, strict=False):
+        if given.chain_hash != entry.chain_hash:
+            raise MismatchError(f"step {entry.step} of the bundle or backup differs from the run's")

@@ -1,0 +1,132 @@
+"""Keeping a coordinator that does not lead from answering for a job that it was not given."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from exactring.cluster.coordinator.forwarding import Forwarder
+from exactring.cluster.coordinator.storage import CoordinatorStorage
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.record import CommitRecord, hash_content
+from exactring.cluster.run_checks import find_foreign_run_problem
+from exactring.cluster.settings import CoordinatorSettings
+from exactring.cluster.status import Status
+from exactring.cluster.store.backend import StoreError
+from exactring.cluster.store.election import POLL_INTERVAL_S
+from exactring.decoding import DECODE_ERRORS
+from exactring.errors import InputError
+from exactring.files import write_durably
+from exactring.job.revision import describe_refusal, find_revision_problem
+from exactring.job.spec import Job, hash_job
+
+REVISION_PATH = "/v1/revision"
+FOLLOWED_JOB_FILE = "followed-job.json"
+_logger = logging.getLogger(__name__)
+
+
+class Revision(msgspec.Struct, frozen=True):
+    """A published record and its job."""
+
+    record: CommitRecord
+    job: Job
+
+
+def find_directory_problem(settings: CoordinatorSettings) -> Status | None:
+    """Return a refusal if the run directory has led or followed a run with other settings."""
+    directory = settings.run_directory
+    mirror = HistoryStore(directory).read_history(is_published=True, is_head_only=True)
+    job = mirror.job if mirror else None
+    with suppress(FileNotFoundError, *DECODE_ERRORS):
+        followed = msgspec.json.decode((directory / FOLLOWED_JOB_FILE).read_bytes(), type=Revision)
+        if hash_job(followed.job) == followed.record.job_hashes[-1]:
+            job = job or followed.job
+    problem = find_foreign_run_problem(settings.run, job, None)
+    return _build_refusal(problem) if problem else None
+
+
+class JobGuard:
+    """Compares this coordinator's job with the store's record and with the leader's revision."""
+
+    def __init__(
+        self, settings: CoordinatorSettings, storage: CoordinatorStorage, forwarder: Forwarder
+    ) -> None:
+        self._settings, self._storage, self._forwarder = settings, storage, forwarder
+        self._job_hash = hash_job(settings.run.job)
+        self._problem: str | None = None
+        self._is_settled = False  # the run has accepted the job, now or earlier
+        self._lock = asyncio.Lock()
+        self.has_followed = False  # a leader that has published
+
+    async def may_forward(self) -> bool:
+        if not (self.has_followed or self._problem):
+            await self._check_job()
+        return self._problem is None
+
+    async def wait_for_refusal(self) -> Status:
+        """Return once the run is another job's, or has passed the from_step of this job's edit."""
+        while self._problem is None:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if not self._is_settled:
+                await self._check_store()
+                await self._check_job()
+        return _build_refusal(self._problem)
+
+    async def wait_for_outcome(self, is_leading: Callable[[], bool]) -> Status:
+        """Return the leader's final status, or a refusal if it is that of another revision."""
+        status = await self._storage.wait_for_outcome(is_leading)
+        values = self._settings.run.excluded_values
+        while True:
+            with suppress(StoreError):
+                record = await self._storage.read_stored_record()
+                break
+            await asyncio.sleep(POLL_INTERVAL_S)
+        if record is None or status.exit_code:
+            return status
+        lacks_values = bool(values) and record.values_hash != hash_content(values)
+        if record.job_hashes[-1] != self._job_hash or lacks_values:
+            problem = f"it {status.state} as job {record.job_hashes[-1]}, with other exclusions"
+            return _build_refusal(describe_refusal(problem))
+        return status
+
+    async def _check_store(self) -> None:
+        if self._storage.store.term_id is None and not self.has_followed:
+            with suppress(StoreError):
+                record = await self._storage.read_stored_record()
+                problem = find_foreign_run_problem(self._settings.run, None, record)
+                self._problem = self._problem or problem
+
+    async def _check_job(self) -> None:
+        store, run = self._storage.store, self._settings.run
+        if store.term_id is not None or store.leader_url is None:
+            return
+        content = await self._forwarder.fetch(store.leader_url + REVISION_PATH)
+        try:
+            revision = msgspec.json.decode(content, type=Revision)
+        except DECODE_ERRORS:  # the leader has published nothing, or does not answer
+            return
+        record = revision.record
+        if self._job_hash not in record.job_hashes and (
+            problem := find_revision_problem(revision.job, run.job, record.head_step)
+        ):
+            self._problem = describe_refusal(problem)
+            return
+        async with self._lock:
+            if not self.has_followed:
+                self._warn_of_other_revision(record)
+                with suppress(OSError):
+                    path = self._settings.run_directory / FOLLOWED_JOB_FILE
+                    await asyncio.to_thread(write_durably, path, content)
+            self.has_followed, self._is_settled = True, self._job_hash in record.job_hashes
+
+    def _warn_of_other_revision(self, record: CommitRecord) -> None:
+        if self._job_hash not in record.job_hashes:
+            _logger.warning("the edit takes effect only once this coordinator leads")
+        elif self._job_hash != record.job_hashes[-1]:
+            _logger.warning("the run was edited, and continues as job %s", record.job_hashes[-1])
+
+
+def _build_refusal(problem: str) -> Status:
+    return Status(state="failed", reason=problem, exit_code=InputError.exit_code)

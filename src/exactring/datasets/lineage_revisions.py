@@ -1,0 +1,71 @@
+"""How the lineage and the excluded values of a run change when its job file is edited."""
+
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from exactring.datasets.stored_exclusions import (
+    VARIANT_KINDS,
+    StoredExclusions,
+    encode_exclusions,
+    find_dropped_column,
+    merge_exclusions,
+    read_dataset_exclusions,
+)
+from exactring.decoding import DECODE_ERRORS
+
+
+class _Lineage(msgspec.Struct):
+    exclusions: StoredExclusions = StoredExclusions()
+
+
+def encode_job_values(exclusions: StoredExclusions, dataset: Path | None) -> bytes:
+    """Return those of exclusions that only the job file has; no bytes if there are none."""
+    of_dataset = read_dataset_exclusions(dataset) if dataset else StoredExclusions()
+    inherited = {i.replace_digests(): i.digest_array for i in merge_exclusions(of_dataset.items)}
+    items = []
+    for item in (item for item in exclusions.items if item.kind not in VARIANT_KINDS):
+        if (digests := inherited.get(item.replace_digests())) is None:
+            items.append(item)
+        elif added := np.setdiff1d(item.digest_array, digests).tobytes():
+            items.append(item.replace_digests(added))
+    return encode_exclusions(StoredExclusions(items=tuple(items))) if items else b""
+
+
+def find_removed_column(job_values: bytes, lineage: bytes) -> str | None:
+    """Return a column with a value in job_values, from encode_job_values, that lineage lacks."""
+    stored = msgspec.json.decode(job_values, type=StoredExclusions)
+    return find_dropped_column(stored, StoredExclusions(items=_decode_exclusions(lineage).items))
+
+
+def merge_lineages(stored: bytes, given: bytes) -> bytes:
+    """Return stored with what given adds. given may come from a dataset's copy without sidecars."""
+    try:
+        document, old = _decode_fields(stored), _decode_exclusions(stored)
+    except DECODE_ERRORS:  # an earlier release stored it without a checksum
+        return given
+    merged = _decode_fields(given)
+    merged |= {name: value for name, value in document.items() if value or name not in merged}
+    new = _decode_exclusions(given)
+    if old == StoredExclusions():
+        exclusions = new
+    else:
+        items = tuple(item for item in new.items if item.kind != "unrecorded")
+        has_all = find_dropped_column(old, StoredExclusions(items=items)) is None
+        kept = (item for item in old.items if item.kind == "unrecorded" or not has_all)
+        exclusions = msgspec.structs.replace(old, items=merge_exclusions([*items, *kept]))
+    if set(exclusions.items) != set(old.items):
+        merged["exclusions"] = exclusions
+    if merged == document:
+        return stored
+    return msgspec.json.format(msgspec.json.encode(merged)) + b"\n"
+
+
+def _decode_fields(lineage: bytes) -> dict[str, Any]:
+    return msgspec.json.decode(lineage or b"{}", type=dict[str, Any])
+
+
+def _decode_exclusions(lineage: bytes) -> StoredExclusions:
+    return msgspec.json.decode(lineage or b"{}", type=_Lineage).exclusions

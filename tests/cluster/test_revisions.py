@@ -1,0 +1,152 @@
+"""The rules for a job revision, and the copies of its files."""
+
+import dataclasses
+import itertools
+import random
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from exactring.cluster import protocol
+from exactring.cluster.control.commit.file_transfer import build_store_request
+from exactring.cluster.control.commit.revisions import choose_revision
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.events import Term
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.record import (
+    EMPTY_HASH,
+    CheckpointId,
+    CommitRecord,
+    Failure,
+    History,
+    LostHead,
+    hash_content,
+)
+from exactring.cluster.run_checks import check_run_settings
+from exactring.cluster.settings import Origin, RunSettings
+from exactring.datasets.lineage_revisions import merge_lineages
+from exactring.errors import InputError, MismatchError
+from exactring.job.layout import Layout
+from exactring.job.spec import Exclusion, hash_job, hash_job_settings
+from tests.support.jobs import build_job
+from tests.support.ledgers import build_ledger
+from tests.support.lineages import encode_lineage
+
+JOB = build_job(steps=20)
+EDITED = replace(JOB, exclusions=(Exclusion(start=0, stop=9, from_step=10),))
+
+
+def build_history(jobs, step, **fields):
+    entries = build_ledger(jobs[-1])[: step + 1]
+    record = CommitRecord(
+        run_id="run",
+        epoch=1,
+        sequence=1,
+        members=(),
+        settings_hash=hash_job_settings(JOB),
+        job_hashes=tuple(map(hash_job, jobs)),
+        lineage_hash=EMPTY_HASH,
+        step=step,
+        data_cursor=0,
+        chain_hash=entries[-1].chain_hash,
+        recent_saves=(CheckpointId(step, EMPTY_HASH),),
+    )
+    return History(replace(record, **fields), jobs[-1], entries, {})
+
+
+def build_context(job, origin_step=None, **term_fields):
+    run = RunSettings(job=job)
+    if origin_step:
+        entries = tuple(build_ledger(job)[: origin_step + 1])
+        origin = Origin(origin_step, b"", Path("bundle"))
+        run = dataclasses.replace(run, expected_ledger=entries, origin=origin)
+    term = Term(
+        leader_id="leader",
+        stored_record=None,
+        stored_epoch=0,
+        mirror=None,
+        is_exclusive=False,
+        process_started_at_unix_s=0.0,
+        **term_fields,
+    )
+    return Context(run, Layout(job), term, 0.0, 0.0)
+
+
+def start_term(context, stored):
+    return choose_revision(context, stored, {EMPTY_HASH: b""})
+
+
+@pytest.mark.parametrize("may_be_outdated", [False, True])
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_origin_of_an_earlier_revision_never_supplies_a_differing_step(is_resumed, may_be_outdated):
+    expected = tuple(build_ledger(EDITED))
+    for step, origin_step in itertools.product([4, 9, 10, 15], repeat=2):
+        stored = build_history([JOB, EDITED], step, is_resumed=is_resumed)
+        context = build_context(JOB, origin_step, may_be_outdated=may_be_outdated)
+        if may_be_outdated or (is_resumed and origin_step <= min(step, 9)):
+            assert start_term(context, stored) == stored
+            assert context.run.expected_ledger == expected[: min(origin_step, 9) + 1]
+            assert (context.run.job, context.run.origin is None) == (EDITED, origin_step > 9)
+        else:
+            with pytest.raises(InputError, match="stop = 9 was removed"):
+                start_term(context, stored)
+
+
+def test_edit_ends_an_overflow_and_an_export():
+    stored = build_history([JOB], 9, failure=Failure(3, "overflow"), exported_step=9)
+    assert start_term(build_context(JOB), stored) == stored
+    assert start_term(build_context(EDITED), stored) == build_history([JOB, EDITED], 9)
+
+
+def test_edit_must_be_past_a_head_that_is_being_recomputed():
+    stored = build_history([JOB], 4, lost_head=LostHead(10, EMPTY_HASH))
+    with pytest.raises(InputError, match="not past the saved step 10"):
+        start_term(build_context(EDITED), stored)
+
+
+def test_ledger_that_skipped_an_exclusion_is_not_continued():
+    stored = replace(build_history([JOB, EDITED], 12), entries=build_ledger(JOB)[:13])
+    with pytest.raises(MismatchError, match="step 10 of the run"):
+        start_term(build_context(EDITED), stored)
+
+
+def test_coordinator_refuses_an_edit_that_the_workers_would_refuse():
+    count = 10**17
+    exclusions = (Exclusion(start=1, stop=count, from_step=10),)
+    job = replace(JOB, data=replace(JOB.data, record_count=count), exclusions=exclusions)
+    with pytest.raises(InputError, match="data cursor"):
+        check_run_settings(RunSettings(job=job))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_merged_lineage_has_every_value_of_every_start(seed):
+    generator, stored, expected = random.Random(seed), b"", set()
+    for _ in range(6):
+        values = generator.sample(range(1, 9), generator.randrange(4))
+        stored = merge_lineages(stored, encode_lineage(values))
+        expected.update(values)
+        assert stored == encode_lineage(expected)
+
+
+def test_lineage_of_an_earlier_release_gets_its_hash():
+    stored, lineage = build_history([JOB], 4, lineage_hash=None), encode_lineage([1])
+    context = build_context(JOB, unhashed_lineage=lineage)
+    lineage_hash = start_term(context, stored).record.lineage_hash
+    assert context.revision_files == {lineage_hash: lineage}
+
+
+@pytest.mark.parametrize("part_count", [0.5, 1, 2.5])
+def test_voter_receives_a_file_in_parts_and_again_after_damage(tmp_path, part_count):
+    content = random.Random(1).randbytes(int(part_count * protocol.FILE_PART_BYTES))
+    files = {(file_hash := hash_content(content)): content}
+    for _ in range(2):
+        store = HistoryStore(tmp_path)
+        store.open_for_writing()
+        for _ in range(int(part_count) + 1):
+            store.store_file_part(build_store_request(store.read_machine_state(), files))
+        assert build_store_request(store.read_machine_state(), files) is None
+        offsets = range(0, len(content), protocol.FILE_PART_BYTES)
+        requests = (protocol.ReadFilePart(file_hash, offset) for offset in offsets)
+        assert b"".join(store.revision_files.read_part(r).content for r in requests) == content
+        (tmp_path / "history/revisions" / file_hash).write_bytes(content[::-1])
