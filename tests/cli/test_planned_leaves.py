@@ -1,11 +1,14 @@
 """Machines get SIGTERM in each state of a job, and lose their disks once they have exited."""
 
 import shutil
+import subprocess
+import sys
 from contextlib import ExitStack
 
 import psutil
 import pytest
 
+from exactring.cluster.control.copies.placement import sort_into_holder_order
 from exactring.cluster.disk.history import HistoryStore
 from tests.faults.faults import flip_bits
 from tests.faults.handover_audit import count_fewest_copies
@@ -144,3 +147,26 @@ def test_worker_process_that_alone_gets_sigterm_is_restarted(cluster):
     workers[0].terminate()
     assert wait_until(lambda: set(supervisor.children()) - set(workers))
     wait_for_progress(cluster.url)
+
+
+def test_other_machines_take_what_two_cannot_store(cluster):
+    cluster.train_until_step(25, "abc")
+    cluster.start_machines("defg")
+    for name in sort_into_holder_order("defg")[:2]:
+        path = cluster.directory / name / "checkpoints/step-000000010"
+        shutil.rmtree(path)
+        path.symlink_to("/proc/self/fdinfo")  # a directory in which no file can be created
+    cluster.remove_machines("abc")
+
+
+def test_sigterm_during_the_imports_ends_a_worker_with_code_0(cluster):
+    script = (
+        "import runpy, signal, sys;"
+        "sys.addaudithook(lambda event, values: (event, *values[:1]) == ('import', 'typer')"
+        " and signal.raise_signal(signal.SIGTERM));"
+        "runpy.run_module('exactring', run_name='__main__')"
+    )
+    arguments = "worker", "--coordinator", cluster.url, "--data-dir", cluster.directory / "a"
+    subprocess.run(
+        [sys.executable, "-c", script, *arguments], check=True, timeout=COMMAND_TIMEOUT_S
+    )
