@@ -15,6 +15,7 @@ from exactring.audit.warm_start import read_warm_start, resolve_warm_start
 from exactring.cluster.disk.resolved_job import restore_run_settings
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY
 from exactring.cluster.settings import Origin, ReplayedBundle, RunOptions, RunSettings
+from exactring.datasets.bundle_files import check_outside_bundles
 from exactring.datasets.lineage_revisions import encode_job_values
 from exactring.datasets.manifest import read_manifest
 from exactring.datasets.remote_dataset import read_records_version
@@ -68,6 +69,9 @@ def load_run_settings(
 
     A bundle is replayed from replay_from_step; if that is None, training resumes at its end.
     """
+    check_outside_bundles(run_directory.resolve().parent, f"--run-dir {run_directory}")
+    if options.backup_path and not isinstance(backup := parse_path(options.backup_path), S3Path):
+        check_outside_bundles(backup, f"--backup {backup}")  # an object store may be down
     if replay_from_step is None and (run_directory / REPLAY_MARKER_NAME).exists():
         raise InputError(f"{run_directory} holds a replay; train in another --run-dir")
     if replay_from_step is None:

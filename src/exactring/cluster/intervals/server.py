@@ -66,6 +66,7 @@ class _Server:
         self._step_counts: deque[tuple[float, int]] = deque()  # times and computed steps
         self._scheduler.advance_clock(time.monotonic())
         self._store_error: OSError | None = None
+        self._is_interrupted = False  # by a signal, after which the machines wait for a successor
 
     async def serve_requests(self, listener: socket.socket) -> Status:
         stop_signals: list[int] = []
@@ -93,9 +94,10 @@ class _Server:
                     raise InputError(f"cannot write to --run-dir {directory}: {self._store_error}")
                 scheduler.advance_clock(time.monotonic())
                 if stop_signals:
+                    self._is_interrupted |= not (scheduler.is_stopping or scheduler.is_done)
                     scheduler.request_stop(signal.SIGINT not in stop_signals[1:])
-                is_known = all(machine.knows_end for machine in scheduler.machines.values())
-                may_exit = stop_signals or (self._settings.exit_when_done and is_known)
+                is_final = self._settings.exit_when_done and scheduler.is_end_delivered
+                may_exit = stop_signals or is_final or scheduler.has_bad_input
                 if may_exit and scheduler.is_done:
                     return self._build_status()
 
@@ -179,6 +181,8 @@ class _Server:
             self._step_counts.append((now_s, self._scheduler.computed_step_count))
             while self._step_counts[0][0] < now_s - SPEED_WINDOW_S:
                 self._step_counts.popleft()
+        if self._is_interrupted or self._scheduler.has_bad_input:
+            reply = msgspec.structs.replace(reply, is_done=False)
         return web.Response(body=msgspec.msgpack.encode(reply))
 
     async def _post_input(self, request: web.Request) -> web.Response:
