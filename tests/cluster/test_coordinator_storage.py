@@ -15,6 +15,7 @@ from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.store.election import EPOCH_KEY, RECORD_KEY, ControlStore
 from exactring.locks import DirectoryLock
+from tests.cluster.test_damaged_histories import fail_reads
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history
@@ -92,6 +93,15 @@ def test_values_without_a_checksum_are_read(storage, backend):
     backend.update({RECORD_KEY: msgspec.json.encode(HISTORY.record), EPOCH_KEY: b"5"})
     assert asyncio.run(storage.read_stored_record()) == HISTORY.record
     assert asyncio.run(storage.read_epoch()) == 5
+
+
+@pytest.mark.parametrize("pattern", ["ledger-*", "job-*", "state.json"])
+def test_unreadable_history_is_replaced_by_the_next_record(storage, tmp_path, monkeypatch, pattern):
+    fail_reads(monkeypatch, tmp_path, pattern)
+    assert asyncio.run(storage.open_mirror()) is None
+    assert not list(tmp_path.glob("history.damaged-*"))
+    asyncio.run(storage.record_history(storage.store.term_id, HISTORY, {}))
+    assert asyncio.run(storage.open_mirror()) == HISTORY
 
 
 def test_lease_is_renewed_while_the_history_is_read(storage, backend, tmp_path, monkeypatch):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from exactring.checkpoint.manifest import hash_manifest
 from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import encode_listing
-from exactring.cluster.control.commit.acceptance import accepts_commit
+from exactring.cluster.control.commit.acceptance import accepts_commit, find_commit_defect
 from exactring.cluster.record import find_first_missing_step
 
 
@@ -37,10 +37,14 @@ class Disk:
         self.chunks[step] = self.chunks.get(step, frozenset()) | frozenset(chunks)
 
     def answer_request(self, request, entries):
-        state = self.state
+        state, fields = self.state, {}
         match request:
             case protocol.Promise(epoch, leader_id) if epoch > state.promised_epoch:
                 self.state = replace(state, promised_epoch=epoch, promised_leader_id=leader_id)
+            case protocol.ReadManifests(hashes):
+                fields["manifests"] = tuple(filter(None, map(self.manifests.get, hashes)))
+            case protocol.Commit() if defect := find_commit_defect(state.record, request, entries):
+                fields["defect"] = defect
             case protocol.Commit() if accepts_commit(state, request, entries):
                 self.state, self.job = (
                     replace(state, record=request.record),
@@ -70,6 +74,7 @@ class Disk:
                 file_hashes=tuple(self.files),
                 listing=listing,
                 free_byte_count=self.free_byte_count,
+                **fields,
             )
         ]
 

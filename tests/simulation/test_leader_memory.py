@@ -4,7 +4,7 @@ import copy
 import dataclasses
 
 import pytest
-from msgspec.structs import force_setattr
+from msgspec.structs import force_setattr, replace
 
 from exactring.cluster import protocol
 from exactring.cluster.control import events
@@ -12,7 +12,7 @@ from exactring.cluster.control.leader import Leader
 from exactring.errors import CorruptionError
 from tests.simulation.scaling import count_events, kill_machines
 from tests.simulation.test_correlated_faults import create_world, run_until_step
-from tests.simulation.test_large_clusters import get_leader
+from tests.simulation.test_large_clusters import get_leader, restart_coordinator
 
 
 @pytest.fixture
@@ -71,3 +71,36 @@ def test_wrong_value_in_the_leader_reaches_no_disk_and_no_plan(world, select_val
         assert disk.entries == world.ledger[: len(disk.entries)]
     assert len(world.list_copies(10, 0)) >= 3
     assert count_events(world, "resigned") == 1
+
+
+def test_wrong_ledger_entry_reaches_no_new_voter(world):
+    change_field(get_leader(world).published.entries[3], "weights_hash")
+    name = world.add_machine()
+    run_until_step(world, 90)
+    assert world.disks[name].entries[:50] == world.ledger[:50]
+    assert count_events(world, "resigned") == 1
+
+
+def test_wrong_manifest_in_memory_is_reloaded(world):
+    history = get_leader(world)._state.publisher.latest
+    key = history.record.archives[0].manifest_hash
+    expected, history.manifests[key] = history.manifests[key], history.manifests[key][::-1]
+    run_until_step(world, 60)
+    assert world.published.manifests[key] == expected
+
+
+def test_manifest_that_the_coordinator_lacks_comes_from_a_machine(world):
+    mirror = world.mirrors["coordinator-0"]
+    expected = mirror.manifests.pop(key := mirror.record.archives[0].manifest_hash)
+    restart_coordinator(world)
+    name = world.add_machine()
+    run_until_step(world, 90)
+    assert world.disks[name].manifests[key] == expected
+    assert count_events(world, "archive_lost") == 0
+
+
+def test_voter_with_an_unreadable_ledger_gets_all_of_it(world):
+    disk = next(iter(world.disks.values()))
+    disk.state, disk.entries = replace(disk.state, is_history_readable=False), []
+    run_until_step(world, 50)
+    assert disk.entries[:50] == world.ledger[:50]

@@ -1,4 +1,4 @@
-"""Messages between a worker and the leading coordinator, one per WebSocket frame."""
+"""Messages between a worker and the leading coordinator. network/fragments.py frames them."""
 
 from collections.abc import Sequence
 from typing import Annotated, Literal
@@ -22,8 +22,10 @@ from exactring.ledger.entry import LedgerEntry
 
 PROTOCOL_VERSION = 5  # it covers the ring's frames too
 WORKER_PATH = "/v1/worker"
-MAX_MESSAGE_BYTES = 128 << 20
+WAITING_HEADER = "Exactring-Waiting"  # the worker has found no leader for several failure timeouts
+MAX_MESSAGE_BYTES = 128 << 20  # of one WebSocket frame
 ENTRIES_PER_PAGE = 2000
+PAGE_BYTES = 2 << 20  # a page has fewer entries if they would be larger
 FILE_PART_BYTES = 1 << 20  # a shorter part is the last of its file
 MAX_EPOCH = 1 << 30  # a generation number is its epoch times 2**32, and must fit 63 bits
 
@@ -101,6 +103,19 @@ class FilePart(Message, frozen=True):
     content: bytes
 
 
+class ReadManifests(Message, frozen=True):
+    """Answered by MachineState, with those of the manifests that the machine has."""
+
+    hashes: tuple[Hash, ...]
+
+
+class CommitDefect(Struct, frozen=True):
+    """Why the parts of a Commit contradict each other or the machine's history."""
+
+    reason: str
+    step: Natural = 0  # at which the hash chain is broken
+
+
 class StoredRun(Struct, frozen=True):
     name: str  # of its directory
     settings_hash: Hash
@@ -133,6 +148,9 @@ class MachineState(Message, frozen=True, kw_only=True):
     partial_file_sizes: dict[str, Natural] = {}  # by hash, of those that it is receiving
     listing: dict[int, bytes] | None = None  # chunk_listing rows by step; answers only a Probe
     runs: MachineRuns = MachineRuns()  # likewise
+    manifests: tuple[bytes, ...] = ()  # answers only ReadManifests
+    defect: CommitDefect | None = None  # answers only a Commit, which was not stored
+    is_history_readable: bool = True  # if not, the next Commit must have the job and all entries
     free_byte_count: Natural | None = None  # of the disk; None if unknown
     departed_voters: tuple[DepartedVoter, ...] = ()
 
@@ -216,6 +234,7 @@ class Plan(Struct, frozen=True, kw_only=True):
 
     run_id: str
     job: Job
+    job_hash: str  # from the commit record
     dataset_path: str | None
     warm_start_path: str | None
     row_maps: tuple[RowMap, ...] = ()  # as in JobPaths; only at step 0
@@ -396,6 +415,7 @@ class RunningGeneration(Struct, frozen=True):
 class Hello(Message, frozen=True, kw_only=True):
     protocol_version: int = PROTOCOL_VERSION
     machine: MachineId
+    directory_id: str = ""  # unlike the disk id, it differs for a copy of the data directory
     zone: str | None = None
     worker_index: Natural
     machine_worker_count: Positive
@@ -574,7 +594,14 @@ class RequestPlan(Message, frozen=True):
 
 
 MachineRequest = (
-    Probe | Promise | Commit | MarkPublished | ReadHistory | StoreFilePart | ReadFilePart
+    Probe
+    | Promise
+    | Commit
+    | MarkPublished
+    | ReadHistory
+    | ReadManifests
+    | StoreFilePart
+    | ReadFilePart
 )
 GenerationMessage = (
     MemoryReport
@@ -643,5 +670,7 @@ decode_plan = msgspec.msgpack.Decoder(Plan).decode
 
 def split_pages(entries: Sequence[LedgerEntry]) -> list[LedgerPage]:
     """Cut entries into pages, so that a long ledger does not hold up heartbeats."""
-    starts = range(0, len(entries), ENTRIES_PER_PAGE)
-    return [LedgerPage(list(entries[start : start + ENTRIES_PER_PAGE])) for start in starts]
+    entry_bytes = len(encode_message(entries[-1:]))  # it grows with the number of tensors
+    entry_count = max(1, min(ENTRIES_PER_PAGE, PAGE_BYTES // entry_bytes))
+    starts = range(0, len(entries), entry_count)
+    return [LedgerPage(list(entries[start : start + entry_count])) for start in starts]

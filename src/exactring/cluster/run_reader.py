@@ -2,7 +2,8 @@
 
 import sys
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,6 +21,7 @@ from exactring.cluster.control.commit.quorum import (
     ROLLBACK_TOLERANT_MEMBER_COUNT,
     count_required_readers,
 )
+from exactring.cluster.disk.blobs import is_media_error
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.preprocessing_files import (
     find_dataset_path,
@@ -48,6 +50,38 @@ UNKNOWN_HEAD_REASON = "no coordinator is running here, and the run may be ahead 
 class _StoredHistory(NamedTuple):
     history: History
     is_head: bool  # no reader can have seen a later step
+
+
+class _ReadableCopy:
+    """One of several copies of a history. A media error makes it absent, as other damage does."""
+
+    def __init__(self, directory: Path) -> None:
+        self._store = HistoryStore(directory)
+        self.media_error: OSError | None = None
+
+    def read_published_record(self) -> CommitRecord | None:
+        with self._record_media_error():
+            return self._store.read_published_record()
+        return None
+
+    def read_stored_record(self) -> CommitRecord | None:
+        with self._record_media_error():
+            return self._store.read_stored_record()
+        return None
+
+    def read_history(self, *, is_published: bool, is_head_only: bool) -> History | None:
+        with self._record_media_error():
+            return self._store.read_history(is_published=is_published, is_head_only=is_head_only)
+        return None
+
+    @contextmanager
+    def _record_media_error(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            if not is_media_error(error):
+                raise
+            self.media_error = error
 
 
 class DirectoryReader:
@@ -226,7 +260,7 @@ class DirectoryReader:
 
     def _read_files(self, is_head_only: bool, is_running: bool) -> _StoredHistory | None:
         skipped = self._coordinator_directory if is_running else None
-        stores = [HistoryStore(path) for path in self.list_store_directories() if path != skipped]
+        stores = [_ReadableCopy(path) for path in self.list_store_directories() if path != skipped]
         copies = [(record, store) for store in stores if (record := store.read_published_record())]
         if len({record.run_id for record, _ in copies}) > 1:
             raise InputError(f"{self.directory} holds the data directories of different runs")
@@ -235,12 +269,14 @@ class DirectoryReader:
                 if self._is_local_cluster and not (is_running or _is_final(history)):
                     return self._find_local_head(history, is_head_only)
                 return _StoredHistory(history, _is_final(history))
+        for error in filter(None, (store.media_error for store in stores)):
+            raise error
         return None
 
     def _find_local_head(self, published: History, is_head_only: bool) -> _StoredHistory:
         """Compare published, the newest history that is marked so, with the voters' records."""
         paths = list_machine_directories(self.directory)
-        stores = {path.name: HistoryStore(path) for path in paths}
+        stores = {path.name: _ReadableCopy(path) for path in paths}
         records = {
             name: record
             for name, store in stores.items()
@@ -263,7 +299,7 @@ class DirectoryReader:
             if saved or newest.epoch != published.record.epoch:
                 return _StoredHistory(published, False)
         record = published.record
-        mirrored = HistoryStore(self._coordinator_directory).read_published_record()
+        mirrored = _ReadableCopy(self._coordinator_directory).read_published_record()
         voter_count = sum(member.name in records for member in record.members)
         has_quorum = voter_count >= count_required_readers(len(record.members), False)
         is_newest = has_quorum and all(item.step <= record.step for item in records.values())

@@ -12,6 +12,7 @@ from exactring.cluster.control import events, reporting
 from exactring.cluster.control.commit.discovery import Head
 from exactring.cluster.control.commit.file_transfer import FileLoader
 from exactring.cluster.control.commit.history_copies import HistoryCopies
+from exactring.cluster.control.commit.history_repair import HistoryRepair
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.commit.reads import ReadConfirmer
 from exactring.cluster.control.commit.revisions import choose_revision
@@ -20,8 +21,10 @@ from exactring.cluster.control.copies.external_checkpoints import ExternalCheckp
 from exactring.cluster.control.copies.repair import Repair
 from exactring.cluster.control.events import Action, Event, Term
 from exactring.cluster.control.health.findings import Finding
+from exactring.cluster.control.isolation import needs_absent_machines
 from exactring.cluster.control.membership.handover import Handover
 from exactring.cluster.control.membership.recovery import Recovery
+from exactring.cluster.control.memory_checks import check_entry
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.control.term_state import TermState
 from exactring.cluster.record import History, MachineId, find_first_missing_step
@@ -51,6 +54,7 @@ class Leader:
         self._handover = Handover(self._state)
         self._history_copies = HistoryCopies(context, self._roster)
         self._file_loader = FileLoader(context, self._roster)
+        self._history_repair = HistoryRepair(context, self._roster)
         self._statuses: dict[bool, Status] = {}  # by is_confirmed; valid until the next pass
         self._ticked_at_s = self._connected_at_s = self._pass_due_at_s = now_s
         self._unobserved_s = 0.0  # in which the leader did not run, since the last pass
@@ -122,6 +126,9 @@ class Leader:
     def list_checkpoint_holders(self, step: int | None = None) -> CheckpointHolders | None:
         """Return who has the chunks of a retained checkpoint; by default, of the saved step."""
         return reporting.list_checkpoint_holders(self._state, step)
+
+    def needs_absent_machines(self) -> bool:
+        return needs_absent_machines(self._state)
 
     def list_machine_names(self) -> list[str]:
         return sorted({machine.name for machine in self._state.list_known_machines()})
@@ -201,10 +208,12 @@ class Leader:
             case protocol.Heartbeat():
                 worker.record_heartbeat(message)
             case protocol.LedgerPage(entries) if len(worker.pages) <= self._context.run.job.steps:
-                worker.pages += entries
+                worker.add_page(entries)
             case protocol.MachineState() if machine.pending_request_worker is worker:
                 self._roster.receive_state(machine, message)
                 self._check_machine(machine, message)
+                if self._state.publisher:
+                    self._history_repair.receive_state(machine, message, self._state.publisher)
             case protocol.HistoryReply() if machine.pending_request_worker is worker:
                 machine.pending_request_worker = None
                 self._discovery.receive_history(worker, message)
@@ -235,6 +244,8 @@ class Leader:
                 self._state.recovery.receive(worker, message)
 
     def _check_machine(self, machine: Machine, state: protocol.MachineState) -> None:
+        if self._state.publisher and state.record and state.record.run_id != self._discovery.run_id:
+            self._state.publisher.check_record()
         self._discovery.check_state(machine, state)
         if self._state.publisher is None or state.published is None or not machine.workers:
             return
@@ -248,9 +259,12 @@ class Leader:
             # Only faults beyond the fault model lead here. The next term adopts that record.
             self._context.actions.append(events.Resign(f"{machine.id.name} knows a later step"))
         elif find_first_missing_step(state.published, entries) == 0:
+            check_entry(entries, state.published.step)
             self._roster.refuse(machine, "the ledger in the data directory differs from the run's")
 
     def _request_read(self, request_id: int) -> None:
+        if self._state.publisher:
+            self._state.publisher.check_record()
         published = self.published
         if published is None or self._is_head_final(published):
             self._context.actions.append(events.AnswerRead(request_id, published is not None))
@@ -285,6 +299,8 @@ class Leader:
         if state.publisher is None and context.failure is None:
             self._discovery.advance_discovery()
             self._assume_head()
+        if state.publisher and state.publisher.latest:
+            self._history_repair.advance_repair(state.publisher.latest)
         if state.publisher and state.recovery:
             self._advance_training(state.publisher, state.recovery)
             self._reads.may_check_store = self._handover.keeps_absent_voters

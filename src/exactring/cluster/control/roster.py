@@ -21,7 +21,7 @@ from exactring.cluster.protocol import (
     TimeUsage,
 )
 from exactring.cluster.record import Blame, MachineId
-from exactring.ledger.entry import LedgerEntry
+from exactring.ledger.entry import LedgerEntry, find_broken_link
 
 STALL_LIMIT = 3  # failure timeouts
 NAME_CONFLICT_IN_TIMEOUTS = 1  # several times the longest delay between a worker's attempts
@@ -43,6 +43,7 @@ class Worker:
         default_factory=lambda: deque(maxlen=MAX_KEPT_USAGE_COUNT)
     )
     pages: list[LedgerEntry] = field(default_factory=list)
+    are_pages_linked: bool = True
     is_leaving: bool = False  # it has received SIGTERM
 
     @property
@@ -54,8 +55,16 @@ class Worker:
         if heartbeat.usage:
             self.time_usages.append(heartbeat.usage)
 
+    def add_page(self, entries: list[LedgerEntry]) -> None:
+        """Check each page on arrival, because a whole ledger would block the leader for seconds."""
+        if chain := self.pages[-1:] + entries:
+            self.are_pages_linked &= find_broken_link(chain[0], chain[1:]) is None
+        self.pages += entries
+
     def take_pages(self) -> list[LedgerEntry]:
-        entries, self.pages = self.pages, []
+        """Return the received entries if each after the first continues the chain, else none."""
+        entries = self.pages if self.are_pages_linked else []
+        self.pages, self.are_pages_linked = [], True
         return entries
 
 
@@ -148,7 +157,8 @@ class Roster:
             context.send(connection_id, protocol.Refusal(problem))
             context.actions.append(Close(connection_id))
             return
-        if machine and machine.id != hello.machine:
+        connected = machine.choose_worker().hello if machine else hello
+        if (connected.machine, connected.directory_id) != (hello.machine, hello.directory_id):
             # Either the disk was replaced and the old connections are about to time out, or two
             # machines share a name. Retrying is right in the first case and harmless in the second.
             if hello.machine not in self._name_conflicts:

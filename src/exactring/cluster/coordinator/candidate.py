@@ -18,6 +18,7 @@ from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.driver import LeaderDriver, compute_disk_timeout_s
 from exactring.cluster.coordinator.job_guard import JobGuard
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
+from exactring.cluster.coordinator.waiting_workers import WaitingWorkers
 from exactring.cluster.record import CommitRecord, History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.store.backend import StoreError
@@ -41,6 +42,7 @@ class Candidate:
     ) -> None:
         self.problem: str | None = None  # why the last poll or the start of a term failed
         self.has_polled = asyncio.Event()
+        self.waiting_workers = WaitingWorkers(storage, settings.run.options.failure_timeout_s)
         self._settings = settings
         self._storage = storage
         self._event_log = event_log
@@ -100,6 +102,8 @@ class Candidate:
             await self._storage.call_store(partial(store.poll, may_lead, is_resuming))
             if self.driver and self.driver.record_count and store.term_id:
                 await self.command_log.record_publication(store.term_id)
+            if self._settings.store_url is not None:
+                await self.waiting_workers.exchange_reports(self.driver)
         except StoreError as error:
             problem = str(error)
         if self._driver is not None and self._driver.term_id != store.term_id:
@@ -145,7 +149,7 @@ class Candidate:
         storage, failure_timeout_s = self._storage, self._settings.run.options.failure_timeout_s
 
         async def read_directory() -> _DirectoryContent:
-            mirror = await storage.open_mirror()
+            mirror = await storage.open_mirror(checks_chain=self._crash_count > 0)
             known = record or (mirror.record if mirror else None)
             return mirror, *await storage.read_revision_files(known, self._settings.run)
 

@@ -20,6 +20,7 @@ from exactring.cluster.coordinator.worker_connection import WorkerConnection
 from exactring.cluster.protocol import (
     CoordinatorMessage,
     Done,
+    LedgerPage,
     Release,
     WorkerMessage,
     encode_message,
@@ -179,6 +180,9 @@ class LeaderDriver:
         match action:
             case events.Send(connection_id, Done() | Release(is_handed_over=False) as last):
                 self._backups.send_after_final_backup(connection_id, last)
+            case events.Send(connection_id, LedgerPage() as page):
+                if connection := self._connections.get(connection_id):
+                    connection.send(page)
             case events.Send(connection_id, message):
                 if connection := self._connections.get(connection_id):
                     if id(message) not in frames:

@@ -31,7 +31,7 @@ from exactring.cluster.disk.preprocessing_files import (
     find_sidecar,
 )
 from exactring.cluster.disk.resolved_job import RESOLVED_JOB_KIND
-from exactring.cluster.protocol import WORKER_PATH
+from exactring.cluster.protocol import WAITING_HEADER, WORKER_PATH
 from exactring.cluster.record import History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, Status
@@ -119,6 +119,7 @@ class HttpApi:
 
     async def _serve_worker(self, request: web.Request) -> web.StreamResponse:
         if (driver := self._candidate.driver) is None:
+            self._candidate.waiting_workers.is_report_due |= WAITING_HEADER in request.headers
             raise web.HTTPServiceUnavailable(text="this coordinator is not the leader")
         return await driver.serve_worker(request)
 
@@ -218,7 +219,13 @@ async def _get_ledger(request: web.Request, driver: LeaderDriver) -> web.StreamR
 
 
 async def _get_history(_: web.Request, driver: LeaderDriver) -> web.Response:
-    body = msgspec.msgpack.encode(await _read_history(driver))
+    history = await _read_history(driver)
+    entries: list[msgspec.Raw] = []
+    for start in range(0, len(history.entries), ENTRIES_PER_WRITE):
+        page = history.entries[start : start + ENTRIES_PER_WRITE]
+        entries += (msgspec.Raw(msgspec.msgpack.encode(entry)) for entry in page)
+        await asyncio.sleep(0)
+    body = msgspec.msgpack.encode(msgspec.structs.asdict(history) | {"entries": entries})
     return web.Response(body=body, content_type="application/msgpack")
 
 

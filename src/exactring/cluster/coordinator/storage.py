@@ -15,6 +15,7 @@ import msgspec
 
 from exactring import failpoints
 from exactring.cluster.control.commands import Commands
+from exactring.cluster.disk.blobs import is_media_error
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.preprocessing_files import (
     find_hashed_files,
@@ -39,6 +40,8 @@ from exactring.cluster.store.election import (
 from exactring.cluster.store.values import decode_value, encode_value
 from exactring.decoding import DECODE_ERRORS
 from exactring.files import open_output, sync_directory, sync_file
+from exactring.job.spec import hash_job
+from exactring.ledger.entry import find_broken_link
 from exactring.locks import DirectoryLock
 
 RETRY_INTERVAL_S = 0.1
@@ -67,6 +70,7 @@ class CoordinatorStorage:
         self._lock = lock
         self._mirror = HistoryStore(lock.directory)
         self._stored_files: tuple[str, set[str]] | None = None  # a term id, and their hashes
+        self._is_mirror_damaged = False
         self._store_thread = ThreadPoolExecutor(1, "store")
         self._disk_thread = ThreadPoolExecutor(1, "mirror")
 
@@ -94,11 +98,23 @@ class CoordinatorStorage:
         """Raises StoreError, also if term_id has lost the lease."""
         await self._write_value(term_id, COMMANDS_KEY, encode_value(commands))
 
-    async def open_mirror(self) -> History | None:
+    async def open_mirror(self, checks_chain: bool = False) -> History | None:
+        """Return None for an unusable mirror. The next record sets it aside."""
+
         def open_and_read() -> History | None:
             self._lock.refresh()
-            self._mirror.open_for_writing()
-            return self._mirror.read_history(is_published=True)
+            try:
+                self._mirror.open_for_writing()
+                history = self._mirror.read_history(is_published=True)
+                problem = history and _find_damage(history, checks_chain)
+            except OSError as error:
+                if not is_media_error(error):
+                    raise
+                history, problem = None, str(error)
+            self._is_mirror_damaged = bool(problem)
+            if problem:
+                _logger.warning("ignoring the history in %s: %s", self._lock.directory, problem)
+            return None if problem else history
 
         return await asyncio.wrap_future(self._disk_thread.submit(open_and_read))
 
@@ -132,6 +148,9 @@ class CoordinatorStorage:
         await self._write_value(term_id, RECORD_KEY, value)
 
         def write_mirror() -> None:
+            if self._is_mirror_damaged:
+                self._mirror.set_aside_history()
+                self._is_mirror_damaged = False
             self._mirror.store_published(history)
             failpoints.hit("coordinator.after_record")
 
@@ -190,6 +209,15 @@ class CoordinatorStorage:
                 await asyncio.sleep(RETRY_INTERVAL_S)
         if not is_written:
             raise StoreError("this coordinator no longer holds the lease")
+
+
+def _find_damage(history: History, checks_chain: bool) -> str | None:
+    """Earlier releases computed a file's checksum without checking its content."""
+    if hash_job(history.job) != history.record.job_hashes[-1]:
+        return "the job does not match the record's job hash"
+    if checks_chain and (step := find_broken_link(None, history.entries)) is not None:
+        return f"the hash chain is broken at step {step}"
+    return None
 
 
 class EventLog:

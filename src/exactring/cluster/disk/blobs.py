@@ -1,5 +1,6 @@
 """The files of a history that its state names by size and checksum, in blocks of whole lines."""
 
+import errno
 import secrets
 import zlib
 from collections.abc import Iterable, Iterator
@@ -15,6 +16,11 @@ BLOCK_BYTES = 2 << 20  # a ledger is read and sent in blocks of whole lines, of 
 
 class DamagedHistoryError(OSError):
     """The history is missing or does not match its checksums."""
+
+
+def is_media_error(error: OSError) -> bool:
+    """Return whether the disk failed to supply a file's content, as for a bad sector."""
+    return error.errno in (errno.EIO, errno.EBADMSG)
 
 
 class Blob(msgspec.Struct, frozen=True):

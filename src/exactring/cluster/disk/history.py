@@ -18,11 +18,16 @@ from msgspec.structs import replace
 from exactring.checkpoint.manifest import hash_manifest
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.chunk_listing import encode_listing
-from exactring.cluster.control.commit.acceptance import accepts_commit
+from exactring.cluster.control.commit.acceptance import (
+    accepts_commit,
+    find_commit_defect,
+    find_content_defect,
+)
 from exactring.cluster.disk.blobs import (
     Blob,
     DamagedHistoryError,
     append_blob,
+    is_media_error,
     read_block,
     read_blocks,
     write_blob,
@@ -32,6 +37,7 @@ from exactring.cluster.disk.revision_files import REVISION_FILES_NAME, RevisionF
 from exactring.cluster.protocol import (
     ENTRIES_PER_PAGE,
     Commit,
+    CommitDefect,
     MachineState,
     Promise,
     Start,
@@ -39,7 +45,7 @@ from exactring.cluster.protocol import (
 )
 from exactring.cluster.record import CommitRecord, History, Retention, find_first_missing_step
 from exactring.decoding import DECODE_ERRORS
-from exactring.errors import InputError
+from exactring.errors import CorruptionError, InputError
 from exactring.files import (
     create_directory,
     sync_directory,
@@ -86,6 +92,7 @@ class HistoryStore:
         self._lock_path = directory / "history.lock"
         self._disk_id: str | None = None
         self._durable_state: _State | None = None
+        self._unreadable_names: set[str] = set()  # of the blobs whose last read had a media error
 
     def open_for_writing(self) -> str:
         """Return the disk id. An empty or damaged history gets a new one: it has no vote."""
@@ -95,15 +102,15 @@ class HistoryStore:
             try:
                 state = self._read_state()
                 for blob in filter(None, (state.job, state.ledger)):
-                    next(read_blocks(self._directory, blob), None)
+                    self._check_blob(blob)
             except DamagedHistoryError:
-                if self._directory.exists():
-                    self._directory.rename(f"{self._directory}.damaged-{secrets.token_hex(4)}")
-                create_directory(self._directory)
-                state = _State(disk_id=secrets.token_hex(16))
-                self._write_state(state)
+                state = self._create_empty_history()
         self._disk_id = state.disk_id
         return state.disk_id
+
+    def set_aside_history(self) -> None:
+        with wait_for_lock(self._lock_path):
+            self._disk_id = self._create_empty_history().disk_id
 
     def read_disk_id(self) -> str:
         return self._disk_id or self._read_state().disk_id
@@ -121,6 +128,8 @@ class HistoryStore:
         if (record := state.published) is None:
             return False
         is_stopped = record.failure is not None or record.stopped_at_unix_s is not None
+        if state.job and state.job.name in self._unreadable_names:
+            return is_stopped
         return is_stopped or record.step == self._read_job(state, record).steps
 
     def read_machine_state(self, *, has_listing: bool = False) -> MachineState:
@@ -140,6 +149,7 @@ class HistoryStore:
             manifest_hashes=manifest_hashes,
             file_hashes=self.revision_files.list_intact_hashes(),
             partial_file_sizes=self.revision_files.list_partial_sizes(),
+            is_history_readable=self._is_readable(state),
             listing=listing,
             free_byte_count=shutil.disk_usage(self._directory).free,
         )
@@ -184,11 +194,9 @@ class HistoryStore:
                 return None
             job = self._read_job(state, record)
             if is_head_only:  # `status` has no time to decode a long ledger
-                entries = decode_entries(
-                    _find_line(read_blocks(self._directory, state.ledger), record.step)
-                )
+                entries = decode_entries(_find_line(self._read_blocks(state.ledger), record.step))
             else:
-                pages = map(decode_entries, read_blocks(self._directory, state.ledger))
+                pages = map(decode_entries, self._read_blocks(state.ledger))
                 entries = list(itertools.chain.from_iterable(pages))[: record.step + 1]
         except DamagedHistoryError:
             return None
@@ -197,7 +205,7 @@ class HistoryStore:
     def read_ledger_pages(self, last_step: int) -> Iterator[list[LedgerEntry]]:
         """Yield the stored entries up to last_step."""
         ledger = self._read_state().ledger
-        for block in read_blocks(self._directory, ledger) if ledger else ():
+        for block in self._read_blocks(ledger) if ledger else ():
             yield [entry for entry in decode_entries(block) if entry.step <= last_step]
 
     def store_promise(self, promise: Promise) -> None:
@@ -217,15 +225,18 @@ class HistoryStore:
             self._read_state()  # a wiped directory must not be created again
             self.revision_files.store_part(request)
 
-    def store_commit(self, commit: Commit, entries: Sequence[LedgerEntry]) -> None:
-        """Store the record, unless it is stale or entries do not fit; the state shows which."""
+    def store_commit(self, commit: Commit, entries: Sequence[LedgerEntry]) -> CommitDefect | None:
+        """Store the record, unless it has a defect, is stale or entries do not fit."""
         with wait_for_lock(self._lock_path):
             state = self._read_state()
+            if defect := find_commit_defect(state.record, commit, entries):
+                return defect
             if accepts_commit(_describe_state(state), commit, entries):
                 self._write_state(
                     self._extend(state, commit.record, commit.job, entries, commit.manifests)
                 )
                 self._delete_superseded_manifests(commit.record, state.published)
+        return None
 
     def mark_published(self, order: tuple[int, int], frees_checkpoints: bool = True) -> None:
         with wait_for_lock(self._lock_path):
@@ -270,9 +281,17 @@ class HistoryStore:
         return True
 
     def delete_checkpoints(self, retention: Retention) -> None:
-        """Delete the steps outside retention, except what a slow disk has written last."""
+        """Delete the steps outside retention, except what a slow disk has written last.
+
+        The archives of this directory's own published record stay, whatever retention says.
+        """
+        published = self.read_published_record()
+        kept_steps = {
+            *retention.steps,
+            *(item.step for item in (published.archives if published else ())),
+        }
         latest_steps = self.checkpoints.find_latest_writes(max(retention.steps))
-        self.checkpoints.delete_steps(retention.first_step, {*retention.steps, *latest_steps})
+        self.checkpoints.delete_steps(retention.first_step, {*kept_steps, *latest_steps})
 
     def begin_generation(self, start: Start, run_id: str, step: int) -> None:
         """Delete the saves that no record will name. Call it before writing any at or after step.
@@ -297,8 +316,9 @@ class HistoryStore:
         """Store a published history in one step, as a coordinator does for its own copy."""
         with wait_for_lock(self._lock_path):
             state = self._read_state()
-            first_step = find_first_missing_step(state.record, history.entries)
-            has_job = state.record and state.record.job_hashes[-1] == history.record.job_hashes[-1]
+            stored = state.record if self._is_readable(state) else None
+            first_step = find_first_missing_step(stored, history.entries)
+            has_job = stored and stored.job_hashes[-1] == history.record.job_hashes[-1]
             manifests = [
                 history.manifests[item.manifest_hash]
                 for item in history.record.checkpoints
@@ -306,10 +326,41 @@ class HistoryStore:
                 and not self.checkpoints.read_manifest(item.step, item.manifest_hash)
             ]
             job, entries = None if has_job else history.job, history.entries[first_step:]
+            commit = Commit(history.record, "", job, manifests)
+            if defect := find_content_defect(stored, commit, entries):
+                raise CorruptionError(f"the history in memory is damaged: {defect.reason}")
             state = self._extend(state, history.record, job, entries, manifests)
             self._write_state(replace(state, published=history.record))
             self._delete_unused_files(state)
             self.delete_checkpoints(history.record.retention)
+
+    def _create_empty_history(self) -> _State:
+        if self._directory.exists():
+            self._directory.rename(f"{self._directory}.damaged-{secrets.token_hex(4)}")
+        create_directory(self._directory)
+        self._write_state(state := _State(disk_id=secrets.token_hex(16)))
+        return state
+
+    def _check_blob(self, blob: Blob) -> None:
+        """A media error may pass, so the directory keeps its vote, and the blob is replaced."""
+        try:
+            next(self._read_blocks(blob), None)
+        except OSError as error:
+            if not is_media_error(error):
+                raise
+
+    def _read_blocks(self, blob: Blob) -> Iterator[bytes]:
+        self._unreadable_names.discard(blob.name)
+        try:
+            yield from read_blocks(self._directory, blob)
+        except OSError as error:
+            if is_media_error(error):
+                self._unreadable_names.add(blob.name)
+            raise
+
+    def _is_readable(self, state: _State) -> bool:
+        names = (blob.name for blob in (state.job, state.ledger) if blob)
+        return self._unreadable_names.isdisjoint(names)
 
     def _extend(
         self,
@@ -391,7 +442,7 @@ class HistoryStore:
 
     def _read_job(self, state: _State, record: CommitRecord) -> Job:
         if state.job and state.record and state.record.job_hashes[-1] == record.job_hashes[-1]:
-            return decode_job(b"".join(read_blocks(self._directory, state.job)), self._directory)
+            return decode_job(b"".join(self._read_blocks(state.job)), self._directory)
         return self._read_job_revision(record.job_hashes[-1])
 
     def _read_job_revision(self, job_hash: str) -> Job:

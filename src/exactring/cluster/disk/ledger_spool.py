@@ -1,7 +1,7 @@
 """Ledger entries on their way to a history. As objects, a long ledger takes gigabytes."""
 
 import bisect
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from tempfile import SpooledTemporaryFile
@@ -24,6 +24,7 @@ class LedgerSpool(Sequence[LedgerEntry]):
         self._file = SpooledTemporaryFile(MAX_MEMORY_BYTES, dir=str(directory))  # noqa: SIM115
         self._byte_offsets, self._entry_offsets = [0], [0]
         self._error: OSError | None = None
+        self.record_progress: Callable[[], None] = lambda: None  # called for each page that is read
 
     def append_page(self, content: bytes, entry_count: int) -> None:
         """Add the result of encode_page. If the write fails, the next read raises its OSError."""
@@ -60,6 +61,7 @@ class LedgerSpool(Sequence[LedgerEntry]):
     def _read_page(self, page_index: int) -> list[LedgerEntry]:
         if self._error:
             raise self._error
+        self.record_progress()
         start, stop = self._byte_offsets[page_index : page_index + 2]
         self._file.seek(start)
         return _decode_page(self._file.read(stop - start))

@@ -115,6 +115,8 @@ class WorkerGeneration:
         get_engine: Callable[[Plan, Layout], Engine],
     ) -> None:
         resources, start, plan = self._resources, self._start, self.plan
+        if hash_job(plan.job) != plan.job_hash:
+            raise CorruptionError(f"the job of the plan does not have the hash {plan.job_hash}")
         ring_plan = self._build_ring_plan()
         self._install_detours()
         with resources.watchdog.watch_operation():
@@ -194,7 +196,7 @@ class WorkerGeneration:
         if plan.recompute_fraction or max(plan.recomputed_steps, default=0) > plan.step:
             members = add_checking_holders(members)
         return RingPlan(
-            run_key=f"{plan.run_id}:{hash_job(plan.job)}",
+            run_key=f"{plan.run_id}:{plan.job_hash}",
             generation=self.number,
             members=members,
             holders=np.frombuffer(plan.holders, "<i4").reshape(-1, plan.replica_count).copy(),

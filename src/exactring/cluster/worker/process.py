@@ -39,6 +39,7 @@ from exactring.cluster.worker.threads import RESTART_EXIT_CODE, SerialThread
 from exactring.cluster.worker.training_thread import TrainingThread
 from exactring.errors import InputError
 from exactring.kernels.threads import ThreadPool
+from exactring.locks import compute_directory_id
 
 BLOCKED_RESTART_TIMEOUT_FACTOR = 60  # failure timeouts; only a new process ends a deadlock
 LISTING_CHECK_INTERVAL = 0.4  # failure timeouts
@@ -61,6 +62,9 @@ class _WorkerProcess:
         self._directory_lock = enter_directory(directory, partial(delete_caches, directory))
         history = HistoryStore(directory)
         self._machine = MachineId(settings.machine, history.open_for_writing())
+        path = directory.resolve()  # it may be replaced while the machine's other workers run
+        address = f"{settings.advertised_host} {path}"
+        self._directory_id = compute_directory_id(path.parent, address)
         tls = load_tls_contexts(settings.credentials)
         self._resources = Resources(settings, history, tls, ThreadPool(settings.thread_count))
         self._training = TrainingThread(self._resources)
@@ -149,6 +153,7 @@ class _WorkerProcess:
         settings, generation = self._resources.settings, self._training.generation
         return protocol.Hello(
             machine=self._machine,
+            directory_id=self._directory_id,
             zone=settings.zone,
             worker_index=settings.worker_index,
             machine_worker_count=settings.machine_worker_count,

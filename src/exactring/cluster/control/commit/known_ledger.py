@@ -30,7 +30,7 @@ class KnownLedger:
         return memory.first_entry_step <= len(self.entries)
 
     def extend(self, entries: list[LedgerEntry]) -> bool:
-        """Add computed entries. Return False if they do not link, or if one differs.
+        """Add the entries of Worker.take_pages. Return False if they do not link, or one differs.
 
         The job fails only if the same differing entry comes twice, the second time recomputed on
         another machine: the first may be this run's own fault.
@@ -40,7 +40,7 @@ class KnownLedger:
         first_step, context = entries[0].step, self._context
         check_entry(self.entries, max(first_step - 1, 0))
         if (
-            find_broken_link(self.entries[first_step - 1] if first_step else None, entries)
+            find_broken_link(self.entries[first_step - 1] if first_step else None, entries[:1])
             is not None
         ):
             return False

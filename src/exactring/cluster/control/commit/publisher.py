@@ -255,14 +255,15 @@ class Publisher:
             if file_request := build_store_request(state, self._context.revision_files):
                 self._roster.request(machine, file_request)
                 return
-            has_job = state.record and state.record.job_hashes[-1] == proposal.record.job_hashes[-1]
+            stored = state.record if state.is_history_readable else None
+            has_job = stored and stored.job_hashes[-1] == proposal.record.job_hashes[-1]
             missing_hashes = sorted(proposal.manifests.keys() - set(state.manifest_hashes))
             manifests = [proposal.manifests[manifest_hash] for manifest_hash in missing_hashes]
             job = None if has_job else proposal.job
             if job is not None:
                 self.check_job()
             commit = protocol.Commit(proposal.record, self._context.term.leader_id, job, manifests)
-            first_step = find_first_missing_step(state.record, proposal.entries)
+            first_step = find_first_missing_step(stored, proposal.entries)
             self._roster.request(machine, commit, proposal.entries[first_step:])
 
     def _is_stored(self, record: CommitRecord, recipients: list[Machine]) -> bool:

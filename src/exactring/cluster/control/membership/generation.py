@@ -209,6 +209,7 @@ class Generation:
         return protocol.Plan(
             run_id=self._publisher.run_id,
             job=self.job,
+            job_hash=self._publisher.job_hash,
             dataset_path=str(run.paths.dataset) if run.paths.dataset else None,
             warm_start_path=str(run.paths.warm_start) if run.paths.warm_start else None,
             row_maps=run.paths.row_maps if step == 0 else (),

@@ -30,6 +30,7 @@ RETRY_INTERVAL = 0.03  # doubles after each round of attempts, up to the limit o
 UNKNOWN_SIZE_RETRY_INTERVAL = 0.2
 CONNECT_TIMEOUT_FACTOR = 0.4  # may double after each timeout, up to MAX_CONNECT_TIMEOUT_FACTOR
 MAX_CONNECT_TIMEOUT_FACTOR = 4
+WAITING_TIMEOUT_FACTOR = 1  # without a leader, after which a worker tells the followers
 HANDSHAKE_COST_S = 0.002  # the coordinator's processor time for one TLS connection, rounded up
 # Added to the connect timeout for each worker. An attempt that gives up in the coordinator's queue
 # still costs it a handshake, and so makes the others time out too.
@@ -75,13 +76,15 @@ class _Dialer:
         """Return a leader's URL and socket. is_delayed waits before the first attempt too."""
         urls, round_count = self._resources.settings.coordinator_urls, 0
         timeouts = dict.fromkeys(urls, CONNECT_TIMEOUT_FACTOR)
+        waiting_at_s = time.monotonic() + WAITING_TIMEOUT_FACTOR * self._resources.failure_timeout_s
         while True:
             if is_delayed or round_count:
                 await asyncio.sleep(self._draw_delay_s(round_count))
+            is_waiting = round_count > 0 and time.monotonic() >= waiting_at_s
             for _ in urls:
                 url, self._next_index = urls[self._next_index], (self._next_index + 1) % len(urls)
                 try:
-                    return url, await self._open_socket(url, timeouts[url])
+                    return url, await self._open_socket(url, timeouts[url], is_waiting)
                 except (aiohttp.ClientError, OSError) as error:
                     if getattr(error, "status", None) == HTTPStatus.CONFLICT:
                         os._exit(INTERVAL_REPLAY_EXIT_CODE)  # the supervisor takes over
@@ -101,13 +104,14 @@ class _Dialer:
         limit_s = first_s + 2 * spread_s if spread_s else UNKNOWN_SIZE_RETRY_INTERVAL * timeout_s
         return random.uniform(0, min(limit_s, (first_s + spread_s) * 2 ** min(round_count, 10)))
 
-    async def _open_socket(self, url: str, timeout: float) -> Socket:
+    async def _open_socket(self, url: str, timeout: float, is_waiting: bool) -> Socket:
         resources = self._resources
         queue_time_s = QUEUE_TIME_S * self._get_ring_size()
         async with asyncio.timeout(timeout * resources.failure_timeout_s + queue_time_s):
             return await self._session.ws_connect(
                 url + protocol.WORKER_PATH,
                 ssl=resources.tls.client if resources.tls else True,
+                headers={protocol.WAITING_HEADER: "1"} if is_waiting else None,
                 protocols=[SUBPROTOCOL],
                 max_msg_size=protocol.MAX_MESSAGE_BYTES,
                 timeout=aiohttp.ClientWSTimeout(ws_close=0.01),

@@ -4,6 +4,7 @@ import errno
 import logging
 import os
 from contextlib import closing, suppress
+from functools import partial
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -32,7 +33,8 @@ def answer_request(
 ) -> None:
     """Answer request, and close entries, which are those of the pages before it."""
     try:
-        with closing(entries), resources.watchdog.watch_operation():
+        with closing(entries), resources.watchdog.watch_operation() as key:
+            entries.record_progress = partial(resources.watchdog.record_progress, key)
             reply = _perform_request(resources, request, entries, send)
     except DamagedHistoryError as error:
         restart_as_new_disk(error)
@@ -93,7 +95,8 @@ def _perform_request(
             store.store_promise(request)
         case protocol.Commit():
             failpoints.hit("commit.before_store")
-            store.store_commit(request, entries)
+            if defect := store.store_commit(request, entries):
+                return replace(_read_state(resources, has_listing=False), defect=defect)
             failpoints.hit("commit.after_store")
         case protocol.MarkPublished(order, frees_checkpoints):
             store.mark_published(order, frees_checkpoints)
@@ -107,7 +110,16 @@ def _perform_request(
                 raise DamagedHistoryError("the stored history is unreadable")
             for page in store.read_ledger_pages(history.record.step):
                 send(protocol.LedgerPage(page))
+                entries.record_progress()
             return protocol.HistoryReply(history.record, history.job, history.manifests)
+        case protocol.ReadManifests(hashes):
+            state = _read_state(resources, has_listing=False)
+            manifests = (
+                store.checkpoints.read_manifest(item.step, item.manifest_hash)
+                for item in (state.record.checkpoints if state.record else ())
+                if item.manifest_hash in hashes
+            )
+            return replace(state, manifests=tuple(filter(None, manifests)))
         case protocol.Probe():
             runs = describe_runs(resources.settings.data_directory)
             return replace(_read_state(resources, has_listing=True), runs=runs)

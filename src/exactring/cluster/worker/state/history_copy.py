@@ -26,9 +26,10 @@ def copy_history(resources: Resources, request: protocol.CopyHistory, send: Send
     store, order = resources.history, (0, 0)
     try:
         state = store.read_machine_state()
-        job_hash = state.record.job_hashes[-1] if state.record else ""
+        record = state.record if state.is_history_readable else None
+        job_hash = record.job_hashes[-1] if record else ""
         # An abandoned record can leave entries that the published ledger does not continue.
-        for offset in dict.fromkeys((store.read_ledger_size(), 0)):
+        for offset in dict.fromkeys((store.read_ledger_size() if record else 0, 0)):
             peer_request = HistoryRequest(offset, job_hash, state.manifest_hashes)
             delta = _fetch_delta(resources, request.source, peer_request)
             if delta is None:

@@ -1,0 +1,23 @@
+"""Whether a leader should give way when some workers reach only other coordinators."""
+
+from exactring.cluster.control.commit.quorum import find_missing_writers
+from exactring.cluster.control.reporting import describe_state
+from exactring.cluster.control.term_state import TermState
+from exactring.cluster.status import FINAL_STATES
+
+
+def needs_absent_machines(term: TermState) -> bool:
+    """Return whether the connected machines cannot train, publish or supply an export."""
+    state, machines = describe_state(term)[0], term.roster.machines.values()
+    if state == "paused" or (history := term.published) is None:
+        return state == "paused"
+    record, machine_ids = history.record, [machine.id for machine in machines]
+    if find_missing_writers(record.members, machine_ids, term.context.retired_disk_ids):
+        return True
+    for checkpoint in record.checkpoints if state in FINAL_STATES else ():
+        if checkpoint.step == record.step or checkpoint in record.archives:
+            manifest = history.manifests.get(checkpoint.manifest_hash, b"")
+            chunks = set().union(*(m.listing.list_chunks(checkpoint, manifest) for m in machines))
+            if len(chunks) < term.context.layout.chunk_count:
+                return True
+    return False

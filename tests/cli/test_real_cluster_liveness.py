@@ -1,0 +1,104 @@
+"""Real coordinators and workers that must give way, go on or exit."""
+
+import shutil
+from contextlib import ExitStack, closing
+
+import httpx
+import pytest
+
+from tests.support.commands import (
+    ENDLESS_STEP_COUNT,
+    count_terms,
+    list_events,
+    run_command,
+    start_coordinator,
+    start_machine,
+    wait_for_progress,
+    wait_for_status,
+    write_job_file,
+)
+from tests.support.proxies import TcpProxy
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def stack():
+    with ExitStack() as stack:
+        yield stack
+
+
+def start_two_coordinators(stack, directory, step_count, *options):
+    """Return the process and the URL of the leader, and then of the follower."""
+    job = write_job_file(directory / "job.toml", steps=step_count)
+    options += "--store", f"sqlite://{directory}/store.sqlite", "--failure-timeout", 2
+    leader = start_coordinator(stack, job, directory / "leader", *options)
+    wait_until(lambda: count_terms(directory / "leader"))
+    return leader, start_coordinator(stack, job, directory / "follower", *options)
+
+
+def find_leader_index(directory):
+    saves = [list_events(directory / name, "saved") for name in ("leader", "follower")]
+    return max((0, 1), key=lambda index: saves[index][-1]["time"] if saves[index] else 0)
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_leader_gives_way_to_a_follower_that_the_needed_machines_reach(
+    tmp_path, stack, is_finished
+):
+    step_count = 12 if is_finished else ENDLESS_STEP_COUNT
+    urls = [
+        url for _, url in start_two_coordinators(stack, tmp_path, step_count, "--min-workers", 3)
+    ]
+    proxies = [stack.enter_context(closing(TcpProxy(url))) for url in urls]
+    for name in "abc":
+        routes = [proxy.url for proxy in proxies] if is_finished or name == "a" else urls
+        start_machine(stack, ",".join(routes), tmp_path / name, "--threads", 1)
+    state = "finished" if is_finished else "running"
+    wait_for_status(urls[0], lambda status: status.state == state and status.saved_step)
+    index = find_leader_index(tmp_path)
+    directory = tmp_path / ("follower", "leader")[index]
+    term_count = count_terms(directory)
+    proxies[index].close()
+    wait_until(lambda: count_terms(directory) > term_count, 60)
+    if is_finished:
+        wait_for_status(urls[1 - index], lambda status: status.state == "finished")
+        run_command("export", urls[1 - index], "--output", tmp_path / "bundle")
+    else:
+        wait_for_progress(urls[1 - index])
+
+
+def test_follower_exits_although_the_leader_dies_at_the_end(tmp_path, stack):
+    processes, urls = zip(
+        *start_two_coordinators(stack, tmp_path, 12, "--exit-when-done"), strict=True
+    )
+    for name in "ab":
+        start_machine(stack, ",".join(urls), tmp_path / name, "--threads", 1, "--exit-when-done")
+    wait_until((tmp_path / "a" / "history.done").exists, 900, interval_s=0.001)
+    processes[index := find_leader_index(tmp_path)].kill()
+    assert processes[1 - index].wait(60) == 0
+
+
+def test_clone_of_a_machine_is_reported_and_disconnects_nobody(tmp_path, stack):
+    job = write_job_file(tmp_path / "job.toml", steps=ENDLESS_STEP_COUNT)
+    _, url = start_coordinator(stack, job, tmp_path / "coordinator")
+    start_machine(stack, url, tmp_path / "a", "--threads", 1)
+    wait_for_status(url, lambda status: status.machine_count == 1)
+    shutil.copytree(tmp_path / "a", tmp_path / "clone" / "a")
+    start_machine(stack, url, tmp_path / "b", "--threads", 1)
+    wait_for_progress(url)
+    start_machine(stack, url, tmp_path / "clone" / "a", "--threads", 1)
+    with httpx.Client(base_url=url, trust_env=False, timeout=60) as client:
+        wait_until(lambda: "name a is taken" in client.get("/v1/status").text, 60, 0.1)
+    wait_for_progress(url)
+
+
+@pytest.mark.xfail(strict=True, reason="a worker cannot tell an ended job from one not yet started")
+def test_worker_that_starts_after_the_end_exits(tmp_path, stack):
+    job = write_job_file(tmp_path / "job.toml")
+    coordinator, url = start_coordinator(stack, job, tmp_path / "coordinator", "--exit-when-done")
+    for name in "ab":
+        start_machine(stack, url, tmp_path / name, "--threads", 1, "--exit-when-done")
+    coordinator.wait()
+    assert start_machine(stack, url, tmp_path / "c", "--exit-when-done").wait(15) == 0
