@@ -70,6 +70,17 @@ def test_a_recomputation_gives_way_to_a_backup_that_returns():
     assert get_start_step(world) == 300
 
 
+def test_a_deleted_origin_does_not_prevent_a_recomputation():
+    world = create_world(4, archive_interval=50)
+    run_until_step(world, 90)
+    origin = Origin(70, world.hash_chunks(70, range(world.chunk_count)), Path("backup"))
+    ledger, world.is_store_down = tuple(world.ledger[:71]), True
+    world.run = dataclasses.replace(world.run, origin=origin, expected_ledger=ledger)
+    restart_coordinator(world)
+    lose_chunk(world)
+    run_until_step(world, 120)
+
+
 def test_an_outage_of_the_origin_pauses_the_job():
     world = create_world(3, origin_step=30)
     world.is_store_down = True
@@ -98,8 +109,8 @@ def test_lost_archives_are_restored_or_recomputed_before_the_job_is_done(seed):
         assert count_fewest_copies(world, item.step) >= 2, item.step
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_an_outdated_disk_does_not_move_a_resumed_run_before_its_origin(seed):
+def resume_on_outdated_disk(seed):
+    """Return the world, and the run_id before the loss."""
     world = create_world(4, archive_interval=50, seed=seed)
     run_until_step(world, 20)
     name = next(iter(world.disks))
@@ -113,10 +124,23 @@ def test_an_outdated_disk_does_not_move_a_resumed_run_before_its_origin(seed):
     ledger = tuple(world.ledger[: step + 1])
     world.run = dataclasses.replace(world.run, origin=origin, expected_ledger=ledger)
     world.disks = {item: Disk(world.create_id("disk")) for item in world.disks} | {name: outdated}
-    world.published = None  # the world still checks that no reader's step moves back
+    run_id, world.published = world.published.record.run_id, None
+    # The world still checks that no reader's step moves back.
     restart_coordinator(world, is_store_lost=True)
     for item in world.workers:
         world.start_workers(item)
         run_for(world, 1)
     run_until_step(world, step + 40)
-    assert min(count_fewest_copies(world, item) for item in archives) >= 2
+    return world, run_id
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_an_outdated_disk_does_not_move_a_resumed_run_before_its_origin(seed):
+    world, _ = resume_on_outdated_disk(seed)
+    assert min(count_fewest_copies(world, step) for step in (50, 100)) >= 2
+
+
+@pytest.mark.xfail(strict=True, reason="the run keeps the run_id of the outdated disk")
+def test_a_backup_that_is_resumed_on_an_outdated_disk_has_a_new_run_id():
+    world, run_id = resume_on_outdated_disk(0)
+    assert get_leader(world).get_status(True).run_id != run_id
