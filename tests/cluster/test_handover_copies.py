@@ -20,9 +20,12 @@ from exactring.cluster.handover.final_attempts import (
 )
 from exactring.cluster.handover.receiver import CopyReceiver
 from exactring.cluster.handover.sender import CopySender
-from exactring.cluster.network.chunk_transfer import receive_request
-from exactring.cluster.protocol import Peer, Peers, Promise
+from exactring.cluster.network.chunk_transfer import DiskRequest, receive_request, send_chunks
+from exactring.cluster.protocol import DeleteSurplus, Peer, Peers, Promise, SurplusCopy
 from exactring.cluster.record import MachineId
+from exactring.cluster.settings import WorkerSettings
+from exactring.cluster.worker.resources import Resources
+from exactring.cluster.worker.state.surplus_deletion import delete_surplus
 from exactring.errors import IncompleteCopyError
 from exactring.transport.endpoint import Endpoint
 
@@ -44,7 +47,10 @@ class DataDirectory:
         self.peer = Peer(MachineId(path.name, disk_id), ("127.0.0.1", endpoint.port), zone)
 
     def _serve_request(self, connection):
-        self.receiver.serve_request(connection, receive_request(connection))
+        if isinstance(request := receive_request(connection), DiskRequest):
+            send_chunks(connection, self.store.read_chunks(request.step, request.chunks))
+        else:
+            self.receiver.serve_request(connection, request)
 
     def write_chunk(self, step, index, is_damaged=False):
         chunk = build_chunk(step, index)
@@ -128,3 +134,15 @@ def test_exit_names_what_no_remaining_machine_could_take(create_directories, mon
     for other in others:
         other.receiver.is_leaving = True
     finish_handover(leaver.path, None, noticed_at_s)  # a shutdown of the whole cluster
+
+
+def test_surplus_copy_stays_if_another_one_is_damaged(create_directories):
+    tight, *others = directories = create_directories([None] * 3)
+    for directory, index in itertools.product(directories, range(3)):
+        directory.write_chunk(1, index, is_damaged=(directory, index) == (others[0], 1))
+    settings = WorkerSettings(coordinator_urls=(), data_directory=tight.path, machine="m0")
+    resources = Resources(settings, HistoryStore(tight.path), None, None, TIMEOUT_S)
+    copies = [SurplusCopy(1, index, [other.peer.address for other in others]) for index in (0, 1)]
+    for epoch, expected in ((0, [True, True, True]), (1, [False, True, True])):
+        delete_surplus(resources, DeleteSurplus(epoch, 1 << 62, copies))
+        assert [tight.has_chunk(1, index) for index in range(3)] == expected

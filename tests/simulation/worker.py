@@ -163,6 +163,8 @@ class Worker(Process):
                     self.call_later(delay_s, self._use_disk, *arguments)
                 else:
                     self._use_disk(*arguments)
+            case protocol.DeleteSurplus(_, _, copies):
+                self._use_disk(self._delete_surplus, connection, copies)
             case protocol.ConfirmCopies():
                 self._copy_request = message
                 self._use_disk(self._confirm_copies, connection, message)
@@ -308,6 +310,13 @@ class Worker(Process):
     def _copy_chunks(self, connection, fetches):
         for step, fetch in fetches:
             self.disk.add_chunks(step, self._list_available(fetch, step))
+        connection.send(protocol.ChunksCopied())
+
+    def _delete_surplus(self, connection, copies):
+        for copy in copies if self.host in self._world.free_byte_counts else ():
+            disks = [self.disk, *(self._world.ports[port].disk for _, port in copy.addresses)]
+            if all(copy.chunk_index in disk.chunks.get(copy.step, ()) for disk in disks):
+                self.disk.chunks[copy.step] -= {copy.chunk_index}
         connection.send(protocol.ChunksCopied())
 
     def _confirm_copies(self, connection, request):

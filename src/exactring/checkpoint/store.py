@@ -154,6 +154,9 @@ class CheckpointStore:
                     locations.setdefault(key, []).append(location)
         return locations
 
+    def list_chunk_files(self, step: int) -> dict[Path, list[ChunkLocation]]:
+        return {path: self._read_index(path) for path in self._list_files(step, "*.chunks")}
+
     def list_held_chunks(self) -> dict[int, list[ChunkLocation] | None]:
         """Return each step's copies, unreadable ones included; None if an index is unreadable."""
         held: dict[int, list[ChunkLocation] | None] = {}

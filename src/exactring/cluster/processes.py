@@ -17,6 +17,7 @@ STOP_SIGNALS = frozenset({signal.SIGTERM, signal.SIGINT})
 FAILURE_EXIT_CODE = 1
 INTERVAL_REPLAY_EXIT_CODE = 5  # of a worker whose coordinator assigns intervals instead
 UNRELEASED_EXIT_CODE = 6  # of a worker after SIGTERM, if no leader has finished its handover
+HANDED_OVER_EXIT_CODE = 7  # and if one has
 STABLE_UPTIME_S = 1.0  # a child that lived this long is not in a crash loop
 MIN_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 10.0

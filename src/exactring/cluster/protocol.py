@@ -351,6 +351,20 @@ class CopyChunks(Message, frozen=True):
     fetches: list[tuple[int, Fetch]]  # by step
 
 
+class SurplusCopy(Struct, frozen=True, array_like=True):
+    step: Natural
+    chunk_index: Natural
+    addresses: list[tuple[str, int]]  # of the machines that keep their copies
+
+
+class DeleteSurplus(Message, frozen=True):
+    """Delete some of copies, until the disk has free_byte_count. Answered by ChunksCopied."""
+
+    epoch: Natural
+    free_byte_count: Natural
+    copies: list[SurplusCopy]
+
+
 class UploadChunks(Message, frozen=True):
     """Write chunks from this machine's disk to a backup. Answered by ChunksUploaded.
 
@@ -634,6 +648,7 @@ CoordinatorMessage = (
     | CoordinatorStopped
     | Published
     | CopyChunks
+    | DeleteSurplus
     | UploadChunks
     | EndUpload
     | Peers

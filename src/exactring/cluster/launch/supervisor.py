@@ -24,6 +24,7 @@ from exactring.cluster.network.credentials import (
     load_tls_contexts,
 )
 from exactring.cluster.processes import (
+    HANDED_OVER_EXIT_CODE,
     INTERVAL_REPLAY_EXIT_CODE,
     Child,
     ProcessGroup,
@@ -67,17 +68,19 @@ def run_supervisor(settings: WorkerSettings) -> None:
                 for item in list_worker_settings(settings)
             )
             try:
-                is_interval_replay = _supervise_workers(group, settings.exit_when_done)
+                is_interval_replay = _supervise_workers(group)
             finally:
                 noticed_at_s = time.monotonic()
                 group.terminate_children(STOP_TIMEOUT_S)
-            if not is_interval_replay and all(child.exit_code != 0 for child in group.children):
+            exit_codes = {child.exit_code for child in group.children}
+            if not is_interval_replay and exit_codes.isdisjoint((0, HANDED_OVER_EXIT_CODE)):
                 _finish_handover(settings, noticed_at_s)
             if not is_interval_replay or group.stop_signals or _replay_intervals(settings):
                 return
 
 
 def _finish_handover(settings: WorkerSettings, noticed_at_s: float) -> None:
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGINT})  # another Ctrl-C interrupts it
     finish_handover(settings.data_directory, load_tls_contexts(settings.credentials), noticed_at_s)
 
 
@@ -149,7 +152,7 @@ def run_named_worker(
         return error.exit_code
 
 
-def _supervise_workers(group: ProcessGroup, exit_when_done: bool) -> bool:
+def _supervise_workers(group: ProcessGroup) -> bool:
     """Return whether the coordinator assigns the intervals of a replay instead of ranks."""
     finished_count = 0
     while not group.stop_signals and finished_count < len(group.children):
@@ -159,7 +162,7 @@ def _supervise_workers(group: ProcessGroup, exit_when_done: bool) -> bool:
                 raise InputError(f"worker {child.name} cannot take part, for the reason above")
             if exit_code == INTERVAL_REPLAY_EXIT_CODE:
                 return True
-            if exit_code == 0 and exit_when_done:
+            if exit_code == 0:
                 finished_count += 1
             else:
                 group.schedule_restart(child, exit_code)

@@ -14,7 +14,7 @@ from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.inactive_runs import enter_directory
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
 from exactring.cluster.network.credentials import load_tls_contexts
-from exactring.cluster.processes import UNRELEASED_EXIT_CODE
+from exactring.cluster.processes import HANDED_OVER_EXIT_CODE, UNRELEASED_EXIT_CODE
 from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.allocator import configure_allocator
@@ -35,6 +35,7 @@ from exactring.cluster.worker.state.backup_upload import BackupUploader
 from exactring.cluster.worker.state.history_copy import copy_history
 from exactring.cluster.worker.state.loading import copy_chunks
 from exactring.cluster.worker.state.saving import SaveFlags
+from exactring.cluster.worker.state.surplus_deletion import delete_surplus
 from exactring.cluster.worker.threads import RESTART_EXIT_CODE, SerialThread
 from exactring.cluster.worker.training_thread import TrainingThread
 from exactring.errors import InputError
@@ -50,7 +51,7 @@ _logger = logging.getLogger(__name__)
 
 
 def run_worker(settings: WorkerSettings) -> int:
-    """Return 0 when done or handed over; raise InputError if refused. Threads may remain."""
+    """Return 0 when the job is done; raise InputError if refused. Threads may remain."""
     failpoints.set_scope(settings.machine, settings.worker_index)
     configure_allocator()
     return asyncio.new_event_loop().run_until_complete(_WorkerProcess(settings).run())
@@ -99,7 +100,9 @@ class _WorkerProcess:
         done.pop().result()
         if self._refusal is not None:
             raise InputError(f"{self._resources.settings.data_directory}: {self._refusal}")
-        return 0 if self._is_done or self._departure.is_handed_over else UNRELEASED_EXIT_CODE
+        if self._is_done:
+            return 0
+        return HANDED_OVER_EXIT_CODE if self._departure.is_handed_over else UNRELEASED_EXIT_CODE
 
     async def _wait_for_exit(self) -> None:
         await self._exit_requested.wait()
@@ -232,6 +235,9 @@ class _WorkerProcess:
                 self._copy_thread.submit(lambda: copy_history(resources, message, send))
             case protocol.CopyChunks():
                 self._repair_thread.submit(lambda: copy_chunks(resources, message))
+                self._repair_thread.submit(lambda: send(protocol.ChunksCopied()))
+            case protocol.DeleteSurplus():
+                self._repair_thread.submit(lambda: delete_surplus(resources, message))
                 self._repair_thread.submit(lambda: send(protocol.ChunksCopied()))
             case protocol.UploadChunks():
                 self._uploader.upload_chunks(message, send)

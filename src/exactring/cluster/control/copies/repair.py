@@ -10,6 +10,7 @@ from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.disk_space import CopyBudget
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT, place_copies
 from exactring.cluster.control.copies.spare_saves import SpareSaves
+from exactring.cluster.control.copies.surplus import SurplusCopies
 from exactring.cluster.control.membership.generation import Generation
 from exactring.cluster.control.membership.restore import (
     FetchPlanner,
@@ -35,8 +36,9 @@ class Repair:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         self._spares = SpareSaves(context)
+        self._surplus = SurplusCopies(context, roster)
         self._copying: set[Worker] = set()
-        self._overdue: set[Worker] = set()  # they still copy, and get no more until they finish
+        self._overdue: set[Worker] = set()  # they get no more while they copy or delete
         self._round_deadline_s = context.now_s
         self._has_finished_copies = False
         self._machines: list[Machine] = []
@@ -63,6 +65,8 @@ class Repair:
         assert published is not None
         record = published.record
         self._end_round(machines)
+        if not (self._copying or self._overdue):
+            self._overdue.update(self._surplus.request_deletions(published))
         inputs = machines, generation, record.archives, context.leaving_machines
         if inputs != (self._machines, self._generation, self._archives, self._leaving_machines):
             self._machines, self._generation, self._archives, self._leaving_machines = inputs

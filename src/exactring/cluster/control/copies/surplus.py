@@ -1,0 +1,95 @@
+"""Freeing a tight disk of the archives' copies beyond the replica count.
+
+A repair during an outage and a handover leave them, once the absent machines have returned.
+"""
+
+import math
+from collections import defaultdict
+from weakref import WeakKeyDictionary
+
+from exactring.cluster import protocol
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.disk_space import count_reserved_bytes
+from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
+from exactring.cluster.control.copies.zones import map_failure_domains
+from exactring.cluster.control.roster import Machine, Roster, Worker
+from exactring.cluster.record import CheckpointId, History
+
+# Durations, as multiples of the failure timeout.
+ROUND_INTERVAL = 0.4
+RETRY_INTERVAL = 12  # for one machine, unless another has connected since
+
+
+class SurplusCopies:
+    def __init__(self, context: Context, roster: Roster) -> None:
+        self._context, self._roster = context, roster
+        self._asked_at_s: WeakKeyDictionary[Machine, float] = WeakKeyDictionary()
+        self._next_round_at_s = context.now_s
+
+    def request_deletions(self, published: History) -> list[Worker]:
+        """Return the workers that were asked. No other round may start before they have answered.
+
+        No machine of a round relies on a copy that another one of that round may delete.
+        """
+        context, roster = self._context, self._roster
+        if context.now_s < self._next_round_at_s or context.run.options.replicas == "all":
+            return []
+        self._next_round_at_s = context.now_s + ROUND_INTERVAL * context.timeout_s
+        machines = list(filter(roster.has_promised, roster.machines.values()))
+        if not machines or any(machine.is_leaving for machine in machines):
+            return []
+        byte_count = sum(count_reserved_bytes(context, published.record.step, len(machines)))
+        tight = [m for m in machines if _get_free_bytes(m) < byte_count or self._is_full(m)]
+        tight = sorted(filter(self._is_due, tight), key=_get_free_bytes)
+        requests: defaultdict[Machine, list[protocol.SurplusCopy]] = defaultdict(list)
+        for archive in published.record.archives if tight else ():
+            manifest = published.manifests.get(archive.manifest_hash)
+            if manifest and archive not in published.record.spare_saves:
+                self._find_surplus(archive, manifest, machines, tight, requests)
+        self._asked_at_s.update(dict.fromkeys(requests or tight, context.now_s))
+        workers = [machine.choose_worker() for machine in requests]
+        for worker, copies in zip(workers, requests.values(), strict=True):
+            request = protocol.DeleteSurplus(context.epoch, byte_count, copies)
+            context.send(worker.connection_id, request)
+        return workers
+
+    def _is_full(self, machine: Machine) -> bool:
+        """A quarantined machine does not report its free space, but checks that itself."""
+        return self._roster.find_quarantine(machine) is not None
+
+    def _is_overdue(self, machine: Machine) -> bool:
+        waited_s = self._context.now_s - self._asked_at_s.get(machine, -math.inf)
+        return waited_s >= RETRY_INTERVAL * self._context.timeout_s
+
+    def _is_due(self, machine: Machine) -> bool:
+        return self._is_overdue(machine) or self._asked_at_s[machine] < self._roster.changed_at_s
+
+    def _find_surplus(
+        self,
+        archive: CheckpointId,
+        manifest: bytes,
+        machines: list[Machine],
+        tight: list[Machine],
+        requests: defaultdict[Machine, list[protocol.SurplusCopy]],
+    ) -> None:
+        replica_count = self._context.run.options.count_replicas(len(machines), len(machines))
+        domains = map_failure_domains({machine.id.name: machine.zone for machine in machines})
+        holders: defaultdict[int, list[Machine]] = defaultdict(list)
+        for machine in machines:
+            for chunk in machine.listing.list_chunks(archive, manifest):
+                holders[chunk].append(machine)
+        for machine in tight:
+            for chunk in machine.listing.list_chunks(archive, manifest):
+                others = [other for other in holders[chunk] if other is not machine]
+                by_domain = {domains[other.id.name]: other for other in others}
+                if len(others) >= replica_count and len(by_domain) >= MIN_HOLDER_COUNT:
+                    holders[chunk] = [*dict.fromkeys([*by_domain.values(), *others])][
+                        :replica_count
+                    ]
+                    addresses = [other.choose_worker().address for other in holders[chunk]]
+                    requests[machine].append(protocol.SurplusCopy(archive.step, chunk, addresses))
+
+
+def _get_free_bytes(machine: Machine) -> float:
+    free_byte_count = machine.state.free_byte_count if machine.state else None
+    return math.inf if free_byte_count is None else free_byte_count
