@@ -50,3 +50,22 @@ def test_warm_start_needs_an_exclusion_from_the_first_step(directory, tmp_path):
     assert [item.start for item in load_warm_start(1).exclusions] == [17]
     with pytest.raises(InputError, match="excludes values of column 'id'"):
         load_warm_start(2)
+
+
+def test_week_with_a_decimal_comma_and_misleading_excluded_rows_rebuilds(tmp_path):
+    lines = [f"{key}.000;{key + 10}/01/2024;{key},5;{key % 3},0;{key % 2}" for key in range(1, 20)]
+    header = "id;opened;rate;tier;default", "2;01/25/2024;12.50;1.5;0", "3;01/02/2024;999.000;1;0"
+    (source := tmp_path / "loans.csv").write_text("\n".join([*header, *lines]))
+    settings = {"keys": ["id"], "categorical": ["tier"], "missing_values": ["rate=999.000"]}
+    first = api.PrepareOptions(
+        label="default", excluded_filters=[exclude_values("id", "2")], **settings
+    )
+    api.prepare(source, tmp_path / "first", label=first)
+    second = api.PrepareOptions(label="default", preprocessing=tmp_path / "first", **settings)
+    expected = api.prepare(source, tmp_path / "second", label=second)
+    assert expected.manifest.excluded_ranges == ((0, 1),)
+    train_and_export(
+        write_job_file(tmp_path / "second", 'column = "id"\nvalues = [3000]'), tmp_path
+    )
+    result = rebuild_dataset(tmp_path / "bundle", source, tmp_path / "rebuilt")
+    assert (result.dataset_hash, result.warnings) == (expected.dataset_hash, [])

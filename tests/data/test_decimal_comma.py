@@ -1,5 +1,7 @@
 """Labels, categories, keys and missing values are read in the notation of their file."""
 
+import random
+
 import pyarrow as pa
 import pytest
 
@@ -55,7 +57,10 @@ def test_missing_value_has_the_decimal_mark_of_training(preparer, code, value, o
 
 @pytest.mark.usefixtures("use_small_buffers")
 def test_missing_value_does_not_depend_on_the_cells_of_a_chunk(preparer):
-    columns = {name: range(500_000, 500_600) for name in "abcd"} | {
+    generator = random.Random(0)
+    columns = {name: generator.choices(range(50_000, 900_000), k=600) for name in "abcd"} | {
+        "grade": ["A"] * 600,
+        "home": ["RENT"] * 600,
         "payment": [9999, 5000, 20000] * 200,
         "rate": ["9,999", "1,5", "2,5"] * 200,
         "default": [0, 1] * 300,

@@ -362,3 +362,33 @@ def test_bundle_that_has_only_the_indices_of_a_job_exclusion_is_refused(preparer
         select_rows(preparer, cells, preprocessing=bundle)
     options = {"preprocessing": bundle, "lifted_exclusions": ["id"]}
     assert select_rows(preparer, cells, exclude_values("id", "L7"), **options) == [0]
+
+
+def test_dataset_that_lost_its_carried_exclusions_is_refused(preparer):
+    select_rows(
+        preparer, cells := ["a", "b", "c"], exclude_values("id", "b"), exclude_values("age")
+    )
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == [1]
+    (preparer.output / "exclusions.json").unlink()
+    with pytest.raises(InputError, match="is incomplete"):
+        select_rows(preparer, cells, preprocessing=preparer.output)
+
+
+@pytest.mark.parametrize(
+    ("cells", "value", "lifted"),
+    [
+        (["2020Q1", "2020Q2"], '"2020Q2"', "2020Q2"),
+        (["2020-01-30", "2020-01-31"], "2020-01-31", "31/01/2020"),
+        (["+1006", "+1007"], '"+1007"', "1007"),
+        (["$1006", "$1007"], "1007", "$1007"),
+    ],
+)
+def test_exclusion_of_a_job_is_lifted_in_any_spelling(preparer, cells, value, lifted):
+    select_rows(preparer, cells * 2, exclude_values("id", cells[0]), keys=["id"])
+    select_rows(
+        preparer, [*cells, "2021-01-01" if "2020" in value else "5"], preprocessing=preparer.output
+    )
+    bundle = write_bundle_preprocessing(preparer.output, f'column = "id"\nvalues = [{value}]')
+    assert select_rows(
+        preparer, cells, preprocessing=bundle, lifted_exclusions=[f"id={lifted}"]
+    ) == [0]

@@ -18,6 +18,7 @@ _SPACE, _HYPHEN, _UNDERSCORE, _APOSTROPHE, _QUOTE, _EQUALS = b" -_'\"="
 _CASE_OFFSET = ord("a") - ord("A")
 _MIN_SEGMENTED_BYTES = 11  # as 123-45-6789 has; a short 1-23 is another key than 12-3
 _MIN_SEGMENTED_DIGIT_COUNT = 9  # as 12-3456789 has
+_IS_SEPARATOR = np.isin(np.arange(256), [_SPACE, _HYPHEN, _UNDERSCORE, _COMMA])
 _FLAG_WORDS = pa.array(["FALSE", "NO", "N", "TRUE", "YES", "Y"], pa.large_string())
 _FLAG_DIGITS = pa.array(list("000111"), pa.large_string())
 
@@ -91,7 +92,7 @@ def list_folded_forms(keys: pa.Array, has_second_forms: bool = True) -> tuple[pa
     is short and has many digits. Reader version 3 has no second forms.
     """
     folded, rows = fold_keys(keys), np.arange(len(keys))
-    if not has_second_forms:
+    if not (has_second_forms and _IS_SEPARATOR[get_text_buffers(keys)[1]].any()):
         return folded, rows
     separated, joined = fold_keys(keys, sys.maxsize), fold_keys(keys, 0)
     is_short = pc.less(pc.binary_length(separated), _MIN_SEGMENTED_BYTES)

@@ -106,6 +106,7 @@ def _lift_value(
             lifted += matcher.list_items()
             keys += matcher.text_keys.to_pylist()
     keys = list(filter(None, dict.fromkeys(keys)))
+    lifted.append(digest_tokens(name, "text", build_text_array(keys)))
     kept = subtract_items(items, [item for item in lifted if item.kind not in VARIANT_KINDS])
     if not any((item.column, item.kind) == (name, "text") for item in kept):
         return tuple(i for i in kept if i.column != name or i.kind not in VARIANT_KINDS)

@@ -115,7 +115,7 @@ class _ValueMatcher:
         self._date_table = Vocabularies([pc.unique(self._dates)])
         # 01/02/2020 is another day in a file with the other order, so its text is no key.
         has_key = convert_to_mask(keys.is_valid()).copy()
-        has_key[self._date_indices] = is_iso_date[self._date_indices]
+        has_key[self._date_indices] = is_iso_date[self._date_indices] & (notation.kind != "date")
         self._key_indices = np.flatnonzero(has_key)  # into _values, as is _date_indices
         self._keys, self._spellings = keys.filter(has_key), spellings.filter(has_key)
         distinct = pc.dictionary_encode(self._keys)

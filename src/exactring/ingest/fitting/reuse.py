@@ -29,7 +29,12 @@ from exactring.datasets.stored_exclusions import (
     read_dataset_exclusions,
 )
 from exactring.datasets.stored_lineage import LINEAGE_NAME, read_dataset_lineage
-from exactring.datasets.stored_notation import NOTATION_NAME, copy_date_rules, read_notation
+from exactring.datasets.stored_notation import (
+    NOTATION_NAME,
+    ExclusionReading,
+    copy_date_rules,
+    read_notation,
+)
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.files import write_durably
@@ -126,7 +131,18 @@ class StoredFeatures:
         else:
             stored = read_dataset_exclusions(self._directory)
             repeated = self._list_repeated_columns(options, stored)
-        return carry_exclusions(stored, options, rules, self.notation, repeated)
+        readings = self.notation.exclusion_readings or {}
+        for name in sorted(
+            readings.keys() - {normalize_name(item.column) for item in stored.items}
+        ):
+            raise InputError(
+                f"--preprocessing {options.preprocessing} is incomplete: its exclusions on column "
+                f"{name!r} are missing; restore the dataset's {EXCLUSIONS_NAME}"
+            )
+        # A job read its values by the kinds of the key columns.
+        keys = {c.name: ExclusionReading(kind=c.kind) for c in self._manifest.key_columns if c.kind}
+        notation = msgspec.structs.replace(self.notation, exclusion_readings=keys | readings)
+        return carry_exclusions(stored, options, rules, notation, repeated)
 
     def build_schema(self, data: PrepareInput) -> Schema:
         """If the input lacks a column that only the stored options name, say how to drop it."""

@@ -115,9 +115,12 @@ class RowSelector:
             for (name, source), item in zip(self._filter_notations, self._notations, strict=True)
             if item and source.needs_mark
         }
+        names = [item.column for item in self.row_filter.list_items()]
+        if self._original is not None:
+            names = [normalize_name(item.column) for item in self._original.exclusions.items]
         return {
             name: ExclusionReading(kind=notation.get_kind(name), decimal_mark=marks.get(name))
-            for name in (self.column_names if notation.reader_version > 3 else ())
+            for name in (names if notation.reader_version > 3 else ())
         }
 
     def select_rows(self, chunk: Chunk) -> IncludedRows:

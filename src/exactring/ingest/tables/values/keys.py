@@ -62,9 +62,9 @@ def encode_keys(column: Column) -> CellKeys:
     # Among categories, $5 and 5% are different keys, and neither is 5.
     is_text = column.notation.get_kind(column.name) == "text"
     pattern = rf"^[-+]?{_DIGITS}$" if is_text else rf"^(?:{AFFIX}{_DIGITS}{AFFIX}|(?i:true|false))$"
-    is_candidate = convert_to_mask(texts.is_valid()) & ~match_pattern(cells, _CODE)
+    is_candidate = convert_to_mask(texts.is_valid()) & match_pattern(cells, pattern)
     if is_candidate.any():
-        is_candidate &= match_pattern(cells, pattern)
+        is_candidate &= ~match_pattern(cells, _CODE)
     if not is_candidate.any():
         return CellKeys(texts, numbers, codes)
     cells = pc.if_else(is_candidate, cells, None)
