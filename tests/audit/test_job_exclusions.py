@@ -38,7 +38,6 @@ def test_rebuilt_dataset_has_only_its_own_exclusions_and_gives_the_same_job(dire
     assert read_dataset_exclusions(datasets[1]) == read_dataset_exclusions(datasets[0])
 
 
-@pytest.mark.xfail(strict=True, reason="from_step is not checked")
 def test_warm_start_needs_an_exclusion_from_the_first_step(directory, tmp_path):
     def load_warm_start(from_step):
         path = write_job_file(tmp_path / "dataset", f"{SECTION}\nfrom_step = {from_step}")

@@ -140,7 +140,7 @@ def select_loans(loans, requests):
     return [i for i, loan in enumerate(loans) if any(item.match_loan(loan) for item in requests)]
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 21, 65])
 def test_every_route_selects_the_reference_records_over_three_weeks(preparer, seed):
     generator, requests = random.Random(seed), []
     first_key = generator.choice([0, 0, 999_000, 202_400_000_000_000_000])

@@ -49,11 +49,13 @@ def _load_bundle_job(bundle: Bundle, dataset: Path | None) -> tuple[Job, JobPath
 def _load_job_file(path: Path, dataset: Path | None) -> tuple[Job, JobPaths, StoredExclusions]:
     distinct: list[StoredExclusion] = []
     job, paths = load_job(path, read_warm_start, distinct.append, dataset)
-    exclusions = collect_value_exclusions(path, paths.dataset, distinct)
+    exclusions = initial = collect_value_exclusions(path, paths.dataset, distinct)
+    if paths.warm_start is not None:
+        initial = collect_value_exclusions(path, paths.dataset, distinct, is_initial=True)
     if dataset is not None:
         paths = msgspec.structs.replace(paths, dataset=dataset.resolve())
     if paths.warm_start is not None:
-        job, paths = resolve_warm_start(job, paths, exclusions)
+        job, paths = resolve_warm_start(job, paths, initial)
     return job, paths, exclusions
 
 

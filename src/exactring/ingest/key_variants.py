@@ -106,14 +106,19 @@ class VariantMatcher:
 
     def match_rows(self, column: Column) -> Mask:
         """column must lack the rows that have an excluded key itself."""
-        texts, _, codes = encode_keys(column)
-        keys = texts.fill_null("")
-        folded, owners = list_folded_forms(keys, self._index.has_second_forms)
+        encoded = encode_keys(column)
+        keys, texts = encoded.get_keys().fill_null(""), encoded.texts.fill_null("")
+        # +7 is a variant of 007 by its number, and of +007 by its text.
+        respelled = np.flatnonzero(convert_to_mask(pc.not_equal(keys, texts)))
+        spellings = pa.concat_arrays([keys, texts.take(respelled)])
+        folded, sources = list_folded_forms(spellings, self._index.has_second_forms)
+        owners = np.append(np.arange(len(keys)), respelled)[sources]
         groups = self._index.find_groups(folded)
         is_carried = np.zeros(len(keys), np.bool_)
-        is_carried[owners[self._match_carried(keys.take(owners), folded)]] = True
+        is_carried[owners[self._match_carried(spellings.take(sources), folded)]] = True
         rows = np.union1d(np.flatnonzero(is_carried), owners[groups >= 0])  # of keys
-        rows = rows[~self._match_digests(self._distinct, keys.take(rows))]
+        for items in (keys, texts):
+            rows = rows[~self._match_digests(self._distinct, items.take(rows))]
         if len(new_rows := rows[~is_carried[rows]]) > 0:
             is_distinct = pc.is_in(keys.take(new_rows), self._search_distinct_keys(column))
             distinct_rows = new_rows[convert_to_mask(is_distinct)]
@@ -123,7 +128,7 @@ class VariantMatcher:
         with self._lock:
             examples = {*self._examples, *keys.take(rows).to_pylist()}
             self._examples = heapq.nsmallest(_MAX_LISTED_COUNT + 1, examples)
-        return np.isin(codes, rows)
+        return np.isin(encoded.codes, rows)
 
     def match_found_keys(self, keys: pa.Array) -> Mask:
         """Return which of the constructor's keys had a variant that was excluded."""
