@@ -46,6 +46,7 @@ class Record(NamedTuple):
     revisions: tuple[int, ...] = ()  # the from_step of each added exclusion
     run_id: int = 0
     retired_disk_ids: frozenset[str] = frozenset()
+    zone_members: tuple[tuple[MachineId, ...], ...] = ()
 
     head_step = property(lambda self: self.step)
     epoch = property(lambda self: self.order[0])
@@ -103,6 +104,11 @@ class Model:
         self._configuration = configuration
         self._is_store_intact = not (configuration.has_faulty_store or configuration.has_lost_store)
         # The caches belong to one instance, because tests replace the rules.
+        zones = configuration.zones
+        self._zone_members = tuple(
+            tuple(MachineId(f"m{i}", f"d{i}") for i, zone in enumerate(zones) if zone == name)
+            for name in sorted(set(zones))
+        )
         self._find_head = functools.cache(_find_head)
         self._accepts_record = functools.cache(_accepts_record)
 
@@ -113,7 +119,7 @@ class Model:
         backups = frozenset() if configuration.disk_faults else None
         if configuration.is_new_run:
             return State(tuple(map(Disk, machines)), (), (), backups, 0)
-        record = Record((1, 1), 0, members)
+        record = Record((1, 1), 0, members, zone_members=self._zone_members)
         disks = tuple(Disk(m, (1, 0), record) if m in members else Disk(m) for m in machines)
         leader = Leader((1, 0), 1, Head(0, (members,), (), 0), has_published=True, has_lease=True)
         return State(disks, (leader,), (record,), backups, 0)
@@ -270,7 +276,16 @@ class Model:
             ]
             for (step, revisions), indices in itertools.product(contents, targets):
                 order = leader.promise[0], leader.sequence + 1
-                record = Record(order, step, members, predecessors, revisions, head.run_id, retired)
+                record = Record(
+                    order,
+                    step,
+                    members,
+                    predecessors,
+                    revisions,
+                    head.run_id,
+                    retired,
+                    self._zone_members,
+                )
                 yield from self._write_record(state, leader, record, indices)
 
     def _write_record(self, state, leader, record, indices):
@@ -374,6 +389,8 @@ def _find_head(heard, knowledge, retired):
     if any(
         quorum.find_missing_readers(m, machines, retired, knowledge.is_stored) for m in memberships
     ):
+        return None
+    if quorum.find_missing_zone_readers(newest, memberships, machines, retired):
         return None
     return Head(newest.step, memberships, newest.revisions, newest.run_id)
 

@@ -27,6 +27,7 @@ SMALL_CONFIGURATIONS = {
         3, 3, 0, 2, has_lost_store=True, max_retired_count=2
     ),
     "zones": Configuration(5, 3, 0, 2, zones="abcab"),
+    "zones_store_and_disk": Configuration(6, 3, 0, 1, True, ROLLBACK, zones="abcabc"),
     "retirement_of_5": Configuration(5, 5, 0, 1, has_lost_store=True, max_retired_count=3),
 }
 LARGE_CONFIGURATIONS = {
@@ -88,12 +89,25 @@ def test_rules_keep_the_invariants_in_a_large_configuration(name):
         ("is_confirmation_quorum", lambda *_: True, "two_sqlite_stores", STALE_READ),
         ("count_required_readers", count_plain_readers, "lost_store_and_disk", LOST_STEP),
         ("breaks_read_quorum", lambda *_: False, "retirement_and_lost_store", LOST_STEP),
+        ("find_missing_zone_readers", lambda *_: [], "zones_store_and_disk", STALE_READ),
     ],
 )
 def test_search_catches_a_weakened_rule(monkeypatch, rule, replacement, name, violation):
     monkeypatch.setattr(quorum, rule, replacement)
     with pytest.raises(InvariantError, match=violation):
         search_states(SMALL_CONFIGURATIONS[name])
+
+
+@pytest.mark.scale
+def test_three_zones_keep_the_invariants_with_an_old_store_an_old_disk_and_two_records():
+    assert search_states(Configuration(6, 3, 0, 2, True, ROLLBACK, zones="abcabc")) > 1000
+
+
+def test_absent_voter_of_a_replaced_membership_requires_the_other_zones():
+    m = tuple(MachineId(f"m{index}", f"d{index}") for index in range(6))
+    record = Record((1, 2), 0, m[2:5], (m[:3],), zone_members=(m[::3], m[1::3], m[2::3]))
+    missing = quorum.find_missing_zone_readers(record, (m[2:5], m[:3]), (m[0], *m[2:5]), ())
+    assert missing == ["m1", "m5"]
 
 
 def test_search_catches_a_vote_for_every_machine_of_three_zones(monkeypatch):

@@ -170,6 +170,7 @@ class Coordinator(Process):
                 started_at_unix_s=now_s,
                 may_be_outdated=self._may_be_outdated,
                 commands=store.commands.remove_stops(self._earlier_stops),
+                backup_record=self._world.backup_record,
                 earlier_stops=self._earlier_stops,
             )
             self.leader = Leader(self._run, term, now_s)

@@ -43,6 +43,8 @@ class Faults:
             self._faults += [self.outdate_half] * 4
         elif world.scenario.has_lost_voters:
             self._faults += [self.destroy_voters] * 4
+        elif world.scenario.has_retirement:
+            self._faults += [self.destroy_machine] * 4
         elif self._random.random() < 0.5:
             self._faults += [self.roll_back_store] * 2
         else:

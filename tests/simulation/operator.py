@@ -19,10 +19,18 @@ class Operator:
         scenario, clock = self._world.scenario, self._clock
         if scenario.has_stop or scenario.until_step:
             clock.call_later(clock.random.uniform(0, 6), self._stop_and_resume)
+        if scenario.has_retirement:
+            self._retire_destroyed_machines()
         if scenario.has_revision:
             clock.call_later(clock.random.uniform(1, 6), self._add_exclusion)
         if scenario.edit_count:
             clock.call_later(clock.random.uniform(1, 3), self._add_value, 1)
+
+    def _retire_destroyed_machines(self):
+        """Repeat the command only until one coordinator has confirmed it."""
+        names, coordinators = self._faults.destroyed, self._world.coordinators.values()
+        if not (names and any(c.retire_machines(names) for c in coordinators if not c.is_paused)):
+            self._clock.call_later(POLL_INTERVAL_S, self._retire_destroyed_machines)
 
     def _stop_and_resume(self):
         """Resume only after a reader has seen the stopped state with its saved step."""

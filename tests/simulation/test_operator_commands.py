@@ -4,6 +4,8 @@ import pytest
 
 from exactring.cluster import protocol
 from exactring.cluster.control import events
+from exactring.cluster.control.copies import pinned_saves
+from tests.simulation.faults import run_history
 from tests.simulation.scaling import kill_machines, run_until_event
 from tests.simulation.test_correlated_faults import (
     count_fewest_copies,
@@ -13,7 +15,8 @@ from tests.simulation.test_correlated_faults import (
     run_until_step,
 )
 from tests.simulation.test_large_clusters import get_leader, restart_coordinator
-from tests.simulation.world import run_for
+from tests.simulation.worker import Worker
+from tests.simulation.world import Scenario, run_for
 
 
 def get_coordinator(world):
@@ -128,3 +131,46 @@ def test_former_names_of_running_disks_are_neither_missing_nor_retired():
     restart_coordinator(world)
     run_until_step(world, world.published.record.step + 20)
     assert not (world.refusals or world.published.record.absent)
+
+
+def test_terminated_coordinator_tells_the_workers_that_the_job_has_stopped(monkeypatch):
+    world, received, receive = create_world(4), [], Worker.receive
+    run_until_step(world, 20)
+
+    def record_message(worker, connection, message):
+        if isinstance(message, protocol.Done | protocol.CoordinatorStopped):
+            received.append((worker.host, message))
+        receive(worker, connection, message)
+
+    monkeypatch.setattr(Worker, "receive", record_message)
+    get_coordinator(world).handle(events.StopRequested(None))
+    run_for(world, 3)
+    assert sorted(received) == [(n, protocol.CoordinatorStopped()) for n in sorted(world.workers)]
+
+
+def test_pinned_save_is_retained_until_its_pin_expires(monkeypatch):
+    monkeypatch.setattr(pinned_saves, "PIN_DURATION_S", 5)
+    world, steps = create_world(4, archive_interval=1000), []
+    for min_step in (20, 30, 40):
+        run_until_step(world, min_step)
+        steps.append(get_leader(world).publisher.pin_save(min_step))
+    assert steps[0] >= 20 and steps[1] >= 30 and steps[2] is None
+    for _ in range(4):
+        assert get_leader(world).publisher.pin_save(steps[1]) == steps[1]
+        run_for(world, 2)
+    assert count_fewest_copies(world, steps[0]) == 0
+    assert count_fewest_copies(world, steps[1]) >= 2
+
+
+@pytest.mark.parametrize(
+    "seeds", [range(3), pytest.param(range(3, 40), marks=pytest.mark.slow)], ids=str
+)
+def test_stop_and_retire_among_random_faults_keep_the_promises(seeds):
+    scenario = Scenario(min_machine_count=4, has_stop=True, has_retirement=True)
+    retired_counts = []
+    for seed in seeds:
+        world = run_history(seed, scenario)
+        confirmed = {machine.disk_id for machine in world.store.commands.retired}
+        assert confirmed <= set(world.published.record.retired_disk_ids), f"{seed=}"
+        retired_counts.append(len(confirmed))
+    assert any(retired_counts)

@@ -31,6 +31,7 @@ class Scenario(NamedTuple):
     overflow_step: int | None = None
     until_step: int | None = None  # the job is resumed without it once it has stopped
     has_stop: bool = False  # likewise followed by a resume
+    has_retirement: bool = False  # of a destroyed machine, while other faults go on
     has_revision: bool = False
     edit_count: int = 0  # each adds an excluded value; coordinators then have mixed job files
     has_joint_rollback: bool = False  # of the store and of one disk
@@ -70,6 +71,7 @@ class World:
             self.is_exclusive, self.separate_stores = True, {"coordinator-1": Store()}
         self.earlier_runs, self.has_outdated_followers = [], False
         self.lineages = {}  # by the hash of the job file's excluded values
+        self.backup_record = None  # the newest one in the run's backup
         self.meter = None  # a LeaderMeter
         self.cut_links, self.full_disks, self.stalls = set(), set(), {}
         self.create_heartbeat = None  # from a machine name; replaces the workers' own heartbeats

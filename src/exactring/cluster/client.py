@@ -124,6 +124,10 @@ class CoordinatorClient:
         body = msgspec.json.encode(fields)
         self._request_with_retries("POST", "/v1/retire", body)
 
+    def pin_save(self, min_step: int) -> int:
+        """Have the run keep a save from min_step on for a minute, and return its step."""
+        return _decode_json(self._request_with_retries("POST", f"/v1/pin?min_step={min_step}"), int)
+
     def report_export(self, run_id: str, checkpoint_steps: Sequence[int]) -> None:
         """Tell the leader that a bundle has these checkpoints; without that, the run is kept."""
         body = msgspec.json.encode({"run_id": run_id, "checkpoint_steps": checkpoint_steps})

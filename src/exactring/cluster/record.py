@@ -90,6 +90,8 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     # Memberships that this record replaces. They matter until it is known to be published.
     predecessors: tuple[Membership, ...] = ()
     absent: Membership = ()  # some lost machines, which the status goes on naming until retired
+    # If zones leave fewer than five voters: some machines of each zone, its voters first.
+    zone_members: tuple[Membership, ...] = ()
     retired_disk_ids: tuple[str, ...] = ()
     blames: tuple[Blame, ...] = ()
     settings_hash: Hash
@@ -108,6 +110,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     archives: tuple[CheckpointId, ...] = ()
     # At most two recent saves that also have copies on non-holders, in the order of their choice.
     spare_saves: tuple[CheckpointId, ...] = ()
+    pinned_saves: tuple[CheckpointId, ...] = ()  # readers are copying them
     lost_head: LostHead | None = None  # readers get no head until step has reached it
     exported_step: Natural | None = None  # if it equals step, a bundle has all of the ended run
     stopped_at_unix_s: float | None = None  # set by `stop`; a coordinator started later resumes
@@ -125,8 +128,8 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     @property
     def checkpoints(self) -> list[CheckpointId]:
         """The retained checkpoints up to step, in step order."""
-        spare_saves = (item for item in self.spare_saves if item.step <= self.step)
-        return sorted({*self.archives, *spare_saves, *self.recent_saves}, key=lambda c: c.step)
+        kept = (item for item in self.spare_saves + self.pinned_saves if item.step <= self.step)
+        return sorted({*self.archives, *kept, *self.recent_saves}, key=lambda c: c.step)
 
     @property
     def retention(self) -> Retention:

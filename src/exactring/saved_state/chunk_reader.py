@@ -121,12 +121,12 @@ class _RemoteHolders:
         self._unreachable_machines: set[str] = set()
 
     def expects_recomputation(self, keys: list[ChunkKey]) -> bool:
-        """Return whether keys are lost for the run too, and it has the workers to recompute them.
+        """Return whether keys are lost for the run too, and it can recompute or regain them.
 
         It does not recompute a chunk whose holder only this process cannot reach.
         """
         listing, indices = self._read_listing(), {index for index, _ in keys}
-        return listing.is_recomputable and all(
+        return (listing.is_recomputable or listing.awaits_machines) and all(
             indices.isdisjoint(holder.chunk_indices)
             for holder in listing.machines
             if holder.machine in self._unreachable_machines

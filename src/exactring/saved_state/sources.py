@@ -1,7 +1,6 @@
 """One interface to the saved state of a RUN argument: a bundle, a run directory or URLs."""
 
 import hashlib
-import logging
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -35,6 +34,7 @@ from exactring.saved_state.bundle import (
     is_bundle,
 )
 from exactring.saved_state.chunk_reader import ChunkReader, ChunkUnavailableError
+from exactring.saved_state.save_pin import pin_save
 from exactring.saved_state.weights import (
     check_masters,
     extract_master,
@@ -46,7 +46,6 @@ HEAD_ATTEMPT_COUNT = 4
 
 Step = int | Literal["best"] | None  # None is the saved step
 Result = TypeVar("Result")
-_logger = logging.getLogger(__name__)
 
 
 class Snapshot(NamedTuple):
@@ -142,6 +141,7 @@ class ClusterSource:
                     raise
                 return consume(self._read_selected_history("best"))  # a better one replaced it
         history = self._reader.read_history()
+        min_step = history.record.step
         for _ in range(HEAD_ATTEMPT_COUNT):
             try:
                 return consume(history)
@@ -149,17 +149,15 @@ class ClusterSource:
                 failed_step, history = history.record.step, self._reader.read_history()
                 if history.record.step == failed_step:
                     return consume(history)
-        if not history.record.archives:
+        if (archives := history.record.archives) and archives[-1].step >= min_step:
+            return consume(_truncate_history(history, archives[-1].step))
+        if (client := find_client(self._reader)) is None:
             raise ChunkUnavailableError(
-                "the run replaces its saves faster than they can be read, and has no archive "
-                "checkpoint yet; `stop` it or raise --save-interval"
+                "the run replaces its saves faster than they can be read; "
+                "pass the URL of its coordinator, which keeps one for the reader"
             )
-        archive = history.record.archives[-1]
-        _logger.warning(
-            "the run replaces its saves faster than they can be read; using the archive "
-            f"checkpoint of step {archive.step} instead of step {history.record.step}"
-        )
-        return consume(_truncate_history(history, archive.step))
+        with pin_save(client, min_step) as step:
+            return consume(_truncate_history(self._reader.read_history(), step))
 
     def _read_selected_history(self, step: int | Literal["best"]) -> History:
         """Return the history up to step, which may be retained only as the best checkpoint."""

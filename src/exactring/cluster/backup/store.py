@@ -292,6 +292,7 @@ def _build_record(record: CommitRecord, archives: Collection[CheckpointId]) -> C
         record,
         recent_saves=(record.checkpoints[-1],),
         spare_saves=(),
+        pinned_saves=(),
         archives=tuple(sorted(archives, key=lambda item: item.step)),
     )
 

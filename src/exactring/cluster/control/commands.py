@@ -18,6 +18,7 @@ class Commands(Struct, frozen=True, kw_only=True):
     stop_leader_urls: tuple[str, ...] = ()  # of the coordinators that have led the stopped job
     retired: Membership = ()
     accepts_unknown_saves: bool = False  # until a record is published
+    directory_ctime_ns: int = 0  # of the marker file beside an exclusive store; a copy has another
 
     def add_stop(self, at_unix_s: float, leader_url: str) -> "Commands":
         urls = tuple(sorted({*self.stop_leader_urls, leader_url}))

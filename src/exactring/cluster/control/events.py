@@ -29,6 +29,8 @@ class Term:
     files: dict[str, bytes] = field(default_factory=dict)  # its revision files, by hash
     unhashed_lineage: bytes = b""  # its copy, for a record without a lineage_hash
     commands: Commands = field(default_factory=Commands)  # that earlier terms have confirmed
+    is_store_restored: bool = False  # the store is in a copy of the coordinator's directory
+    backup_record: CommitRecord | None = None  # the newest one of this job in --backup
     earlier_stops: tuple[float, ...] = ()  # the store had them before this process started
 
 

@@ -139,8 +139,8 @@ class Leader:
         if not self._discovery.breaks_read_quorum(retired):
             return None
         return (
-            "the control store has no published step, and too few voters would remain to know the "
-            "last one, so the saved step could move back. Start more of the missing machines, or "
+            "the control store is empty or may be old, and too few voters would remain to know the "
+            "last save, so the saved step could move back. Start more of the missing machines, or "
             "pass --accept-unknown-saves"
         )
 
@@ -404,7 +404,7 @@ class Leader:
         # After a SIGTERM or a refused job file, the workers wait for another coordinator.
         self.is_done = state in FINAL_STATES and self._is_idle()
         self.is_done &= not (self._state.is_handing_over and self._handover.is_under_way)
-        if self.is_done and self._state.publisher and not self._state.is_handing_over:
+        if self.is_done and self._state.publisher:
             self._send_done()
 
     def _is_idle(self) -> bool:
@@ -416,10 +416,16 @@ class Leader:
         return publisher.is_idle and self._repair.is_idle and self._history_copies.is_idle
 
     def _send_done(self) -> None:
+        state = self._state
+        done = (
+            protocol.CoordinatorStopped()
+            if state.is_handing_over
+            else protocol.Done(state.exit_code)
+        )
         for worker in self._roster.workers.values():
             if worker not in self._notified_workers:
                 self._notified_workers.add(worker)
-                self._context.send(worker.connection_id, protocol.Done(self._state.exit_code))
+                self._context.send(worker.connection_id, done)
 
 
 def _record_export(publisher: Publisher, event: events.ExportReported) -> None:

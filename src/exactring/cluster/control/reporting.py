@@ -100,7 +100,11 @@ def list_checkpoint_holders(term: TermState, step: int | None) -> CheckpointHold
         needs_run and not has_failed and _can_recompute_head(term)
     )
     chunk_count = term.context.layout.chunk_count
-    return CheckpointHolders(step, manifest_hash, chunk_count, holders, is_recomputable)
+    is_paused = needs_run and describe_state(term)[0] == "paused"
+    awaits_machines = bool(is_paused and term.recovery and term.recovery.list_absent_machines())
+    return CheckpointHolders(
+        step, manifest_hash, chunk_count, holders, is_recomputable, awaits_machines
+    )
 
 
 def _can_recompute_head(term: TermState) -> bool:

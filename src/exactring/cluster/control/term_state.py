@@ -47,7 +47,9 @@ class TermState:
 
     def list_known_machines(self) -> list[MachineId]:
         """Return each known disk once, with the name under which it was seen last."""
-        known = [m for members in self.discovery.memberships for m in members]
+        newest = self.discovery.newest
+        memberships = *(newest.zone_members if newest else ()), *self.discovery.memberships
+        known = [m for members in memberships for m in members]
         if self.publisher:
             known += [m for members in self.publisher.list_memberships() for m in members]
             known += self.publisher.known_machines.values()

@@ -17,6 +17,7 @@ from exactring.cluster.coordinator.backup_writer import BackupWriter
 from exactring.cluster.coordinator.checkpoint_upload import SendToWorker
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.storage import EventLog
+from exactring.cluster.record import CommitRecord
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
@@ -25,6 +26,7 @@ from exactring.transient_errors import is_transient_error
 
 FIRST_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 15.0
 SAVE_GAP_MARGIN = 1.5  # the next save is expected within this many times the last gap
+RECORD_READ_TIMEOUT_S = 2.0  # half of the lease
 START_CHECK_TIMEOUT_S = 3.0
 MIN_RECHECK_INTERVAL_S = 1.0  # of a backup that has the saved step
 FINAL_RETRY_TIMEOUT_FACTOR = 6  # failure timeouts, from the first failure of the last backup
@@ -48,6 +50,23 @@ def check_backup_path(run: RunSettings) -> None:
         if not is_transient_error(error):
             raise InputError(f"cannot use --backup {path}: {error}") from error
         _logger.warning("--backup %s does not answer; the job starts without it", path)
+
+
+async def read_backup_record(run: RunSettings) -> CommitRecord | None:
+    """Return the newest record of the job in the backup, unless that does not answer in time."""
+    if (path := get_backup_path(run)) is None or run.expected_machines:  # `train` has all disks
+        return None
+    settings_hash = run.hash_settings()
+
+    def find_record() -> CommitRecord | None:
+        records = (manifest.record for manifest in BackupStore(path).read_manifests())
+        return next((item for item in records if item.settings_hash == settings_hash), None)
+
+    try:
+        future = asyncio.wrap_future(start_daemon_call(find_record, "backup"))
+        return await asyncio.wait_for(future, RECORD_READ_TIMEOUT_S)
+    except (OSError, ExactringError):
+        return None
 
 
 def get_backup_path(run: RunSettings) -> Path | None:

@@ -14,6 +14,7 @@ import msgspec
 
 from exactring.cluster.control.events import Term
 from exactring.cluster.control.leader import Leader
+from exactring.cluster.coordinator.backups import read_backup_record
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.driver import LeaderDriver, compute_disk_timeout_s
 from exactring.cluster.coordinator.job_guard import JobGuard
@@ -131,6 +132,8 @@ class Candidate:
             is_exclusive=self._settings.store_url is None,
             process_started_at_unix_s=self.command_log.started_at_unix_s,
             commands=await self.command_log.start_term(term_id),
+            is_store_restored=self.command_log.is_store_restored,
+            backup_record=await read_backup_record(self._settings.run),
             earlier_stops=self.command_log.earlier_stops,
             started_at_unix_s=time.time(),
             may_be_outdated=self.guard.has_followed or self._has_published,

@@ -3,13 +3,16 @@
 import asyncio
 import time
 from collections.abc import Callable, Collection
+from functools import partial
 
 from msgspec.structs import replace
 
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.coordinator.storage import CoordinatorStorage
+from exactring.cluster.disk.run_directory import STORE_MARKER_FILE
 from exactring.cluster.record import MachineId
 from exactring.cluster.settings import CoordinatorSettings
+from exactring.files import write_durably
 
 
 class CommandLog:
@@ -25,6 +28,13 @@ class CommandLog:
         self._has_read_stops = self._is_exclusive
         self._has_attempted_read = False
         self._lock = asyncio.Lock()
+        self._marker_path = settings.run_directory / STORE_MARKER_FILE
+        self._directory_ctime_ns = 0
+
+    @property
+    def is_store_restored(self) -> bool:
+        """The directory was copied since its last publication, so its store may be old."""
+        return self._commands.directory_ctime_ns not in (0, self._directory_ctime_ns)
 
     @property
     def retired_names(self) -> set[str]:
@@ -55,6 +65,10 @@ class CommandLog:
             if self._is_exclusive:
                 commands = replace(commands, stopped_at_unix_s=self._commands.stopped_at_unix_s)
             self._commands = commands
+        if self._is_exclusive:
+            self._directory_ctime_ns = ctime_ns = await asyncio.to_thread(self._read_marker_ctime)
+            if commands.directory_ctime_ns == 0:
+                await self._update_commands(term_id, partial(replace, directory_ctime_ns=ctime_ns))
         commands = commands.remove_stops(self.earlier_stops)
         if commands.stopped_at_unix_s is not None:
             await self.record_stop(term_id, commands.stopped_at_unix_s)
@@ -73,10 +87,18 @@ class CommandLog:
 
     async def record_publication(self, term_id: str) -> None:
         """A resume counts only now, so that a refused job file leaves the job stopped."""
-        stops = self.earlier_stops
+        stops, ctime_ns = self.earlier_stops, self._directory_ctime_ns
         await self._update_commands(
-            term_id, lambda item: replace(item.remove_stops(stops), accepts_unknown_saves=False)
+            term_id,
+            lambda item: replace(
+                item.remove_stops(stops), accepts_unknown_saves=False, directory_ctime_ns=ctime_ns
+            ),
         )
+
+    def _read_marker_ctime(self) -> int:
+        if not self._marker_path.exists():
+            write_durably(self._marker_path, b"")
+        return self._marker_path.stat().st_ctime_ns
 
     async def _read_commands(self) -> Commands:
         stored, empty = await self._storage.read_commands(), self._no_commands

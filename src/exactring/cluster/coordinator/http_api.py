@@ -86,6 +86,7 @@ class HttpApi:
                 web.get("/v1/own-events", self._get_own_events),
                 web.post("/v1/stop", route(self._post_stop)),
                 web.post("/v1/retire", route(self._post_retire)),
+                web.post("/v1/pin", route(_post_pin)),
                 web.post("/v1/exported", route(_post_exported)),
                 web.get(WORKER_PATH, self._serve_worker),
             ]
@@ -257,6 +258,21 @@ async def _store_command(write: Awaitable[None]) -> None:
 async def _wait_until(condition: Callable[[], bool], deadline_s: float) -> None:
     while not condition() and time.monotonic() < deadline_s:
         await asyncio.sleep(TICK_INTERVAL_S)
+
+
+async def _post_pin(request: web.Request, driver: LeaderDriver) -> web.Response:
+    leader, min_step = driver.leader, parse_step(request, "min_step") or 0
+    step = leader.publisher.pin_save(min_step) if leader.publisher else None
+
+    def is_published() -> bool:
+        return bool(step is not None and leader.published and leader.published.record.step >= step)
+
+    await _wait_until(is_published, time.monotonic() + STOP_WAIT_S)
+    if not is_published():
+        raise web.HTTPServiceUnavailable(
+            text=f"no save from step {min_step} on can be kept now; other readers may hold two"
+        )
+    return _respond_with_json(step)
 
 
 async def _post_exported(request: web.Request, driver: LeaderDriver) -> web.Response:

@@ -14,6 +14,7 @@ from exactring.cluster.control.membership.foreign_runs import ForeignRuns
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.protocol import MachineState
 from exactring.cluster.record import CommitRecord, History, LostHead, Membership, continues_record
+from exactring.job.revision import find_revision_problem
 from exactring.job.spec import hash_job
 from exactring.ledger.entry import find_broken_link
 
@@ -37,7 +38,8 @@ class Discovery:
         ]
         # With a shared store, the mirror is from this coordinator's last term, however long ago.
         self._has_stored_record = bool(term.stored_record or (term.mirror and term.is_exclusive))
-        self._history = term.mirror
+        self._has_stored_record &= not term.is_store_restored
+        self._history: History | None = None  # the last one that a machine has sent
         self._foreign_runs = ForeignRuns(context, roster)
         self._recorded_epoch = term.stored_epoch
         self._is_recording_epoch = False
@@ -167,9 +169,13 @@ class Discovery:
             *self._own_records,
             *(s.published for s in states if s.published),
         ]
+        self._has_stored_record &= not any(map(self._is_ahead_of_store, states))
         stored = [s.record for s in states if s.record and self._is_of_this_run(s.record)]
         stored = [record for record in stored if record not in self._abandoned]
         self.newest = quorum.choose_newest_record(stored, published)
+        if backup_record := self._find_later_backup_record():
+            self.newest, self._has_stored_record = backup_record, False
+            published.append(backup_record)
         self.memberships = memberships = (
             quorum.list_live_memberships(self.newest, published) if self.newest else ()
         )
@@ -194,11 +200,35 @@ class Discovery:
             quorum.find_missing_readers(membership, heard, retired, self._has_stored_record)
             for membership in memberships
         )
-        self.missing_machines = sorted({name for names in missing for name in names})
+        self.missing_machines = sorted(
+            {name for names in missing for name in names}
+            or quorum.find_missing_zone_readers(self.newest, memberships, heard, retired)
+        )
         if self.missing_machines:
             self.reason = describe_missing_quorum(self.missing_machines)
+            if backup_record:
+                self.reason += (
+                    f". The backup has step {backup_record.step} of their run; "
+                    "if they are all lost, resume from it"
+                )
             return None
         return memberships
+
+    def _find_later_backup_record(self) -> CommitRecord | None:
+        """Return the backup's record if neither the store nor a machine has reached its step."""
+        record, newest = self._context.term.backup_record, self.newest
+        if record is None:
+            return None
+        if newest is None:
+            return None if self._context.run.origin or self.accepts_unknown_saves else record
+        return record if record.run_id == newest.run_id and record.step > newest.head_step else None
+
+    def _is_ahead_of_store(self, state: MachineState) -> bool:
+        """Such a store is old, and reveals an old disk no more than an empty one does."""
+        order = max((record.order for record in self._own_records), default=(0, 0))
+        has_later_record = state.published is not None and state.published.order > order
+        has_later_epoch = state.promised_epoch > max(self._recorded_epoch, order[0])
+        return has_later_record or (has_later_epoch and state.published is not None)
 
     def _is_of_this_run(self, record: CommitRecord) -> bool:
         if self.run_id is None:
@@ -222,29 +252,41 @@ class Discovery:
         return len(machines) >= 2 and (is_quiet or bool(context.run.expected_machines))
 
     def _load_newest_history(self, newest: CommitRecord, machines: list[Machine]) -> History | None:
-        """Load newest or, if its ledger is gone with all its members, a non-voter's older copy."""
+        """Load newest or, if its ledger is gone with all its members, the best older copy."""
         history = self._load_history(newest, machines)
         disk_ids = {machine.id.disk_id for machine in machines}
-        if not self.lacks_ledger or any(member.disk_id in disk_ids for member in newest.members):
+        has_member = any(member.disk_id in disk_ids for member in newest.members)
+        if not self.lacks_ledger or (has_member and newest is not self._context.term.backup_record):
             return history
-        states = (machine.state for machine in machines if machine.state)
-        copies = [s.record for s in states if s.record and s.record == s.published]
-        copies = [record for record in copies if record.job_hashes == newest.job_hashes]
-        copy = max(copies, key=lambda record: record.step, default=None)
+        context, mirror = self._context, self._context.term.mirror
+        records = [machine.state.record for machine in machines if machine.state]
+        # Training is deterministic, so even an unpublished record has a prefix of the ledger.
+        copies = [
+            record
+            for record in filter(None, (*records, mirror.record if mirror else None))
+            if record.run_id == newest.run_id and record not in self._abandoned
+            if record.job_hashes == newest.job_hashes[: len(record.job_hashes)]
+        ]
+        copy = max(copies, key=lambda record: (len(record.job_hashes), record.step), default=None)
         if copy is None or (history := self._load_history(copy, machines)) is None:
             return None
-        lost_head = newest.lost_head or LostHead(newest.step, newest.chain_hash)
-        record = replace(
-            copy,
-            retired_disk_ids=newest.retired_disk_ids,
-            lost_head=lost_head if lost_head.step > copy.step else None,
-        )
-        return replace(history, record=record)
+        job = history.job if copy.job_hashes == newest.job_hashes else context.run.job
+        if hash_job(job) != newest.job_hashes[-1]:
+            self.lacks_ledger = True
+            self.reason = (
+                f"no connected machine has the job revision {newest.job_hashes[-1]}; "
+                "start a coordinator with that job file"
+            )
+            return None
+        if job is not history.job and find_revision_problem(history.job, job, copy.step):
+            self._abandoned.append(copy)  # it has unpublished steps past the start of an exclusion
+            return None
+        return replace(history, record=_rewind_record(newest, copy), job=job)
 
     def _load_history(self, record: CommitRecord, machines: list[Machine]) -> History | None:
-        history = self._history
-        if history and _has_same_history(history.record, record):
-            return History(record, history.job, history.entries, history.manifests)
+        for history in filter(None, (self._history, self._context.term.mirror)):
+            if _has_same_history(history.record, record):
+                return History(record, history.job, history.entries, history.manifests)
         sources = [
             machine
             for machine in machines
@@ -282,6 +324,24 @@ def _find_departed_disk_ids(
         for voter in state.departed_voters
         if newest and (epoch, 0) <= voter.order <= newest.order
     }
+
+
+def _rewind_record(newest: CommitRecord, copy: CommitRecord) -> CommitRecord:
+    """Return newest with the steps and checkpoints of copy. The later steps are recomputed."""
+    lost_head = newest.lost_head or LostHead(newest.step, newest.chain_hash)
+    return replace(
+        newest,
+        step=copy.step,
+        data_cursor=copy.data_cursor,
+        chain_hash=copy.chain_hash,
+        recent_saves=copy.recent_saves,
+        archives=copy.archives,
+        spare_saves=copy.spare_saves,
+        pinned_saves=(),
+        lost_head=lost_head if lost_head.step > copy.step else None,
+        exported_step=None,
+        failure=None,
+    )
 
 
 def _is_intact(history: History) -> bool:

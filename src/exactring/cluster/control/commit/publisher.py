@@ -15,8 +15,9 @@ from exactring.cluster.control.commit.quorum import (
     find_missing_writers,
     list_predecessors,
 )
-from exactring.cluster.control.commit.voters import SlowVoters, choose_voters
+from exactring.cluster.control.commit.voters import SlowVoters, choose_voters, list_zone_members
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.pinned_saves import PinnedSaves
 from exactring.cluster.control.events import Record
 from exactring.cluster.control.memory_checks import ValueChecksum, check_entry
 from exactring.cluster.control.roster import Machine, Roster
@@ -54,6 +55,7 @@ class Publisher:
         self._proposal: History | None = None
         self._known_usable: list[Machine] = []  # the roster's list when known_machines was updated
         self._slow_voters = SlowVoters(context)
+        self._pins = PinnedSaves(head.history.record if head.history else None, context.now_s)
         self._frees_checkpoints = True  # the published record brought a new save
         self._memberships = head.memberships
         self._is_dirty = head.history is not None
@@ -140,6 +142,7 @@ class Publisher:
             step=head.step,
             data_cursor=head.data_cursor,
             chain_hash=head.chain_hash,
+            pinned_saves=self._pins.list_saves(self._context.now_s),
             recent_saves=(*older, checkpoint, *newer),
             archives=tuple(archives[key] for key in sorted(archives) if key <= head.step),
         )
@@ -149,6 +152,13 @@ class Publisher:
         manifests = {manifest_hash: manifests[manifest_hash] for manifest_hash in sorted(retained)}
         self.latest = History(record, latest.job, entries[: head.step + 1], manifests)
         self._is_dirty = True
+
+    def pin_save(self, min_step: int) -> int | None:
+        """Keep a save from min_step on for a reader, and return its step. It may be unpublished."""
+        if self.latest is None:
+            return None
+        newest = self.latest.record.recent_saves[-1]
+        return self._pins.pin_save(newest, min_step, self._context.now_s)
 
     def replace_absent_members(self) -> None:
         """Write a record without them if possible, so that reads can be confirmed again."""
@@ -236,6 +246,7 @@ class Publisher:
             is_first=latest.record.is_first and self.published is None,
             predecessors=list_predecessors(self._memberships, members),
             absent=tuple(absent_members[:MAX_RECORDED_ABSENT_COUNT]),
+            zone_members=list_zone_members(self._roster.list_usable(), members),
             retired_disk_ids=tuple(sorted(retired)),
         )
         self.check_record()

@@ -51,6 +51,26 @@ def find_missing_readers(
     return _list_absent(members, heard)
 
 
+def find_missing_zone_readers(
+    record: CommitRecord,
+    memberships: Iterable[Membership],
+    heard: Collection[MachineId],
+    retired_disk_ids: Collection[str],
+) -> list[str]:
+    """Return whom a new leader waits for, besides a read quorum, if zones leave few voters.
+
+    With a voter of memberships absent, one rolled-back disk can hide a change of voters. Every
+    membership has a voter in each zone, so the machines of all zones but one reveal it.
+    """
+    if not any(_list_absent(_exclude_retired(m, retired_disk_ids), heard) for m in memberships):
+        return []
+    zones = [_exclude_retired(zone, retired_disk_ids) for zone in record.zone_members]
+    absent = [names for zone in zones if (names := _list_absent(zone, heard))]
+    count = sum(map(len, zones))
+    has_quorum = count - sum(map(len, absent)) >= count_read_quorum(count)
+    return [] if len(absent) <= 1 or has_quorum else [name for names in absent for name in names]
+
+
 def breaks_read_quorum(
     memberships: Iterable[Membership], recorded: Collection[str], retired: Collection[str]
 ) -> bool:

@@ -16,10 +16,11 @@ from exactring.cluster.control.copies.zones import (
     map_failure_domains,
 )
 from exactring.cluster.control.roster import Machine, is_copying_ledger
-from exactring.cluster.record import MachineId
+from exactring.cluster.record import MachineId, Membership
 
 MIN_VOTER_COUNT = 3
 MAX_VOTER_COUNT = 15
+MAX_ZONE_MEMBER_COUNT = 5  # of each zone; bounds the record
 # A voter is slow when it has taken SLOW_VOTER_RATIO times as long as a majority, and the timeout.
 SLOW_VOTER_RATIO = 3
 # Durations, as multiples of the failure timeout.
@@ -106,6 +107,20 @@ def choose_voters(
         for machine in _spread_voters(zone, count, current, move_count)
     ]
     return sorted(voters, key=lambda machine: machine.id)
+
+
+def list_zone_members(usable: Sequence[Machine], members: Membership) -> tuple[Membership, ...]:
+    """Return CommitRecord.zone_members for a record with the voters members."""
+    if len(members) >= min(len(usable), ROLLBACK_TOLERANT_MEMBER_COUNT):
+        return ()
+    domains = _map_domains(usable)
+    if not has_shared_domain(domains.values()):
+        return ()
+    zones: dict[Domain, list[MachineId]] = {domains[member.name]: [] for member in members}
+    for machine in sorted(usable, key=lambda machine: machine.id not in members):
+        if (domain := domains[machine.id.name]) in zones:
+            zones[domain].append(machine.id)
+    return tuple(tuple(zone[:MAX_ZONE_MEMBER_COUNT]) for zone in zones.values())
 
 
 def count_zone_voters(zone_sizes: Sequence[int]) -> list[int]:

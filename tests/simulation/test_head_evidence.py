@@ -1,0 +1,172 @@
+"""A new leader uses every copy that it can reach, and waits when it can see that one is missing."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from exactring.job.spec import Exclusion
+from tests.simulation.scaling import kill_machines
+from tests.simulation.test_correlated_faults import create_world, destroy_machines, run_until_step
+from tests.simulation.test_large_clusters import (
+    get_leader,
+    list_voters,
+    read_saved_step,
+    restart_coordinator,
+    retire_machines,
+)
+from tests.simulation.world import run_for
+
+STEP_COUNT = 200
+
+
+def start_machines(world, names):
+    for name in names:
+        world.start_workers(name)
+
+
+def create_small_world(machine_count):
+    worlds = (create_world(machine_count, STEP_COUNT, seed=seed) for seed in range(100))
+    return next(world for world in worlds if len(world.disks) == machine_count)
+
+
+def copy_store(world):
+    return vars(world.store).copy(), dict(world.mirrors)
+
+
+def restore_store(world, copy):
+    vars(world.store).update(copy[0])
+    world.mirrors = copy[1]
+    restart_coordinator(world)
+
+
+def retire_voters(world, names):
+    destroy_machines(world, names)
+    restart_coordinator(world)
+    run_for(world, 3)
+    retire_machines(world, names)
+
+
+@pytest.mark.parametrize("copy_kind", ["unpublished", "earlier_revision"])
+def test_retirement_resumes_from_the_copy_of_a_former_voter(copy_kind):
+    world = create_world(4, STEP_COUNT)
+    run_until_step(world, 20)
+    former_names, names = sorted(world.workers)[:2], sorted(world.workers)[2:]
+    disks = [world.disks[name] for name in former_names]
+
+    def has_expected_copies():
+        return all(
+            (disk.state.record != disk.state.published) == (copy_kind == "unpublished")
+            for disk in disks
+        )
+
+    world.clock.run_until(world.clock.now_s + 5, has_expected_copies)
+    assert has_expected_copies()
+    kill_machines(world, former_names)
+    run_until_step(world, 40)
+    if copy_kind == "earlier_revision":
+        job = replace(world.run.job, exclusions=(Exclusion(start=0, stop=9, from_step=60),))
+        world.run, world.ledger = dataclasses.replace(world.run, job=job), world.get_ledger(job)
+        restart_coordinator(world)
+    run_until_step(world, 80)
+    world.mirrors.clear()
+    world.clock.call_later(0.1, start_machines, world, former_names)
+    retire_voters(world, names)
+    run_until_step(world, STEP_COUNT)
+    assert any(record.lost_head for record in world.proposals)
+
+
+def test_retirement_resumes_from_a_mirror_that_is_behind_the_store():
+    world = create_world(4, STEP_COUNT)
+    run_until_step(world, 20)
+    mirrors, names = dict(world.mirrors), sorted(world.workers)
+    run_until_step(world, world.published.record.step + 1)
+    world.mirrors = mirrors
+    for _ in range(2):
+        world.add_machine()
+    retire_voters(world, names)
+    run_until_step(world, STEP_COUNT)
+    assert any(record.lost_head for record in world.proposals)
+
+
+def roll_back_voter_change(world, add_machine=lambda: None):
+    """Replace a voter, stop all, and restore another voter. Return both, and the old store."""
+    run_until_step(world, 20)
+    restored_name, replaced_name, *_ = list_voters(world)
+    disk, store = world.disks[restored_name].take_snapshot(), copy_store(world)
+    kill_machines(world, [replaced_name])
+    add_machine()
+    run_until_step(world, 60)
+    run_for(world, 0.3)
+    kill_machines(world, world.workers)
+    world.disks[restored_name] = disk
+    return [restored_name, replaced_name], store
+
+
+def check_leader_waits(world, names):
+    start_machines(world, names)
+    run_for(world, 20)
+    assert read_saved_step(world) is None
+    assert get_leader(world).get_status(False).missing_machines
+    start_machines(world, world.workers)
+    run_until_step(world, STEP_COUNT)
+
+
+def test_two_outdated_voters_of_three_zones_are_no_quorum_without_the_other_machines():
+    world = create_world(6, STEP_COUNT, zones="abc")
+    names, store = roll_back_voter_change(world)
+    restore_store(world, store)
+    check_leader_waits(world, names)
+
+
+def test_store_that_is_older_than_a_voter_does_not_vouch_for_an_old_disk():
+    world = create_small_world(3)
+    run_until_step(world, 5)
+    store = copy_store(world)
+    names, _ = roll_back_voter_change(world)
+    restore_store(world, store)
+    check_leader_waits(world, names)
+
+
+@pytest.mark.parametrize("has_old_machines", [False, True])
+def test_backup_reveals_a_later_step_than_the_machines_and_a_lost_store(has_old_machines):
+    world = create_small_world(2)
+    names, _ = roll_back_voter_change(world, world.add_machine)
+    world.backup_record = world.published.record
+    restart_coordinator(world, is_store_lost=True)
+    check_leader_waits(world, names if has_old_machines else [world.add_machine() for _ in names])
+
+
+def test_cluster_that_is_restored_whole_shows_no_step_before_that_of_the_backup():
+    world = create_small_world(3)
+    run_until_step(world, 20)
+    disks = {name: disk.take_snapshot() for name, disk in world.disks.items()}
+    store = copy_store(world)
+    run_until_step(world, 60)
+    kill_machines(world, world.workers)
+    world.disks, world.backup_record, world.published = disks, world.published.record, None
+    restore_store(world, store)
+    start_machines(world, world.workers)
+    run_until_step(world, STEP_COUNT)  # World checks every read
+
+
+@pytest.mark.xfail(strict=True, reason="no reachable process knows of the later steps")
+@pytest.mark.parametrize("case", ["two_voters", "three_voters", "retirement", "empty_machines"])
+def test_step_does_not_move_back_without_any_evidence(case):
+    world = create_small_world(2 if case == "two_voters" else 3)
+    if case == "retirement":
+        run_until_step(world, 20)
+        names, store = sorted(world.workers)[1:], copy_store(world)
+        kill_machines(world, names)
+        retire_machines(world, names)
+        world.add_machine()
+        run_until_step(world, 60)
+        kill_machines(world, world.workers)
+    else:
+        names, store = roll_back_voter_change(world, world.add_machine)
+    if case in ("two_voters", "empty_machines"):
+        restart_coordinator(world, is_store_lost=True)
+    else:
+        restore_store(world, store)
+    is_empty = case == "empty_machines"
+    check_leader_waits(world, [world.add_machine() for _ in names] if is_empty else names)
