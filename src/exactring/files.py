@@ -64,18 +64,33 @@ def create_directory(directory: Path) -> None:
 
 
 @contextmanager
-def replace_durably(path: Path) -> Iterator[BinaryIO]:
-    """Yield a file that replaces path atomically and durably, or not at all on an error."""
+def replace_durably(path: Path, is_exclusive: bool = False) -> Iterator[BinaryIO]:
+    """Yield a file that replaces path atomically and durably, or not at all on an error.
+
+    With is_exclusive, it raises FileExistsError instead of replacing an existing file.
+    """
     temporary_path = _build_temporary_path(path)
     try:
         with open_output(temporary_path, "xb") as file:
             yield file
             sync_file(file)
-        temporary_path.replace(path)
+        if is_exclusive:
+            _rename_exclusively(temporary_path, path)
+        else:
+            temporary_path.replace(path)
     except BaseException:
         temporary_path.unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def _rename_exclusively(source: Path, target: Path) -> None:
+    try:
+        target.hardlink_to(source)
+    except OSError:  # target exists, or the file system has no hard links
+        target.touch(exist_ok=False)
+        source.replace(target)
+    source.unlink(missing_ok=True)
 
 
 def write_durably(path: Path, content: bytes) -> None:

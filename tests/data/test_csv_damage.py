@@ -147,3 +147,9 @@ def test_subtotal_of_a_long_group_is_refused(preparer):
         lines.append(f"{branch} Subtotal,,,{sum(amounts)},N\n")
     with pytest.raises(InputError, match="line 5002 has 'North Subtotal'"):
         count_records(preparer, "".join(lines), dialect=Dialect(footer_rows=1))
+
+
+def test_second_record_is_no_subtotal_of_a_similar_first_one(preparer):
+    lines = [f"{4 * 10**15 + n},{202301 + n % 12},RENT,A,{'YN'[n % 2]}\n" for n in range(30)]
+    lines[1] = lines[1].replace("RENT,A", "Trailer,")
+    assert count_records(preparer, "account,vintage,home,grade,default\n" + "".join(lines)) == 30

@@ -3,7 +3,6 @@
 import itertools
 from collections import deque
 from collections.abc import Collection, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -11,6 +10,7 @@ import msgspec
 from exactring.audit.lineage import check_excluded_rows, decode_lineage
 from exactring.audit.selection_proof import check_selected_names, prove_selection
 from exactring.audit.signatures import check_signature
+from exactring.background import ThreadExecutor
 from exactring.checkpoint.model_file import MODEL_FILE_NAME
 from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES
 from exactring.datasets.bitmaps import get_bitmap_name
@@ -254,7 +254,7 @@ def _check_other_files(bundle: Bundle) -> None:
         with bundle.open_file(name, limits[name]):
             pass
 
-    with ThreadPoolExecutor(HASH_THREAD_COUNT) as executor:
+    with ThreadExecutor(HASH_THREAD_COUNT) as executor:
         list(executor.map(check_file, limits))
 
 
@@ -283,5 +283,5 @@ def _check_weights(bundle: Bundle, entries: dict[int, LedgerEntry], steps: list[
     for step in steps:
         masters = read_checkpoint_masters(bundle, layout, step)
         streams.append(check_masters(layout, entries[step], masters, "the checkpoint"))
-    with ThreadPoolExecutor(HASH_THREAD_COUNT) as executor:
+    with ThreadExecutor(HASH_THREAD_COUNT) as executor:
         list(executor.map(lambda stream: deque(stream, maxlen=0), streams))

@@ -42,16 +42,19 @@ def check_output_file(path: Path, suffixes: tuple[str, ...], inputs: Iterable[Pa
 
 
 @contextmanager
-def write_output_file(path: Path) -> Iterator[BinaryIO]:
+def write_output_file(path: Path, is_exclusive: bool = False) -> Iterator[BinaryIO]:
+    """With is_exclusive, an existing path is refused instead of replaced."""
     with _report_write_errors(path):
         if isinstance(path, S3Path):
             with tempfile.NamedTemporaryFile(prefix="exactring-") as staged:
                 yield cast(BinaryIO, staged.file)
                 staged.flush()
+                if is_exclusive and path.exists():
+                    raise FileExistsError("the object exists")
                 path.upload_file(Path(staged.name))
             return
         create_directory(path.parent)
-        with replace_durably(path) as file:
+        with replace_durably(path, is_exclusive) as file:
             yield file
 
 

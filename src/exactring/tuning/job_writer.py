@@ -84,7 +84,7 @@ def write_job_file(
         if scores:
             settings, job = _confirm_settings(settings, scores, validation, dataset)
     job = scale_job(job, target_worker_count)
-    with write_output_file(output_path) as file:
+    with write_output_file(output_path, is_exclusive=True) as file:
         file.write(_format_job(job, settings, format_relative_path(dataset, output_path)).encode())
     return InitResult(
         job_hash=hash_job(job),

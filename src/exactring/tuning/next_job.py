@@ -69,7 +69,7 @@ def write_next_job_file(
         f"# Written by `exactring init --warm-start` for {count:,} records: "
         f"{job.steps * job.global_batch_size / count:.1f} epochs.\n"
     )
-    with write_output_file(output_path) as file:
+    with write_output_file(output_path, is_exclusive=True) as file:
         file.write("".join([header, *_format_table(table)]).encode())
     return InitResult(
         job_hash=hash_job(job),

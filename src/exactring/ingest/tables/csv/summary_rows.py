@@ -96,7 +96,7 @@ def _match_state(
     if abs(value - total) <= tolerance and total != 0:
         if abs(value) > maximum + tolerance:
             return _IS_SUM if abs(value) >= _MIN_SUM * unit else _IS_COPY
-        if count == 1:
+        if count == 1 and abs(value - total) < unit / 2:
             return _IS_COPY
     # A record has the mean with a chance of about 1 in step_count: 1 in 12 for months like 202306.
     step_count = min(abs(value), spread) / (unit + 2e-9 * abs(value)) if is_mean else 0.0
