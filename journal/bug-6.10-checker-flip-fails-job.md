@@ -1,0 +1,13 @@
+# A flipped bit in a row checker failed the job
+
+**Found by** the independent test of faulty hardware.
+
+**How it showed.** Every generation failed the same row check, nobody was blamed, and the eighth failure ended the job.
+
+**Cause.** Differing rows name no suspect, and a recovery kept the process with its kernels' constant tables.
+
+**Fix.** After a failed check without a suspect, the leader restarts all workers of the generation. Their disconnections do not count as flapping.
+
+**Test.** The two-machine case of `test_flipped_sigmoid_entry_publishes_no_wrong_hash_and_stops_nothing`, whose check names no suspect either, fails on e7e2432, and passes now. The script `hardware/checker_flip_fails_job` exits 0.
+
+**Cost.** A failed check without a suspect restarts every worker. Their state in memory was discarded before too.
