@@ -10,7 +10,7 @@
 
 **Test.** `tests/faults/test_constant_tables.py` fails on e7e2432, and passes now. The script `hardware/worker_flip_publishes_wrong_hash`, also with `--lone-worker` exits 0.
 
-**Cost.** Three alternating pairs against e7e2432 on 16 cores: the median step takes 1.6 to 2.0 times as long, and the whole benchmark 1.6 times the processor time, with equal chain hashes. docs/performance.md has the table.
+**Cost.** Three alternating pairs against e7e2432 on 16 cores: the median step takes 1.45 to 2.13 times as long, and the whole benchmark 1.6 times the processor time, with equal chain hashes. docs/performance.md has the table.
 
 **Rejected.** Giving the holder-only worker half of the samples would contradict `--holder-only`.
 

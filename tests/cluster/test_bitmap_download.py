@@ -33,7 +33,7 @@ def test_each_part_is_progress_and_no_disk_stall(tmp_path, monkeypatch):
 
     monkeypatch.setattr(bitmap_cache, "BITMAP_PART_BYTES", 25)
     monkeypatch.setattr(CoordinatorClient, "read_bitmap_part", read_bitmap_part)
-    probation = Probation(SimpleNamespace(job=job, dataset_path=None), [0], 2)
+    probation = Probation(SimpleNamespace(job=job, dataset_path=None, step=0, last_step=1), [0], 2)
     run_probation(
         resources,
         probation,
