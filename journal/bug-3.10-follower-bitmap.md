@@ -1,0 +1,15 @@
+# Coordinators lacked the bitmap of an edit
+
+**Found by.** The independent test of the commit protocol, and that of the connectors.
+
+**Symptom.** Machines that asked a coordinator with the earlier job file for a bitmap were quarantined, and `export`
+exited 2 after a failover.
+
+**Cause.** Each coordinator served only the files of its own job.
+
+**Fix.** Bitmaps are [files of the revision](bug-3.4-follower-lineage.md). The leader serves them, and followers
+forward. A coordinator leads only with all of them.
+
+**Test.** `test_follower_leads_only_with_the_bitmaps_of_the_stored_revision` in `tests/cluster/test_revisions.py`.
+
+**Cost.** Up to 15 more copies of each bitmap, at one bit per record.
