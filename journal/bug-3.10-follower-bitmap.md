@@ -10,6 +10,11 @@ exited 2 after a failover.
 **Fix.** Bitmaps are [files of the revision](bug-3.4-follower-lineage.md). The leader serves them, and followers
 forward. A coordinator leads only with all of them.
 
+The first rerun failed on a loaded host. The workers took over three failure timeouts to start, so the leader resigned
+before its edit was published. A follower with the earlier file trained past `from_step`, and the edit was refused. A
+leader with an unpublished edit now waits for 24 failure timeouts.
+
 **Test.** `test_follower_leads_only_with_the_bitmaps_of_the_stored_revision` in `tests/cluster/test_revisions.py`.
 
-**Cost.** Up to 15 more copies of each bitmap, at one bit per record.
+**Cost.** Up to 15 more copies of each bitmap, at one bit per record. If a leader with an unpublished edit is cut off
+from the machines, the failover takes 120 s instead of 15 s by default.

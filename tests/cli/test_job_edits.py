@@ -120,6 +120,21 @@ def test_follower_refuses_another_job_and_a_late_edit(tmp_path):
             assert expected in json.load(process.stdout)["reason"]
 
 
+def test_follower_refuses_a_value_that_the_finished_run_lacks(tmp_path):
+    prepare_customers(tmp_path, "dataset", 100)
+    job = write_customer_job(tmp_path / "job.toml", "C7")
+    store = "--store", f"sqlite://{tmp_path}/store.sqlite"
+    with contextlib.ExitStack() as stack:
+        _, url = start_coordinator(stack, job, tmp_path / "leader", *store)
+        for name in ("m0", "m1"):
+            start_machine(stack, url, tmp_path / name, "--threads", 1)
+        wait_for_status(url, lambda status: status.state == "finished")
+        write_customer_job(job, "C7", "C100")
+        follower, _ = start_coordinator(stack, job, tmp_path / "follower", *store)
+        assert follower.wait(120) == 2
+        assert "excluded values" in json.load(follower.stdout)["reason"]
+
+
 def test_leader_without_voters_prints_no_step_when_it_exits(tmp_path):
     """Another leader may have published later steps with those voters."""
     job = write_job_file(tmp_path / "job.toml")

@@ -12,7 +12,8 @@ from exactring.cluster import protocol
 from exactring.cluster.control.commit.file_transfer import build_store_request
 from exactring.cluster.control.commit.revisions import choose_revision
 from exactring.cluster.control.context import Context
-from exactring.cluster.control.events import Term
+from exactring.cluster.control.events import Resign, Term, Tick
+from exactring.cluster.control.leader import Leader
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.record import (
     EMPTY_HASH,
@@ -28,7 +29,7 @@ from exactring.cluster.settings import Origin, RunSettings
 from exactring.datasets.lineage_revisions import merge_lineages
 from exactring.errors import InputError, MismatchError
 from exactring.job.layout import Layout
-from exactring.job.spec import Exclusion, hash_job, hash_job_settings
+from exactring.job.spec import Exclusion, RecordSet, hash_job, hash_job_settings
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.lineages import encode_lineage
@@ -109,6 +110,47 @@ def test_ledger_that_skipped_an_exclusion_is_not_continued():
     stored = replace(build_history([JOB, EDITED], 12), entries=build_ledger(JOB)[:13])
     with pytest.raises(MismatchError, match="step 10 of the run"):
         start_term(build_context(EDITED), stored)
+
+
+def test_follower_leads_only_with_the_bitmaps_of_the_stored_revision():
+    bitmap = b"\x01" * -(-JOB.data.record_count // 8)
+    files = {hash_content(bitmap): bitmap}
+    records = RecordSet(count=len(bitmap), bitmap_hash=hash_content(bitmap))
+    exclusion = Exclusion(start=0, stop=JOB.data.record_count, from_step=10, records=records)
+    stored = build_history([JOB, replace(JOB, exclusions=(exclusion,))], 4)
+    with pytest.raises(InputError, match="no machine has the file"):
+        start_term(build_context(JOB, may_be_outdated=True), stored)
+    context = build_context(JOB, may_be_outdated=True)
+    assert choose_revision(context, stored, files) == stored
+    assert context.revision_files == files
+
+
+def test_leader_refuses_the_store_of_another_job():
+    context = build_context(build_job(steps=21))
+    term = dataclasses.replace(context.term, stored_record=build_history([JOB], 4).record)
+    status = Leader(context.run, term, 0.0).get_status(False)
+    assert (status.state, status.exit_code) == ("failed", 2)
+
+
+@pytest.mark.parametrize(("job", "expected_count"), [(JOB, 4), (EDITED, 25)])
+def test_leader_with_an_unpublished_edit_waits_longer_for_the_machines(job, expected_count):
+    context = build_context(job)
+    term = dataclasses.replace(context.term, stored_record=build_history([JOB], 4).record)
+    leader = Leader(context.run, term, 0.0)
+    for count in range(1, expected_count + 1):
+        actions = leader.handle(Tick(), count * context.timeout_s)
+        assert any(isinstance(action, Resign) for action in actions) == (count == expected_count)
+
+
+def test_copy_of_a_history_includes_its_lineage(tmp_path):
+    lineage, stores = encode_lineage([1]), [HistoryStore(tmp_path / name) for name in "ab"]
+    for store in stores:
+        store.open_for_writing()
+        store.store_promise(protocol.Promise(1, "leader"))
+    stores[0].revision_files.store_files([lineage])
+    stores[0].store_published(build_history([JOB], 4, lineage_hash=hash_content(lineage)))
+    assert stores[1].store_delta(stores[0].read_delta(0, "", ()), "leader")
+    assert stores[1].read_machine_state().file_hashes == (hash_content(lineage),)
 
 
 def test_coordinator_refuses_an_edit_that_the_workers_would_refuse():

@@ -121,6 +121,11 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
         return self.epoch, self.sequence
 
     @property
+    def file_hashes(self) -> tuple[str, ...]:
+        """The hashes of the lineage and of the excluded values, unless those are empty."""
+        return tuple(h for h in (self.lineage_hash, self.values_hash) if h and h != EMPTY_HASH)
+
+    @property
     def head_step(self) -> int:
         """The step below which no reader may be answered once this record is published."""
         return self.lost_head.step if self.lost_head else self.step
@@ -153,9 +158,7 @@ def hash_content(content: bytes) -> str:
 def list_revision_files(record: CommitRecord | None, job: Job) -> list[str]:
     """Return the hashes of the non-empty files that record and the exclusions of job name."""
     hashes = {item.bitmap_hash for item in job.exclusions}
-    if record:
-        hashes |= {record.lineage_hash, record.values_hash}
-    return sorted(filter(None, hashes - {EMPTY_HASH}))
+    return sorted(filter(None, hashes.union(record.file_hashes if record else ())))
 
 
 def find_first_missing_step(stored: CommitRecord | None, entries: Sequence[LedgerEntry]) -> int:

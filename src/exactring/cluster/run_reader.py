@@ -223,7 +223,7 @@ class DirectoryReader:
 
     def _find_hashed_file(self, file_hash: str) -> bytes | None:
         content = find_preprocessing_file(self._coordinator_directory, file_hash)
-        if content is not None or not self._is_local_cluster:
+        if content is not None or is_backup(self.directory):
             return content
         stores = (HistoryStore(path).revision_files for path in self.list_store_directories())
         return next(filter(None, (store.find_file(file_hash) for store in stores)), None)
@@ -240,6 +240,12 @@ class DirectoryReader:
 
     def _require_stored_history(self, until_step: int | None) -> History:
         stored = self._read_stored_history()
+        if (
+            not (stored and stored.is_head)
+            and until_step is None
+            and self._is_coordinator_running()
+        ):
+            raise UnavailableError(f"the coordinator of {self.directory} does not answer")
         if stored is None:
             error_type = UnavailableError if is_directory_locked(self.directory) else InputError
             raise error_type(f"{self.directory} has no published step")
@@ -312,7 +318,6 @@ class BackupReader(DirectoryReader):
 
     def __init__(self, directory: Path) -> None:
         self.directory = self._coordinator_directory = directory
-        self._is_local_cluster = False
         self.store = BackupStore(directory)
         self._archives: tuple[CheckpointId, ...] = ()  # of the history that was read last
 

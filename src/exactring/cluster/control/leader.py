@@ -33,9 +33,12 @@ from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, State, Status
 from exactring.errors import InputError, MismatchError
 from exactring.job.layout import Layout
+from exactring.job.spec import hash_job
 
 MAX_TICK_GAP_S = 4 * events.TICK_INTERVAL_S  # beyond it, the leader itself was not running
 ISOLATION_LIMIT = 3  # failure timeouts
+# The same with an unpublished edit, whose from_step a successor without the edit would pass.
+EDIT_ISOLATION_LIMIT = 24
 # Up to this many workers a pass is so cheap that it follows every event, without a tick's latency.
 MAX_EAGER_WORKER_COUNT = 32
 # Beyond 200 workers, passes are further apart than ticks, which keeps their share of a core fixed.
@@ -61,6 +64,8 @@ class Leader:
         self._logged_state: tuple[State, str | None] = ("starting", None)
         self._rate = reporting.SampleRate(run.job.global_batch_size)
         self._notified_workers: WeakSet[Worker] = WeakSet()
+        record = term.stored_record
+        self._has_edit = record is not None and hash_job(run.job) not in record.job_hashes
         stored_job = term.mirror.job if term.mirror else None
         if problem := find_foreign_run_problem(run, stored_job, term.stored_record):
             context.fail(InputError.exit_code, problem)
@@ -321,9 +326,10 @@ class Leader:
         context = self._context
         lacks_quorum = bool((self._state.publisher or self._discovery).missing_machines)
         is_isolated = lacks_quorum or self._discovery.lacks_ledger or len(self._roster.machines) < 2
+        limit = EDIT_ISOLATION_LIMIT if self._has_edit and not self.published else ISOLATION_LIMIT
         if context.term.is_exclusive or not is_isolated or self._logged_state[0] in FINAL_STATES:
             self._connected_at_s = context.now_s
-        elif context.now_s - self._connected_at_s > ISOLATION_LIMIT * context.timeout_s:
+        elif context.now_s - self._connected_at_s > limit * context.timeout_s:
             context.actions.append(events.Resign("too few machines reach this coordinator"))
 
     def _assume_head(self) -> None:

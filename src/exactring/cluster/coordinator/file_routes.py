@@ -6,11 +6,12 @@ from collections.abc import Awaitable, Callable
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from exactring.cluster.coordinator.driver import LeaderDriver
+from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.disk.preprocessing_files import (
     PREPROCESSING_DIRECTORY,
     find_preprocessing_file,
 )
+from exactring.cluster.record import hash_content
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.datasets.bitmap_cache import BITMAP_PART_BYTES, read_bitmap_part
 from exactring.errors import InputError
@@ -75,7 +76,11 @@ async def _get_lineage(request: web.Request, driver: LeaderDriver) -> web.Respon
         published.entries[0].job_input_hash,
     ):
         raise web.HTTPConflict(text=f"the run's job is now {record.job_hashes[-1]}; try again")
-    return web.Response(body=driver.leader.revision_files.get(record.lineage_hash or "", b""))
+    lineage = driver.leader.revision_files.get(record.lineage_hash or "", b"")
+    if await asyncio.to_thread(hash_content, lineage) != record.lineage_hash:
+        driver.end_term("the lineage in memory does not match its hash")
+        raise TermEndedError
+    return web.Response(body=lineage)
 
 
 def _find_file(driver: LeaderDriver, file_hash: str) -> bytes:

@@ -16,6 +16,7 @@ from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import POLL_INTERVAL_S
+from exactring.datasets.lineage_revisions import find_removed_column
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.files import write_durably
@@ -57,6 +58,7 @@ class JobGuard:
         self._job_hash = hash_job(settings.run.job)
         self._problem: str | None = None
         self._is_settled = False  # the run has accepted the job, now or earlier
+        self._verdicts: dict[str | None, bool] = {}  # of _has_own_values, by lineage hash
         self._lock = asyncio.Lock()
         self.has_followed = False  # a leader that has published
 
@@ -100,9 +102,9 @@ class JobGuard:
 
     async def _check_job(self) -> None:
         store, run = self._storage.store, self._settings.run
-        if store.term_id is not None or store.leader_url is None:
+        if store.term_id is not None or (leader_url := store.leader_url) is None:
             return
-        content = await self._forwarder.fetch(store.leader_url + REVISION_PATH)
+        content = await self._forwarder.fetch(leader_url + REVISION_PATH)
         try:
             revision = msgspec.json.decode(content, type=Revision)
         except DECODE_ERRORS:  # the leader has published nothing, or does not answer
@@ -113,16 +115,38 @@ class JobGuard:
         ):
             self._problem = describe_refusal(problem)
             return
+        has_values = await self._has_own_values(leader_url, record)
+        if has_values is False and record.step == run.job.steps:
+            self._problem = describe_refusal(
+                "it has finished without some of these excluded values; "
+                "restart its leader with this job file"
+            )
+            return
         async with self._lock:
             if not self.has_followed:
-                self._warn_of_other_revision(record)
+                self._warn_of_other_revision(record, has_values is False)
                 with suppress(OSError):
                     path = self._settings.run_directory / FOLLOWED_JOB_FILE
                     await asyncio.to_thread(write_durably, path, content)
-            self.has_followed, self._is_settled = True, self._job_hash in record.job_hashes
+            self.has_followed = True
+            self._is_settled = bool(has_values) and self._job_hash in record.job_hashes
 
-    def _warn_of_other_revision(self, record: CommitRecord) -> None:
-        if self._job_hash not in record.job_hashes:
+    async def _has_own_values(self, leader_url: str, record: CommitRecord) -> bool | None:
+        """Return whether the run has the job file's excluded values; None if that is unknown."""
+        values = self._settings.run.excluded_values
+        if not values or record.values_hash == hash_content(values):
+            return True
+        if record.lineage_hash not in self._verdicts:
+            lineage = await self._forwarder.fetch(
+                f"{leader_url}/v1/lineage/{record.job_hashes[-1]}"
+            )
+            if hash_content(lineage) != record.lineage_hash:
+                return None
+            self._verdicts[record.lineage_hash] = find_removed_column(values, lineage) is None
+        return self._verdicts[record.lineage_hash]
+
+    def _warn_of_other_revision(self, record: CommitRecord, lacks_values: bool) -> None:
+        if lacks_values or self._job_hash not in record.job_hashes:
             _logger.warning("the edit takes effect only once this coordinator leads")
         elif self._job_hash != record.job_hashes[-1]:
             _logger.warning("the run was edited, and continues as job %s", record.job_hashes[-1])

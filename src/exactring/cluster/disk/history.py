@@ -65,6 +65,7 @@ class HistoryDelta(msgspec.Struct, frozen=True):
     job: Job | None
     manifests: list[bytes]
     ledger: bytes  # one block of JSON Lines from the requested offset; it may go past the record
+    files: list[bytes] = []  # of record.file_hashes
 
 
 class _State(msgspec.Struct, frozen=True, kw_only=True):
@@ -159,7 +160,11 @@ class HistoryStore:
         return ledger.byte_count if ledger else 0
 
     def read_delta(
-        self, ledger_offset: int, job_hash: str, manifest_hashes: Collection[str]
+        self,
+        ledger_offset: int,
+        job_hash: str,
+        manifest_hashes: Collection[str],
+        file_hashes: Collection[str] = (),
     ) -> HistoryDelta | None:
         """Return the published history without the parts that the arguments name, if any."""
         state = self._read_state()
@@ -170,7 +175,8 @@ class HistoryStore:
         with (self._directory / state.ledger.name).open("rb") as file:
             file.seek(ledger_offset)  # the receiver checks the chain instead of the checksum
             ledger = read_block(file, state.ledger.byte_count)
-        return HistoryDelta(record, job, list(manifests.values()), ledger)
+        files = self.revision_files.read_record_files(record, file_hashes)
+        return HistoryDelta(record, job, list(manifests.values()), ledger, files)
 
     def read_published_record(self) -> CommitRecord | None:
         try:
@@ -275,6 +281,7 @@ class HistoryStore:
                 if not accepts_commit(_describe_state(state), commit, entries):
                     return False
                 state = self._extend(state, record, delta.job, entries, delta.manifests)
+            self.revision_files.store_files(delta.files)
             self._write_state(replace(state, published=record))
             self._delete_unused_files(state)
             self._delete_superseded_manifests(record, record)

@@ -75,10 +75,7 @@ def find_hashed_files(run_directory: Path, hashes: Iterable[str]) -> dict[str, b
 
 
 def _store_lineage(run: RunSettings, run_directory: Path) -> None:
-    """Store the first start's lineage by job hash, for the records that have no lineage_hash.
-
-    Those are the records of a parallel replay, and of earlier releases.
-    """
+    """Store the first start's lineage by job hash, where a record without lineage_hash has it."""
     for job_hash in {hash_job_settings(run.job), hash_job(run.job)}:
         if run.lineage and not find_lineage(run_directory, job_hash):
             directory = run_directory / PREPROCESSING_DIRECTORY

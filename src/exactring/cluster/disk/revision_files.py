@@ -1,11 +1,13 @@
 """A voter's copies of the files of the job's revisions: lineage, excluded values and bitmaps."""
 
 import hashlib
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from pathlib import Path
 
 from exactring.cluster.protocol import FILE_PART_BYTES, FilePart, ReadFilePart, StoreFilePart
-from exactring.files import create_directory, open_output, sync_directory, sync_file
+from exactring.cluster.record import CommitRecord, hash_content
+from exactring.files import create_directory, open_output, sync_directory, sync_file, write_durably
 
 REVISION_FILES_NAME = "revisions"  # in the directory of the history
 _PARTIAL_SUFFIX = ".partial"
@@ -56,6 +58,18 @@ class RevisionFileStore:
 
     def find_file(self, file_hash: str) -> bytes | None:
         return read_hashed_file(self._directory / file_hash)
+
+    def read_record_files(
+        self, record: CommitRecord, omitted_hashes: Collection[str] = ()
+    ) -> list[bytes]:
+        """Return the intact files that go with a peer's copy of record; a job file has the rest."""
+        hashes = (item for item in record.file_hashes if item not in omitted_hashes)
+        return list(filter(None, map(self.find_file, hashes)))
+
+    def store_files(self, contents: Iterable[bytes]) -> None:
+        for content in contents:
+            create_directory(self._directory)
+            write_durably(self._directory / hash_content(content), content)
 
     def _is_intact(self, path: Path) -> bool:
         try:

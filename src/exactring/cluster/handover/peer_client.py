@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -27,6 +27,11 @@ from exactring.transport.endpoint import TlsContexts, open_request_connection
 REPLY_TIMEOUT_FACTOR = 2  # failure timeouts; a reply may wait for an fsync
 
 Value = TypeVar("Value")
+
+
+class HistoryWithFiles(NamedTuple):
+    history: History
+    files: list[bytes]  # of history.record.file_hashes
 
 
 def send_value(connection: Connection, value: object) -> None:
@@ -57,7 +62,9 @@ class PeerClient:
             send_chunks(connection, read_states(receive_value(connection, list[ChunkKey])))
             return receive_value(connection, set[ChunkKey])
 
-    def offer_history(self, offer: HistoryOffer, read_history: Callable[[], History]) -> bool:
+    def offer_history(
+        self, offer: HistoryOffer, read_history: Callable[[], HistoryWithFiles]
+    ) -> bool:
         """Return whether the peer has the offered history, or a later one, afterwards."""
         with self._open_request(offer) as connection:
             if receive_value(connection, bool):

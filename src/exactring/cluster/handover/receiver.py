@@ -17,7 +17,7 @@ from exactring.cluster.handover.held_runs import (
     summarize_run,
     write_departed_voters,
 )
-from exactring.cluster.handover.peer_client import receive_value, send_value
+from exactring.cluster.handover.peer_client import HistoryWithFiles, receive_value, send_value
 from exactring.cluster.network.chunk_transfer import receive_chunks
 from exactring.cluster.network.handover_messages import (
     ChunkOffer,
@@ -101,8 +101,9 @@ class CopyReceiver:
         store = HistoryStore(path)
         is_needed = not _has_intact_history(store, offer.order)
         send_value(connection, is_needed)
-        history = receive_value(connection, History) if is_needed else None
+        history, files = receive_value(connection, HistoryWithFiles) if is_needed else (None, [])
         with self._history_lock:
+            store.revision_files.store_files(files)
             if history and path == self._directory:  # only as its leader's commit would be stored
                 delta = HistoryDelta(
                     history.record, history.job, [*history.manifests.values()], b""

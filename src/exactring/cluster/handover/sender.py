@@ -21,7 +21,7 @@ from exactring.cluster.handover.held_runs import (
     read_departed_voters,
     summarize_run,
 )
-from exactring.cluster.handover.peer_client import PeerClient
+from exactring.cluster.handover.peer_client import HistoryWithFiles, PeerClient
 from exactring.cluster.network.handover_messages import (
     ChunkKey,
     ChunkOffer,
@@ -31,7 +31,7 @@ from exactring.cluster.network.handover_messages import (
     RunListing,
 )
 from exactring.cluster.protocol import DepartedVoter, Peer
-from exactring.cluster.record import History, MachineId
+from exactring.cluster.record import MachineId
 from exactring.transport.endpoint import TlsContexts
 
 REQUIRED_COPY_COUNT = 2
@@ -153,10 +153,10 @@ class CopySender:
             current_disk_id = HistoryStore(self._directory).read_disk_id()
             voters += (DepartedVoter(store.read_disk_id(), current_disk_id, own.stored_order),)
 
-        def read_history() -> History:
+        def read_history() -> HistoryWithFiles:
             if (history := store.read_history(is_published=True)) is None:
                 raise DamagedHistoryError(f"the history in {path} is damaged")
-            return history
+            return HistoryWithFiles(history, store.revision_files.read_record_files(history.record))
 
         holders: list[_Receiver] = []
         # Those that have the history come first, and then those with the most room.

@@ -13,7 +13,7 @@ from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.run_directory import INTERVALS_FILE
 from exactring.cluster.intervals.messages import Mismatch, Snapshot, Task
-from exactring.cluster.record import CheckpointId, CommitRecord, History
+from exactring.cluster.record import CheckpointId, CommitRecord, History, hash_content
 from exactring.cluster.settings import RunSettings
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
@@ -198,6 +198,7 @@ class ProgressStore:
             members=(),
             settings_hash=run.hash_settings(),
             job_hashes=(hash_job(run.job),),
+            lineage_hash=hash_content(run.lineage),
             step=head.step,
             data_cursor=entries[-1].data_cursor,
             chain_hash=entries[-1].chain_hash,

@@ -46,6 +46,7 @@ class HistoryRequest(msgspec.Struct, frozen=True, tag=True):
     ledger_offset: Natural
     job_hash: str
     manifest_hashes: tuple[str, ...]
+    file_hashes: tuple[str, ...]
 
 
 class PageRequest(msgspec.Struct, frozen=True, tag=True):

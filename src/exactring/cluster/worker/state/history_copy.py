@@ -30,7 +30,9 @@ def copy_history(resources: Resources, request: protocol.CopyHistory, send: Send
         job_hash = record.job_hashes[-1] if record else ""
         # An abandoned record can leave entries that the published ledger does not continue.
         for offset in dict.fromkeys((store.read_ledger_size() if record else 0, 0)):
-            peer_request = HistoryRequest(offset, job_hash, state.manifest_hashes)
+            peer_request = HistoryRequest(
+                offset, job_hash, state.manifest_hashes, state.file_hashes
+            )
             delta = _fetch_delta(resources, request.source, peer_request)
             if delta is None:
                 break
@@ -47,7 +49,7 @@ def copy_history(resources: Resources, request: protocol.CopyHistory, send: Send
 def serve_history(resources: Resources, connection: Connection, request: HistoryRequest) -> None:
     try:
         delta = resources.history.read_delta(
-            request.ledger_offset, request.job_hash, request.manifest_hashes
+            request.ledger_offset, request.job_hash, request.manifest_hashes, request.file_hashes
         )
     except DamagedHistoryError:  # or a commit has just replaced a file
         delta = None
@@ -61,7 +63,7 @@ def _fetch_later_blocks(
     offset, record = first_offset + len(first.ledger), first.record
     manifest_hashes = tuple(item.manifest_hash for item in record.checkpoints)
     while True:
-        request = HistoryRequest(offset, record.job_hashes[-1], manifest_hashes)
+        request = HistoryRequest(offset, record.job_hashes[-1], manifest_hashes, record.file_hashes)
         delta = _fetch_delta(resources, source, request)
         if delta is None or not delta.ledger:
             return
