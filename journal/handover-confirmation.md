@@ -31,3 +31,4 @@ its disk any more. If no leader does that, the supervisor runs the same code aft
   In one of the changed histories, slow voters had been left out, 5 of 7 remained, and the loss of a chunk's three holders paused the job until
   `retire`, as documented. Leaving slow voters out later avoided that, but a test with a planted bug no longer caught it, so it was undone.
 - Lists of 63 peers exceeded the leader's tested bytes per machine at 200 machines. Above 64 machines the lists now shrink, to 24.
+- Each new save of a leaver that still trained counted as progress, so it waited 61 s instead of 25 s for a crashed machine. Only the steps that it had at first count now.

@@ -146,3 +146,14 @@ def test_surplus_copy_stays_if_another_one_is_damaged(create_directories):
     for epoch, expected in ((0, [True, True, True]), (1, [False, True, True])):
         delete_surplus(resources, DeleteSurplus(epoch, 1 << 62, copies))
         assert [tight.has_chunk(1, index) for index in range(3)] == expected
+
+
+def test_copies_of_later_saves_do_not_extend_the_timeout(create_directories):
+    leaver, other = create_directories([None] * 2)
+    sender, times_s = CopySender(leaver.path, None), set()
+    for step in (1, 2):
+        leaver.write_chunk(step, 0)
+        assert not sender.confirm_copies([other.peer], TIMEOUT_S).is_complete
+        assert other.has_chunk(step, 0)
+        times_s.add(sender.advanced_at_s)
+    assert len(times_s) == 1

@@ -73,7 +73,8 @@ class CopySender:
         self._confirmed: dict[Peer, defaultdict[tuple[Path, int], set[ChunkKey]]] = {}
         self._runs: dict[Path, RunKey] = {}
         self._unreadable: set[ChunkKey] = set()  # on this disk, in the current attempt
-        self.advanced_at_s = -math.inf  # when a peer last confirmed a chunk
+        self._last_steps: dict[Path, int] = {}  # of the first attempt; training may add later ones
+        self.advanced_at_s = -math.inf  # when a peer last confirmed a chunk up to those steps
 
     def confirm_copies(self, peers: Sequence[Peer], timeout_s: float) -> Confirmation:
         """Make one attempt, in which other peers take the place of those that fail."""
@@ -133,6 +134,7 @@ class CopySender:
             result.copy_counts[f"the ledger of {name}"] = len(holders)
             result.machines.update(item.client.peer.machine for item in holders)
         steps = _list_retained_chunks(path, newest)
+        self._last_steps.setdefault(path, max(steps, default=0))
         while offers := self._plan_offers(path, steps, receivers):
             list(executor.map(self._send_offers, itertools.repeat(path), offers, offers.values()))
         for step, sizes in steps.items():
@@ -236,7 +238,8 @@ class CopySender:
         if confirmed := set(offer.keys) - missing:
             listed |= confirmed
             receiver.confirmed[path, offer.step] |= confirmed
-            self.advanced_at_s = time.monotonic()
+            if offer.step <= self._last_steps[path]:
+                self.advanced_at_s = time.monotonic()
         if not missing <= self._unreadable:
             receiver.free_byte_count = 0
 

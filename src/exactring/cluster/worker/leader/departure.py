@@ -75,7 +75,9 @@ class Departure:
         waits = self._wait_for_save_and_leader(), self._is_handed_over.wait()
         await asyncio.wait(list(map(asyncio.create_task, waits)), return_when="FIRST_COMPLETED")
         deadline_s = time.monotonic() + self._resources.failure_timeout_s
-        while self._peer_thread.is_busy and time.monotonic() < deadline_s:
+        is_stored = threading.Event()
+        self._peer_thread.submit(is_stored.set)
+        while not is_stored.is_set() and time.monotonic() < deadline_s:
             await asyncio.sleep(_POLL_INTERVAL_S)  # the supervisor reads the peers from the disk
 
     def _store_peers(self) -> None:
