@@ -170,3 +170,9 @@ def test_sigterm_during_the_imports_ends_a_worker_with_code_0(cluster):
     subprocess.run(
         [sys.executable, "-c", script, *arguments], check=True, timeout=COMMAND_TIMEOUT_S
     )
+
+
+@pytest.mark.xfail(reason="the interpreter starts without a handler for SIGTERM", strict=False)
+def test_sigterm_during_the_start_of_the_interpreter_ends_a_worker_with_code_0(cluster):
+    with ExitStack() as stack:
+        terminate_process(start_machine(stack, cluster.url, cluster.directory / "a"))
