@@ -61,3 +61,11 @@ def test_damaged_download_does_not_enter_a_dataset(server, preparer, name):
         inject_once(server, "GET", lambda body: body.replace(b"New York", b"New Yorj"), index)
         preparer.prepare_inputs(f"{URL}/{name}")
         assert (preparer.output / "lineage.json").read_bytes() == expected
+
+
+def test_listing_confirms_a_404_without_an_error_code(server):
+    server.write_object("bare/a", b"1")
+    server.inject_fault = lambda request: None if request.kind == "LIST" else (404, "")
+    assert parse_path(f"{URL}/bare").is_dir()
+    assert parse_path(f"{URL}/bare/a").is_file()
+    assert not parse_path(f"{URL}/bare/b").is_file()

@@ -49,6 +49,10 @@ class StoreUnavailableError(ExactringError):
     """
 
 
+class AmbiguousNotFoundError(StoreUnavailableError):
+    """Status 404 without an error code: a gateway's outage, or a minimal store's missing object."""
+
+
 class RequestRefusedError(StoreUnavailableError):
     """The store works, and refuses the request: for its credentials, bucket or policy."""
 
@@ -141,6 +145,8 @@ def _translate_response(url: str, error: Any) -> Exception:
     if http_status == 412:
         return PreconditionError(url)
     message = f"a request for {url} failed: {error}"
+    if http_status == 404 and code in ("404", "", None):
+        return AmbiguousNotFoundError(message)
     if http_status not in (400, 403, 404) or code in ("RequestTimeout", "404", "", None):
         return StoreUnavailableError(message)
     _cache.reload_credentials()

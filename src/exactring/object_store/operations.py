@@ -10,6 +10,7 @@ from exactring.object_store.client import (
     MAX_ATTEMPT_COUNT,
     READ_LIMITS,
     WRITE_LIMITS,
+    AmbiguousNotFoundError,
     PreconditionError,
     RequestLimits,
     RequestRefusedError,
@@ -56,10 +57,14 @@ def read_version(name: ObjectName, limits: RequestLimits = READ_LIMITS) -> Objec
     except RequestRefusedError:
         # A refusal of HEAD names no cause. Under a policy that is limited to a prefix, it is
         # also the answer for a missing object. A listing tells both.
-        first = next(list_objects(name, page_size=1), None)
-        if isinstance(first, ObjectVersion) and first.name == name:
+        if _find_listed_version(name):
             raise
         return None
+
+
+def _find_listed_version(name: ObjectName) -> ObjectVersion | None:
+    first = next(list_objects(name, page_size=1), None)
+    return first if isinstance(first, ObjectVersion) and first.name == name else None
 
 
 def _confirm_absence(name: ObjectName, limits: RequestLimits) -> ObjectVersion | None:
@@ -70,6 +75,8 @@ def _confirm_absence(name: ObjectName, limits: RequestLimits) -> ObjectVersion |
             response["Body"].close()
     except (FileNotFoundError, RequestRefusedError):
         return None
+    except AmbiguousNotFoundError:
+        return _find_listed_version(name)  # a gateway without a store fails this too
     return _build_version(name, response["ContentLength"], response)
 
 
