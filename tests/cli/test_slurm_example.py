@@ -89,3 +89,8 @@ def test_the_allocation_ends_without_workers(tmp_path, capfd, srun_script, cause
     with submit_job(tmp_path, 12, srun_script, IDLE_TIMEOUT_S="3") as process:
         assert process.wait(COMMAND_TIMEOUT_S) == 1
     assert cause in capfd.readouterr().err
+
+
+def test_slurm_script_has_the_exit_code_of_a_refused_job(tmp_path):
+    with submit_job(tmp_path, 0, "exec sleep 900") as process:
+        assert process.wait(COMMAND_TIMEOUT_S) == 2

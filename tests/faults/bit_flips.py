@@ -1,6 +1,6 @@
 """Flip bits in a worker of a running `train`, and compare what it publishes with a clean run.
 
-    python -m tests.faults.bit_flips DIRECTORY --flips 250 [--target address] [TRAIN_OPTION...]
+    python -m tests.faults.bit_flips DIRECTORY --flips 250 [--target address|table] [TRAIN_OPTION...]
 
 After each flip it waits for the publication of a step that began later. docs/integrity.md has the
 results.
@@ -8,6 +8,7 @@ results.
 
 import argparse
 import contextlib
+import functools
 import json
 import mmap
 import os
@@ -55,13 +56,16 @@ def compute_chain_hashes(job_path, directory):
     return [json.loads(line)["chain_hash"] for line in lines]
 
 
-def flip_resident_bit(pid, generator):
-    """Flip a bit of the writable resident memory of process pid; each bit is equally likely."""
+def flip_resident_bit(pid, generator, is_table):
+    """Flip a bit of the writable resident memory of process pid; each bit is equally likely.
+
+    If is_table, it is in the anonymous read-only memory, which has the kernels' constant tables.
+    """
     pages = []
     with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as page_map:
         for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
-            addresses, permissions = line.split()[:2]
-            if permissions.startswith("rw"):
+            addresses, permissions, _, _, _, *name = line.split()
+            if (permissions == "r--p" and not name) if is_table else permissions.startswith("rw"):
                 start, stop = (int(text, 16) // mmap.PAGESIZE for text in addresses.split("-"))
                 entries = os.pread(page_map.fileno(), 8 * (stop - start), 8 * start)
                 pages += (
@@ -103,16 +107,16 @@ class InjectedRun:
         self._poll_until(response.exists)
         return (self._directory / "kind").read_text()
 
-    def flip_address_bit(self, generator):
+    def flip_address_bit(self, generator, is_table=False):
         def try_flip():
             with contextlib.suppress(FileNotFoundError, ProcessLookupError, IndexError):
                 processes = self._read_cluster_file()["processes"]
                 pid = [p["pid"] for p in processes if p.get("machine") == FAULTY_MACHINE][0]  # noqa: RUF015
-                flip_resident_bit(pid, generator)
+                flip_resident_bit(pid, generator, is_table)
                 return True
 
         self._poll_until(try_flip)
-        return "any address"
+        return "constant table" if is_table else "any address"
 
     def wait_for_saves(self, count):
         """Check count further publications of a generation that has all machines."""
@@ -165,7 +169,8 @@ def inject_flips(directory, flip_count, seed, target="buffer", options=(), workl
     chain_hashes = compute_chain_hashes(job_path, directory / "clean")
     while len(results) < flip_count:
         run = InjectedRun(directory / "injected", job_path, chain_hashes, options)
-        flip_bit = run.flip_buffer_bit if target == "buffer" else run.flip_address_bit
+        flip_bit = functools.partial(run.flip_address_bit, is_table=target == "table")
+        flip_bit = run.flip_buffer_bit if target == "buffer" else flip_bit
         first_index = len(results)
         try:
             run.wait_for_saves(1)
@@ -194,7 +199,7 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--flips", type=int, default=250)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--target", choices=["buffer", "address"], default="buffer")
+    parser.add_argument("--target", choices=["buffer", "address", "table"], default="buffer")
     arguments, options = parser.parse_known_args()
     results = inject_flips(
         arguments.directory, arguments.flips, arguments.seed, arguments.target, options
