@@ -1,6 +1,6 @@
 """Flip bits in a worker of a running `train`, and compare what it publishes with a clean run.
 
-    python -m tests.faults.bit_flips DIRECTORY --flips 250 [--target address|table] [TRAIN_OPTION...]
+    python -m tests.faults.bit_flips DIRECTORY [--target address|table] [TRAIN_OPTION...]
 
 After each flip it waits for the publication of a step that began later. docs/integrity.md has the
 results.
