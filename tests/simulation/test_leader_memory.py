@@ -1,5 +1,6 @@
 """Wrong values in the leader's memory, and its damaged copies of the manifests."""
 
+import asyncio
 import copy
 import dataclasses
 
@@ -9,7 +10,13 @@ from msgspec.structs import force_setattr, replace
 from exactring.cluster import protocol
 from exactring.cluster.control import events
 from exactring.cluster.control.leader import Leader
+from exactring.cluster.coordinator.ledger_check import LedgerCheck
+from exactring.cluster.settings import WorkerSettings
+from exactring.cluster.worker.generation import WorkerGeneration
+from exactring.cluster.worker.resources import Resources
+from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.errors import CorruptionError
+from exactring.ledger import entry
 from tests.simulation.scaling import count_events, kill_machines
 from tests.simulation.test_correlated_faults import create_world, run_until_step
 from tests.simulation.test_large_clusters import get_leader, restart_coordinator
@@ -104,3 +111,44 @@ def test_voter_with_an_unreadable_ledger_gets_all_of_it(world):
     disk.state, disk.entries = replace(disk.state, is_history_readable=False), []
     run_until_step(world, 50)
     assert disk.entries[:50] == world.ledger[:50]
+
+
+def test_worker_refuses_a_plan_whose_job_differs_from_its_hash(world, tmp_path):
+    (worker,), reports = next(iter(world.workers.values())), []
+    plan = replace(worker.plan, job=replace(worker.plan.job, seed=worker.plan.job.seed ^ 1))
+    start = replace(worker.start, plan=protocol.encode_message(plan))
+    settings = WorkerSettings(coordinator_urls=(), data_directory=tmp_path, machine="a")
+    generation = WorkerGeneration(
+        Resources(settings, None, None, None), start, reports.append, None
+    )
+    generation.run(None, RetainedTrainingState(), None)
+    assert [report.cause for report in reports] == ["check"]
+
+
+def test_no_reader_gets_a_history_with_a_wrong_job(world):
+    history, reasons = get_leader(world).published, []
+    assert asyncio.run(LedgerCheck(reasons.append).check_entries(history))
+    change_field(history.job, "seed")
+    assert not asyncio.run(LedgerCheck(reasons.append).check_entries(history))
+    assert len(reasons) == 1
+
+
+def test_no_event_makes_a_new_leader_hash_the_whole_ledger(world, monkeypatch):
+    run_until_step(world, 100)
+    handle, compute_chain_hash, hash_counts = Leader.handle, entry.compute_chain_hash, []
+
+    def count_hash(*arguments):
+        hash_counts[-1] += 1
+        return compute_chain_hash(*arguments)
+
+    def handle_counted(*arguments):
+        hash_counts.append(0)
+        with monkeypatch.context() as patch:
+            patch.setattr(entry, "compute_chain_hash", count_hash)
+            return handle(*arguments)
+
+    monkeypatch.setattr(protocol, "ENTRIES_PER_PAGE", 10)
+    monkeypatch.setattr(Leader, "handle", handle_counted)
+    restart_coordinator(world, is_store_lost=True)
+    run_until_step(world, 130)
+    assert max(hash_counts) < 20 < 100 < sum(hash_counts)

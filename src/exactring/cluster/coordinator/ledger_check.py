@@ -7,6 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from exactring.cluster.record import History
+from exactring.job.spec import hash_job
 from exactring.ledger.entry import LedgerEntry, find_broken_link
 
 PAGE_ENTRY_COUNT = 500  # about 5 ms of hashing, after which heartbeats get their turn
@@ -29,7 +30,16 @@ class LedgerCheck:
         return self._report_damage(record.step)
 
     async def check_entries(self, history: History, from_step: int = 0) -> bool:
-        """Return whether the entries from from_step on form the chain that the record names."""
+        """Return whether the entries from from_step on form the chain that the record names.
+
+        From step 0 on, the job must have the record's job hash too.
+        """
+        if (
+            from_step == 0
+            and await asyncio.to_thread(hash_job, history.job) != history.record.job_hashes[-1]
+        ):
+            self._end_term("the job in memory does not match the record's job hash")
+            return False
         entries, stop = history.entries, history.record.step + 1
         for start in range(from_step - from_step % PAGE_ENTRY_COUNT, stop, PAGE_ENTRY_COUNT):
             page = entries[start : min(start + PAGE_ENTRY_COUNT, stop)]

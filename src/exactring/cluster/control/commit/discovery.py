@@ -298,6 +298,7 @@ class Discovery:
         self.lacks_ledger = not sources
         self.reason = "loading the ledger" if sources else "no connected machine has the ledger"
         if sources and not any(machine.pending_request_worker for machine in sources):
+            sources = [m for m in sources if m.state and m.state.is_history_readable] or sources
             source = max(sources, key=lambda m: len(m.state.manifest_hashes) if m.state else 0)
             self._roster.request(source, protocol.ReadHistory())
         return None
@@ -346,7 +347,7 @@ def _rewind_record(newest: CommitRecord, copy: CommitRecord) -> CommitRecord:
 
 def _is_intact(history: History) -> bool:
     entries, record = history.entries, history.record
-    if not entries or find_broken_link(None, entries) is not None:
+    if not entries or find_broken_link(None, entries[:1]) is not None:  # see take_pages
         return False
     has_head = (entries[-1].step, entries[-1].chain_hash) == (record.step, record.chain_hash)
     return has_head and hash_job(history.job) == record.job_hashes[-1]
