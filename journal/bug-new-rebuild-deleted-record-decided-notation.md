@@ -10,3 +10,6 @@
 
 **Test:** `test_the_date_order_outlasts_the_only_record_that_showed_it` in `tests/audit/test_rebuild.py`; seen to fail
 without the fix.
+
+**Script:** Its set-up now fails, because in reader version 4 an excluded record decides no date order, and `prepare`
+refuses the file. The test has the same trigger with reader version 3.

@@ -10,3 +10,5 @@
 
 **Test:** `test_the_entry_of_step_0_follows_from_its_weights` in `tests/audit/test_replay_binding.py`; seen to fail
 without the fix.
+
+**Script:** Its set-up now fails, because `train` refuses the forged bundle with exit code 4. The test has the same trigger.
