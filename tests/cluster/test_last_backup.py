@@ -9,6 +9,7 @@ import psutil
 import pytest
 
 from exactring.cluster.client import CoordinatorClient, UnavailableError
+from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.run_reader import open_run
 from tests.support import commands
 from tests.support.backups import train_job
@@ -82,7 +83,10 @@ def test_sigterm_to_the_whole_cluster_writes_a_last_backup(job, tmp_path, do_wor
         processes[0].terminate()
         status = json.loads(processes[0].communicate(timeout=COMMAND_TIMEOUT_S)[0])
         assert [process.wait(COMMAND_TIMEOUT_S) for process in processes] == [0, 0, 0]
-    assert status["saved_step"] == open_run(tmp_path / "backup").read_status().backup_step
+    # Without voters, the final status cannot confirm saved_step.
+    saved_step = HistoryStore(tmp_path / "coordinator").read_published_record().step
+    assert status["saved_step"] in (None, saved_step) and status["backup_step"] == saved_step
+    assert saved_step == open_run(tmp_path / "backup").read_status().backup_step
 
 
 def test_stop_waits_for_the_last_backup(job, tmp_path):

@@ -22,7 +22,7 @@ from exactring.cluster.backup.shards import (
     read_file,
     write_file,
 )
-from exactring.cluster.record import CheckpointId, CommitRecord, Hash, History
+from exactring.cluster.record import CheckpointId, CommitRecord, Hash, History, list_revision_files
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError
 from exactring.job.revision import find_revision_problem
@@ -61,7 +61,8 @@ class BackupManifest(msgspec.Struct, frozen=True):
 def describe_content(record: CommitRecord) -> tuple[object, ...]:
     """Return the fields of record that determine its backup."""
     head = record.step, record.chain_hash, record.data_cursor, record.checkpoints[-1]
-    return record.run_id, record.job_hashes[-1], *head, record.archives, record.failure
+    revision = record.job_hashes[-1], record.lineage_hash, record.values_hash
+    return record.run_id, *revision, *head, record.archives, record.failure
 
 
 class BackupStore:
@@ -176,12 +177,12 @@ class BackupStore:
                 if hashlib.sha256(content).hexdigest() == file_hash:
                     write_file(self.directory / PREPROCESSING_NAME / name, content)
 
-    def find_missing_preprocessing(self, job: Job) -> str | None:
+    def find_missing_preprocessing(self, record: CommitRecord, job: Job) -> str | None:
         """Return the hash of a file that an export of job needs, and that is absent or damaged."""
         from exactring.datasets.manifest import Manifest, list_preprocessing_files
 
         stored = list_files(self.directory / PREPROCESSING_NAME)
-        hashes = list(job.list_bitmap_hashes())
+        hashes = [*job.list_bitmap_hashes(), *list_revision_files(record, job)]
         if (dataset_hash := job.data.dataset_hash) is not None:
             if not self._has_hash(stored.get(dataset_hash), dataset_hash):
                 return dataset_hash

@@ -114,7 +114,8 @@ class BackupWriter:
         """Write all but the checkpoints, read it back, and return whether a manifest was added."""
         store, preprocessing = self._store, self._settings.run_directory / PREPROCESSING_DIRECTORY
         await _call_in_thread(lambda: store.copy_preprocessing(preprocessing))
-        if name := await _call_in_thread(lambda: store.find_missing_preprocessing(history.job)):
+        record, job = history.record, history.job
+        if name := await _call_in_thread(lambda: store.find_missing_preprocessing(record, job)):
             raise ExactringError(
                 f"{preprocessing / name} is missing or damaged; restart the coordinator"
             )
