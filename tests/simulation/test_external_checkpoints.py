@@ -140,7 +140,6 @@ def test_an_outdated_disk_does_not_move_a_resumed_run_before_its_origin(seed):
     assert min(count_fewest_copies(world, step) for step in (50, 100)) >= 2
 
 
-@pytest.mark.xfail(strict=True, reason="the run keeps the run_id of the outdated disk")
 def test_a_backup_that_is_resumed_on_an_outdated_disk_has_a_new_run_id():
     world, run_id = resume_on_outdated_disk(0)
     assert get_leader(world).get_status(True).run_id != run_id

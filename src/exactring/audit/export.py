@@ -137,7 +137,7 @@ def _summarize_history(
     head = history.entries[-1]
     return BundleSummary(
         numerics_version=history.job.numerics_version,
-        run_id=history.record.run_id,
+        run_id=history.record.public_run_id,
         job_hash=hash_job(history.job),
         step=head.step,
         total_steps=history.job.steps,

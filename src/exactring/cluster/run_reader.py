@@ -132,16 +132,18 @@ class DirectoryReader:
         record, entry = history.record, history.entries[-1]
         if not stored.is_head and (failure := record.failure):
             message, exit_code = failure.message, failure.exit_code
-            return Status(state="failed", reason=message, exit_code=exit_code, run_id=record.run_id)
+            return Status(
+                state="failed", reason=message, exit_code=exit_code, run_id=record.public_run_id
+            )
         if not stored.is_head:
-            return Status(state="stopped", reason=UNKNOWN_HEAD_REASON, run_id=record.run_id)
+            return Status(state="stopped", reason=UNKNOWN_HEAD_REASON, run_id=record.public_run_id)
         is_final = _is_final(history)
         reason = None if is_final else "no coordinator is running"
         return Status(
             state="failed" if record.failure else "finished" if is_final else "stopped",
             reason=record.failure.message if record.failure else reason,
             exit_code=record.failure.exit_code if record.failure else 0,
-            run_id=record.run_id,
+            run_id=record.public_run_id,
             job_hash=record.job_hashes[-1],
             numerics_version=history.job.numerics_version,
             saved_step=record.step,

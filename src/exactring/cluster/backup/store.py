@@ -62,7 +62,7 @@ def describe_content(record: CommitRecord) -> tuple[object, ...]:
     """Return the fields of record that determine its backup."""
     head = record.step, record.chain_hash, record.data_cursor, record.checkpoints[-1]
     revision = record.job_hashes[-1], record.lineage_hash, record.values_hash
-    return record.run_id, *revision, *head, record.archives, record.failure
+    return record.public_run_id, *revision, *head, record.archives, record.failure
 
 
 class BackupStore:

@@ -437,7 +437,7 @@ class Leader:
 def _record_export(publisher: Publisher, event: events.ExportReported) -> None:
     """Let the machines delete the run some day, if the bundle has its head and its archives."""
     record = publisher.latest.record if publisher.latest else None
-    if record and record.run_id == event.run_id and record.exported_step != record.step:
+    if record and record.public_run_id == event.run_id and record.exported_step != record.step:
         steps = {record.step, *(item.step for item in record.archives)}
         if steps.issubset(event.checkpoint_steps):
             publisher.amend(exported_step=record.step)

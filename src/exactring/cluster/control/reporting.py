@@ -56,7 +56,7 @@ def build_status(term: TermState, is_confirmed: bool, samples_per_second: float)
         state=state,
         reason=reason,
         exit_code=term.exit_code,
-        run_id=term.discovery.run_id,
+        run_id=_get_public_run_id(term),
         job_hash=published.record.job_hashes[-1] if published else None,
         numerics_version=term.context.run.job.numerics_version,
         saved_step=entry.step if entry else None,
@@ -74,6 +74,12 @@ def build_status(term: TermState, is_confirmed: bool, samples_per_second: float)
         slow_machines=tuple(sorted(slow)),
         quarantined_machines=tuple(term.roster.list_quarantined()),
     )
+
+
+def _get_public_run_id(term: TermState) -> str | None:
+    latest, run_id = term.publisher.latest if term.publisher else None, term.discovery.run_id
+    record = latest.record if latest else term.discovery.newest
+    return record.public_run_id if record and record.run_id == run_id else run_id
 
 
 def list_checkpoint_holders(term: TermState, step: int | None) -> CheckpointHolders | None:

@@ -321,7 +321,8 @@ class Publisher:
         run, latest = self._context.run, self.latest
         if latest and run.origin and latest.record.head_step < run.origin.step:
             entry = run.expected_ledger[run.origin.step]
-            self.amend(lost_head=LostHead(entry.step, entry.chain_hash))
+            lost_head = LostHead(entry.step, entry.chain_hash)
+            self.amend(lost_head=lost_head, resumed_run_id=self._context.term.leader_id)
 
 
 def _index_by_name(machines: Iterable[MachineId]) -> dict[str, MachineId]:
