@@ -12,7 +12,9 @@ forward. A coordinator leads only with all of them.
 
 The first rerun failed on a loaded host. The workers took over three failure timeouts to start, so the leader resigned
 before its edit was published. A follower with the earlier file trained past `from_step`, and the edit was refused. A
-leader with an unpublished edit now waits for 24 failure timeouts.
+leader with an unpublished edit now waits for 24 failure timeouts. Of two reruns after that, both at a load average
+above 120, one finished. The other was `paused` at its deadline, with no quarantine for a bitmap; it needs all eight
+workers, and its logs were not kept.
 
 **Test.** `test_follower_leads_only_with_the_bitmaps_of_the_stored_revision` in `tests/cluster/test_revisions.py`.
 
