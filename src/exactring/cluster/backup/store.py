@@ -37,7 +37,7 @@ _MANIFESTS_NAME, _LEDGERS_NAME, _EVENTS_NAME = "manifests", "ledgers", "events"
 _STEP_NAME = re.compile(r"step-(\d{9,})\b.*")
 _MANIFEST_NAME = re.compile(r"step-(\d{9,})-(\d{6,})\.json")
 _HASH_NAME = re.compile(r"[0-9a-f]{64}")
-_MAX_ENTRY_BYTES = 1 << 16
+_MAX_ENTRY_BYTES = 1 << 20  # as in a bundle; an entry has 11 bytes for each tensor
 _MAX_EVENT_LOG_BYTES = 4 << 30
 
 _logger = logging.getLogger(__name__)
