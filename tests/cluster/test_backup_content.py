@@ -17,6 +17,7 @@ from exactring.cluster.coordinator.backups import check_backup_path
 from exactring.cluster.run_reader import open_run
 from exactring.cluster.settings import RunOptions, RunSettings
 from exactring.errors import InputError
+from exactring.locks import is_directory_locked
 from tests.support.backups import flip_bit, train_job, write_revision
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
@@ -28,6 +29,7 @@ from tests.support.commands import (
     write_job_file,
 )
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.waiting import wait_until
 
 ARCHIVE_STEPS = [8, 16, 24, 32, 40]
 
@@ -52,14 +54,22 @@ def backup(original, tmp_path):
 
 
 def test_a_backup_of_a_later_revision_is_not_reported_as_this_jobs(original, backup, tmp_path):
-    job, options = original / "job.toml", ("--backup", backup, "--failure-timeout", 1)
+    job, options = original / "job.toml", ("--backup", backup)
     result = run_command("train", job, "--run-dir", tmp_path / "run", *options, exit_code=2)
     assert "cannot take this job" in result.stderr
-    with ExitStack() as stack:  # a coordinator may have an outdated job file, so it starts
-        _, url = start_coordinator(stack, job, tmp_path / "coordinator", *options)
-        for name in "ab":
-            start_machine(stack, url, tmp_path / name)
-        status = wait_for_status(url, lambda item: item.backup_step or item.backup_error)
+    # A coordinator may have an outdated job file, so it starts. Its run begins without the backup,
+    # since a new run would wait for the voters that the backup names.
+    for arguments, is_expected in (
+        ((), lambda item: item.state == "finished"),
+        (options, lambda item: item.backup_step or item.backup_error),
+    ):
+        (tmp_path / "coordinator/cluster.json").unlink(missing_ok=True)
+        with ExitStack() as stack:
+            _, url = start_coordinator(stack, job, tmp_path / "coordinator", *arguments)
+            for name in "ab":
+                wait_until(lambda name=name: not is_directory_locked(tmp_path / name))
+                start_machine(stack, url, tmp_path / name)
+            status = wait_for_status(url, is_expected)
     assert status.backup_step is None and "cannot take this job" in status.backup_error
     expected = open_run(original / "run").read_status().chain_hash
     assert open_run(backup).read_status().chain_hash == expected
