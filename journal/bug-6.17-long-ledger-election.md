@@ -10,3 +10,5 @@
 The timeouts for reading and writing the coordinator's copy grow by 0.1 ms for each entry, and a voter's work on a ledger counts as progress of its disk.
 
 **Test.** `test_no_event_makes_a_new_leader_hash_the_whole_ledger` and `test_lease_is_renewed_while_the_history_is_read`.
+
+**Rerun.** One term, and a save 41 s after the kill, on an overloaded host. An earlier attempt there timed out in its set-up.

@@ -9,3 +9,6 @@
 **Fix.** Every message travels in fragments of 256 KiB, up to 4 GiB in all, and each fragment counts as a heartbeat. A page has about 2 MiB at most.
 
 **Test.** `test_message_above_the_frame_limit_arrives_in_both_directions` and `test_page_of_large_entries_is_bounded`.
+
+**Reruns.** The scripts for the ledger page and the manifests timed out in their set-up on an overloaded host. Both passed with longer timeouts, and with
+`--recompute-fraction 0` in the training that only prepares the case.

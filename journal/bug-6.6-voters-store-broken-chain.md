@@ -13,3 +13,6 @@ After such an end the chain in the coordinator's directory is checked too, becau
 **Test.** `test_broken_chain_is_not_stored` and `test_wrong_ledger_entry_reaches_no_new_voter`.
 
 **Cost.** One more SHA-256 of each entry on each voter, and in the coordinator.
+
+**Reruns.** The script passed 19 of 20 times. In the other run no ledger was damaged, but the second coordinator kept no term. The checkout was updated
+at about the moment when that process started, which is the likely cause; its log was not kept. The last ten runs had an unchanged checkout.
