@@ -87,8 +87,6 @@ class Coordinator(Process):
             if self._exit_if_refused():
                 return
             match action:
-                case events.Send(_, protocol.Peers()):
-                    pass  # only a real supervisor hands over without a leader
                 case events.Send(connection_id, message) if connection_id in self.connections:
                     if isinstance(message, protocol.Commit):
                         self._world.proposals.append(message.record)

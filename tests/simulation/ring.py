@@ -95,6 +95,7 @@ class Ring:
 
     def _apply_step(self):
         """All holders apply the step, and only some finish it: the others are left pending."""
+        assert len(self._workers) >= self._world.scenario.min_workers
         for worker in self._workers:
             worker.pending_generation = self._number
         random = self._world.clock.random

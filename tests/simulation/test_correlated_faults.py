@@ -131,10 +131,15 @@ def test_leader_goes_on_after_one_of_two_zones_was_slow_and_the_other_is_lost():
     run_until_step(world, saved_step + 20)
 
 
-def test_leader_goes_on_after_the_loss_of_one_of_two_zones():
+@pytest.mark.parametrize("waits_for_successors", [True, False])
+def test_leader_goes_on_after_the_loss_of_one_of_two_zones(waits_for_successors):
+    """The successor of a slow voter joins one record later."""
     world = create_world(20, zones="ab")
     run_until_step(world, 20)
-    assert Counter(world.zones[name] for name in list_voters(world)) == {"a": 7, "b": 7}
+    if waits_for_successors:
+        world.clock.run_until(world.clock.now_s + 0.5, lambda: len(list_voters(world)) == 14)
+    count = 7 if waits_for_successors else len(list_voters(world)) // 2
+    assert Counter(world.zones[name] for name in list_voters(world)) == {"a": count, "b": count}
     saved_step = world.published.record.step
     destroy_machines(world, [name for name in world.workers if world.zones[name] == "a"])
     run_for(world, 4)

@@ -11,6 +11,7 @@ from tests.simulation.scaling import (
     run_until_event,
 )
 from tests.simulation.test_gray_failures import get_status
+from tests.simulation.test_large_clusters import get_leader
 from tests.simulation.world import run_for
 
 MACHINE_COUNT = 100
@@ -68,12 +69,20 @@ def test_joiner_enters_alone_when_no_crash_follows(world_with_joiner):
     assert get_status(world).machine_count == MACHINE_COUNT
 
 
-def test_many_joiners_are_not_postponed(world_with_joiner):
-    world = world_with_joiner
+@pytest.mark.parametrize("has_late_messages", [False, True])
+def test_many_joiners_are_not_postponed(world_with_joiner, has_late_messages):
+    """A few joiners that connect after the preparation has begun are a join of their own."""
+    world, expected_count = world_with_joiner, MACHINE_COUNT + 20
+    if not has_late_messages:
+        world.clock.draw_delay_s = lambda: world.clock.random.uniform(0, 0.004)
     world.is_ring_stalled, started_at_s = False, world.clock.now_s
     for _ in range(20):
         world.add_machine()
-    while get_status(world).machine_count < MACHINE_COUNT + 20:
+    if has_late_messages:
+        run_until_event(world, "preparation_started")
+        expected_count = len(get_leader(world)._roster.list_usable())
+        assert expected_count > MACHINE_COUNT + 10
+    while get_status(world).machine_count < expected_count:
         run_until_event(world, "training_resumed")
     assert world.clock.now_s - started_at_s < 4
 

@@ -122,7 +122,14 @@ def test_two_outdated_voters_of_three_zones_are_no_quorum_without_the_other_mach
 def test_store_that_is_older_than_a_voter_does_not_vouch_for_an_old_disk():
     world = create_small_world(3)
     run_until_step(world, 5)
-    store = copy_store(world)
+    store, order = copy_store(world), world.store.record.order
+
+    def is_store_older():
+        """A record that a disk has only stored may never have been published."""
+        records = (disk.state.published for disk in world.disks.values())
+        return all(record and record.order > order for record in records)
+
+    world.clock.run_until(world.clock.now_s + 20, is_store_older)
     names, _ = roll_back_voter_change(world)
     restore_store(world, store)
     check_leader_waits(world, names)

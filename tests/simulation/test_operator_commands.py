@@ -91,7 +91,8 @@ def test_stop_below_min_workers_saves_the_state_in_memory(has_signal):
     world.clock.run_until(world.clock.now_s + 20, has_unsaved_steps)
     kill_machines(world, sorted(world.workers)[:1])
     run_for(world, 3)
-    memory_step = get_memory_step()
+    # If one worker has finished a step, the others have it pending.
+    memory_step = max(worker.step for (worker,) in world.workers.values() if worker.is_alive)
     assert get_status(world).state == "paused" and world.published.record.step < memory_step
     get_coordinator(world).handle(events.StopRequested(None if has_signal else world.clock.now_s))
     run_for(world, 5)

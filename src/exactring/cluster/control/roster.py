@@ -79,6 +79,8 @@ class Machine:
     listing: ChunkListing = field(default_factory=ChunkListing)
     copied_order: tuple[int, int] = (0, 0)  # of a record that it has copied since it sent state
     is_detached: bool = False  # it is leaving, and only its disk still matters
+    # By machine of another name with this disk id: the time of its first attempt to connect.
+    claimed_at_s: dict[MachineId, float] = field(default_factory=dict)
 
     @property
     def published_order(self) -> tuple[int, int]:
@@ -153,6 +155,9 @@ class Roster:
 
     def admit(self, connection_id: int, hello: Hello) -> None:
         context, machine = self._context, self.machines.get(hello.machine.name)
+        if self._may_be_renamed(hello.machine):
+            context.actions.append(Close(connection_id))  # it tries again
+            return
         if problem := self._find_admission_problem(hello):
             context.send(connection_id, protocol.Refusal(problem))
             context.actions.append(Close(connection_id))
@@ -359,6 +364,14 @@ class Roster:
         """Return whether a machine with another disk id is connected under machine_id.name."""
         machine = self.machines.get(machine_id.name)
         return machine is not None and machine.id != machine_id
+
+    def _may_be_renamed(self, machine_id: MachineId) -> bool:
+        """Return whether a process that may be dead has its disk id under another name."""
+        context, machine = self._context, self._machines_by_disk_id.get(machine_id.disk_id)
+        if machine is None or machine.id == machine_id:
+            return False
+        claimed_at_s = machine.claimed_at_s.setdefault(machine_id, context.now_s)
+        return machine.choose_worker().heard_at_s < claimed_at_s + context.timeout_s
 
     def _find_admission_problem(self, hello: Hello) -> str | None:
         if hello.protocol_version != protocol.PROTOCOL_VERSION:

@@ -222,7 +222,8 @@ class Publisher:
         if self._proposal and len(present) == len(members):
             fast = [machine for machine in present if _has_stored(machine, self._proposal.record)]
             # Successors join with a later record, so that this one waits for nobody new.
-            return fast if self._slow_voters.exclude_overdue(present, fast, usable) else []
+            is_overdue = self._slow_voters.exclude_overdue(present, fast, usable)
+            return choose_voters(fast, members, move_count=0) if is_overdue else []
         leaving = self._context.leaving_machines
         staying = [machine for machine in usable if machine.id.name not in leaving]
         candidates = self._slow_voters.list_candidates(staying if len(staying) >= 2 else usable)

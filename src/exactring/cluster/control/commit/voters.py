@@ -27,6 +27,7 @@ SLOW_VOTER_RATIO = 3
 SLOW_VOTER_TIMEOUT_FACTOR = 0.2
 SMALL_MEMBERSHIP_TIMEOUT_FACTOR = 1  # if fewer than five would remain, which tolerate fewer faults
 SLOW_VOTER_EXCLUSION = 12
+REPEATED_DELAY_WINDOW = 2  # one delay in it, if below the failure timeout, ends with the answer
 
 
 class SlowVoters:
@@ -36,6 +37,8 @@ class SlowVoters:
         self._context = context
         # A reconnection creates a new Machine and so ends its exclusion.
         self._excluded_until_s: dict[Machine, float] = {}
+        self._delayed_at_s: dict[Machine, float] = {}  # of the record that began its window
+        self._late_once: set[Machine] = set()
         self._proposed_at_s = context.now_s
         self._majority_time_s: float | None = None  # how long a majority took to store the record
 
@@ -69,12 +72,14 @@ class SlowVoters:
             return False
         until_s = context.now_s + SLOW_VOTER_EXCLUSION * context.timeout_s
         self._excluded_until_s |= dict.fromkeys(slow, until_s)
+        self._record_delays(slow)
         context.log("slow_voters_replaced", machines=[machine.id.name for machine in slow])
         return True
 
     def list_candidates(self, usable: list[Machine]) -> list[Machine]:
         """Return usable without excluded or copying machines, if two failure domains remain."""
         now_s = self._context.now_s
+        self._readmit_late_once()
         excluded = {key: s for key, s in self._excluded_until_s.items() if s > now_s}
         self._excluded_until_s = excluded
         ready = [machine for machine in usable if not is_copying_ledger(self._context, machine)]
@@ -82,6 +87,22 @@ class SlowVoters:
         if len(fast) < len(ready) and _lowers_zone_tolerance(fast, ready):
             self._excluded_until_s, fast = {}, ready  # the other machines of a zone were lost
         return fast if 0 < len(fast) < len(usable) and _spans_two_domains(fast, usable) else usable
+
+    def _record_delays(self, slow: list[Machine]) -> None:
+        oldest_s = self._proposed_at_s - REPEATED_DELAY_WINDOW * self._context.timeout_s
+        recent = {key: s for key, s in self._delayed_at_s.items() if s > oldest_s}
+        self._late_once = (self._late_once - set(slow)) | (set(slow) - set(recent))
+        self._delayed_at_s = dict.fromkeys(slow, self._proposed_at_s) | recent
+
+    def _readmit_late_once(self) -> None:
+        """Each voter that is left out lowers the number of losses that the job survives."""
+        context = self._context
+        for machine in list(self._late_once):
+            if context.now_s > self._delayed_at_s[machine] + context.timeout_s:
+                self._late_once.remove(machine)
+            elif machine.pending_request_worker is None:
+                self._late_once.remove(machine)
+                self._excluded_until_s.pop(machine, None)
 
 
 def choose_voters(
