@@ -11,7 +11,7 @@ from exactring import api
 from tests.compatibility.archives import get_hashes
 from tests.support.commands import run_command, run_json_command
 
-RELEASES = "release-1", "release-2", "release-3"
+RELEASES = "release-1", "release-2", "release-3", "release-4"
 
 
 @pytest.mark.parametrize(
@@ -36,7 +36,7 @@ def test_a_bundle_replays(expected, bundle, dataset, name):
 
 @pytest.mark.parametrize("release", RELEASES[1:])
 def test_a_half_finished_replay_resumes(expected):
-    """That of release 2 is one ring, and that of release 3 has parallel intervals."""
+    """That of release 2 is one ring, and the later ones have parallel intervals."""
     result = api.replay("bundle", "partial-replay", dataset="loans.dataset")
     assert (result.verdict, result.chain_hash) == ("complete", expected["finished"]["chain_hash"])
 
