@@ -37,7 +37,10 @@ def read_steps(directory):
     """Return the set of the steps that the directory's readers answer with."""
     reader = DirectoryReader(directory)
     steps = {reader.read_status().saved_step}
-    with suppress(UnavailableError):
+    if steps == {None} and not (directory / "machines").exists():
+        with pytest.raises(UnavailableError, match="the job may be training"):
+            reader.stop_job(1.0)
+    else:
         steps.add(reader.stop_job(1.0).saved_step)
     with suppress(UnavailableError):
         steps.add(decode_entries(reader.read_ledger())[-1].step)
