@@ -16,6 +16,7 @@ from exactring.datasets.stored_lineage import (
 )
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import MismatchError
+from exactring.ingest.options import normalize_name
 from exactring.job.spec import MAX_INDEX, Index, Job, JobPaths
 from exactring.numerics.sampling.excluded_records import ExcludedRecords, collect_excluded_records
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
@@ -87,6 +88,12 @@ def decode_lineage(content: bytes, job: Job) -> Lineage:
             f"the job names a parent with weights hash {parent_hash} and no other vocabularies, "
             f"but its warm start has {job.model.warm_start_hash}"
         )
+    for item in lineage.exclusions.items if lineage.exclusions else ():
+        if item.kind != "unrecorded" and item.column != normalize_name(item.column):
+            raise MismatchError(
+                f"{LINEAGE_NAME} is malformed: column {item.column!r} of an exclusion must be "
+                f"stored as {normalize_name(item.column)!r}"
+            )
     if lineage.dataset is not None:
         decode_exclusion_options(lineage.dataset)
     return lineage

@@ -62,6 +62,11 @@ def carry_exclusions(
             )
         items = kept
     for item in items:
+        if item.kind != "unrecorded" and item.column != normalize_name(item.column):
+            raise InputError(
+                f"the exclusions of {options.preprocessing} were altered: column {item.column!r} "
+                f"must be stored as {normalize_name(item.column)!r}"
+            )
         if item.kind == "unrecorded" and normalize_name(item.column) not in repeated_columns:
             raise InputError(
                 f"{options.preprocessing} may exclude values of column {item.column!r}, but is of "
