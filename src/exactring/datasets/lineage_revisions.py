@@ -40,6 +40,11 @@ def find_removed_column(job_values: bytes, lineage: bytes) -> str | None:
     return find_dropped_column(stored, StoredExclusions(items=_decode_exclusions(lineage).items))
 
 
+def find_missing_column(expected: bytes, lineage: bytes) -> str | None:
+    """Return a column with an excluded value in the lineage expected that lineage lacks."""
+    return find_removed_column(encode_exclusions(_decode_exclusions(expected)), lineage)
+
+
 def merge_lineages(stored: bytes, given: bytes) -> bytes:
     """Return stored with what given adds. given may come from a dataset's copy without sidecars."""
     try:
