@@ -245,6 +245,16 @@ def test_machines_cache_their_share_and_survive_damage_and_outages(server, direc
 
         wait_until(is_repaired)
         wait_for_progress(url)
+
+        # Only the store can repair a shard of which both copies are damaged.
+        copies = [p for d in directories for p in list_shards(d) if p.name == damaged_path.name]
+        for path in copies:
+            path.write_bytes(bytes(len(content)))
+        wait_until(lambda: not all(path.exists() for path in copies))
+        assert wait_for_status(url, lambda _: True).state != "failed"
+        server.is_down = False
+        wait_until(is_repaired)
+        wait_for_progress(url)
         run_command("stop", url)
         check_ledger(url, directory, tmp_path)
 

@@ -73,8 +73,14 @@ def kill_at_each_hop(run, options, failpoint):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("action", ["kill", "pause"])
-def test_worker_fails_at_each_phase_of_a_save(start_cluster, action):
+@pytest.mark.parametrize(
+    # One machine that fails six times in a row is quarantined for minutes.
+    "machine_indices",
+    ["012012", pytest.param("111111", marks=pytest.mark.scale)],
+)
+def test_worker_fails_at_each_phase_of_a_save(start_cluster, action, machine_indices):
     cluster = start_cluster(machine_count=3, workers_per_machine=2)
+    machines = [f"machine-{index}" for index in machine_indices]
     phases = [
         ("step.before_commit", 0),
         ("save.write_chunk", 1),
@@ -83,8 +89,7 @@ def test_worker_fails_at_each_phase_of_a_save(start_cluster, action):
         ("commit.before_store", 0),
         ("commit.after_store", 0),
     ]
-    # One machine that failed six times in a row would be quarantined for minutes.
-    for (failpoint, skip_count), machine in zip(phases, 2 * cluster.machines, strict=True):
+    for (failpoint, skip_count), machine in zip(phases, machines, strict=True):
         trigger_failpoint(cluster, f"{failpoint}@{machine}", f"{action} {skip_count}")
         cluster.wait_for_progress()
         cluster.signal_hosts(signal.SIGCONT, [machine])

@@ -175,13 +175,17 @@ def test_slow_machines_are_kept(start_cluster, slow_count, min_workers):
     assert not list_events(cluster, "quarantined")
 
 
-def test_machine_with_a_capped_link_is_evicted_for_twice_as_long_each_time(start_cluster):
+@pytest.mark.parametrize("is_disk_wiped", [True, pytest.param(False, marks=pytest.mark.scale)])
+def test_machine_with_a_capped_link_is_evicted_for_twice_as_long_each_time(
+    start_cluster, is_disk_wiped
+):
     cluster = start_cluster(Workload(hidden_sizes=(512, 512)), is_isolated=True)
     with cluster.network.cap_link(FAULTY_MACHINE, "4mbit"):
         wait_for_quarantine(cluster, "its links delay the job")
         wait_for_quarantine(cluster, "its links delay the job", count=2)
         first, second = (event["duration_s"] for event in list_events(cluster, "quarantined"))
         assert second >= 2 * first >= 20 * FAILURE_TIMEOUT_S
-    with faults.crash_hosts(cluster, FAULTY_MACHINE):
-        faults.wipe_disk(cluster, FAULTY_MACHINE)  # the documented way to end a quarantine early
+    if is_disk_wiped:  # the documented way to end a quarantine early
+        with faults.crash_hosts(cluster, FAULTY_MACHINE):
+            faults.wipe_disk(cluster, FAULTY_MACHINE)
     finish_and_check_blame(cluster)
