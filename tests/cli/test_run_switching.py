@@ -3,6 +3,7 @@
 import contextlib
 import sys
 
+import psutil
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
@@ -84,9 +85,8 @@ class Weeks:
         self._directory, self._stack, [self._port] = directory, stack, find_free_ports(1)
         self.url = f"http://127.0.0.1:{self._port}"
 
-    def start_machines(self, *options):
-        for name in "ab":
-            start_machine(self._stack, self.url, self._directory / name, *options)
+    def start_machines(self, *options, names="ab"):
+        return [start_machine(self._stack, self.url, self._directory / n, *options) for n in names]
 
     def start_week(self, job, name, *options):
         arguments = "--run-dir", self._directory / name, "--listen", f"127.0.0.1:{self._port}"
@@ -205,3 +205,79 @@ main()
         for store in (HistoryStore(tmp_path / name) for name in "ab"):
             wait_until(lambda store=store: store.read_published_record().exported_step, TIMEOUT_S)
     weeks.run_week(write_job_file(tmp_path / "2.toml", seed=2), "second")
+
+
+@pytest.mark.slow
+def test_machines_switch_back_from_a_stopped_job_with_other_exclusions(tmp_path, weeks):
+    weeks.start_machines()
+    weeks.run_week(first := write_job_file(tmp_path / "1.toml"), "first")
+    run_id = describe_runs(tmp_path / "a").current.run_id
+    second = write_job_file(tmp_path / "2.toml", extra=format_exclusion(3))
+    weeks.run_week(second, "second", "--until-step", 5)
+    weeks.run_week(first, "first")
+    assert describe_runs(tmp_path / "a").current.run_id == run_id
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "is_first",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="it looks like an edit")),
+    ],
+)
+def test_machine_that_missed_the_end_joins_a_job_with_other_exclusions(tmp_path, weeks, is_first):
+    *machines, absent = weeks.start_machines(names="abc")
+    first = write_job_file(tmp_path / "1.toml")
+    weeks.run_week(first, "first", "--until-step", 5, "--min-workers", 3)
+    absent.kill()
+    weeks.run_week(first, "first")
+    for machine in machines:
+        machine.kill()
+    second = write_job_file(tmp_path / "2.toml", extra=format_exclusion(3))
+    with weeks.start_week(second, "second", "--exit-when-done", "--min-workers", 3) as process:
+        weeks.start_machines(names="c" if is_first else "ab")
+        if is_first:
+            wait_for_status(weeks.url, lambda status: status.missing_machines)
+        else:
+            wait_until(lambda: len(list(tmp_path.glob("?/runs/*/history"))) == 2, TIMEOUT_S)
+        weeks.start_machines(names="ab" if is_first else "c")
+        assert process.wait(TIMEOUT_S) == 0
+
+
+@pytest.mark.slow
+def test_restarted_worker_keeps_its_port(weeks):
+    def list_ports(machine):
+        workers = psutil.Process(machine.pid).children()
+        with contextlib.suppress(psutil.Error):
+            sockets = [item for worker in workers for item in worker.net_connections()]
+            return [item.laddr.port for item in sockets if item.status == psutil.CONN_LISTEN]
+
+    ports = []
+    for _ in range(2):
+        [machine] = weeks.start_machines(names="a")
+        ports += wait_until(lambda machine=machine: list_ports(machine), TIMEOUT_S)
+        machine.terminate()
+        machine.wait(TIMEOUT_S)
+    assert ports == [ports[0]] * 2
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="the old disks do not know that they have lost their votes")
+def test_machines_that_handed_over_an_inactive_run_answer_no_older_step(tmp_path, weeks):
+    old_machines, first = weeks.start_machines(), write_job_file(tmp_path / "1.toml")
+    weeks.run_week(first, "first", "--until-step", 5)
+    with weeks.start_week(write_job_file(tmp_path / "2.toml", 1_000_000, seed=2), "second"):
+        new_machines = weeks.start_machines(names="cd")
+        wait_for_status(weeks.url, lambda status: status.saved_step and status.worker_count == 4)
+        for machine in old_machines:
+            machine.terminate()
+        for machine in old_machines:
+            machine.wait(TIMEOUT_S)
+    weeks.run_week(first, "first")
+    for machine in new_machines:
+        machine.kill()
+    weeks.start_machines()
+    with weeks.start_week(first, "first-with-a-lost-store", "--min-workers", 3):
+        status = wait_for_status(weeks.url, lambda s: s.saved_step or "c" in s.missing_machines)
+    assert status.saved_step in (None, 12)

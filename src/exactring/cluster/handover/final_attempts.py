@@ -52,14 +52,17 @@ def finish_handover(directory: Path, tls: TlsContexts | None, noticed_at_s: floa
         result = sender.confirm_copies(peers.machines, peers.failure_timeout_s)
         if result.is_complete:
             return
-        if result.staying_count == 0 and not result.is_isolated:
+        is_isolated = 0 < result.silent_count == len(peers.machines)
+        running_count = result.staying_count + result.silent_count  # a silent peer may be paused
+        is_shutdown = running_count < REQUIRED_COPY_COUNT and not is_isolated
+        if is_shutdown and result.staying_count == 0:
             _logger.warning(
                 "no other machine runs; keep %s, which has %s",
                 directory,
                 _format_parts(result.list_parts()),
             )
             return
-        if result.staying_count == 1 and not (result.list_parts(1) or peers.lost_count):
+        if is_shutdown and not (result.list_parts(1) or peers.lost_count):
             _logger.warning("only one other machine runs, and has copies of %s", directory)
             return
         if time.monotonic() >= deadline_s and sender.advanced_at_s < started_at_s:

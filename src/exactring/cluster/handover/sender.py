@@ -47,7 +47,7 @@ class Confirmation:
     copy_counts: dict[str, int] = field(default_factory=dict)  # by the part's description
     machines: set[MachineId] = field(default_factory=set)  # which confirmed those copies
     staying_count: int = 0  # of the peers that answered
-    is_isolated: bool = False  # no peer answered or refused the connection
+    silent_count: int = 0  # of the peers that neither answered nor refused the connection
 
     def list_parts(self, below_copy_count: int = REQUIRED_COPY_COUNT) -> list[str]:
         return [part for part, count in self.copy_counts.items() if count < below_copy_count]
@@ -91,8 +91,8 @@ class CopySender:
             receivers = [self._create_receiver(*item) for item in listings.items()]
             staying = [item for item in receivers if not listings[item.client].is_leaving]
             result.staying_count = len(staying)
-            result.is_isolated = bool(peers) and not any(
-                isinstance(reply, PeerListing | ConnectionError) for reply in replies.values()
+            result.silent_count = sum(
+                not isinstance(reply, PeerListing | ConnectionError) for reply in replies.values()
             )
             for path in self._runs:
                 try:

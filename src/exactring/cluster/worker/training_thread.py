@@ -1,5 +1,7 @@
 """The training thread, which runs one generation after another, and the chunk service."""
 
+from contextlib import suppress
+
 from exactring import failpoints
 from exactring.cluster import protocol
 from exactring.cluster.handover.receiver import CopyReceiver
@@ -26,6 +28,7 @@ from exactring.cluster.worker.state.history_copy import serve_history
 from exactring.cluster.worker.state.prefetch import serve_deltas
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.cluster.worker.threads import SerialThread
+from exactring.files import open_output
 from exactring.job.layout import Layout
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import Endpoint
@@ -46,7 +49,20 @@ class TrainingThread:
         self.plan_relay = PlanRelay(resources)
         settings = resources.settings
         self.copy_receiver = CopyReceiver(settings.data_directory, resources.history.read_disk_id())
-        self.endpoint = Endpoint(settings.host, settings.port, resources.tls, self._serve_chunks)
+        self.endpoint = self._open_endpoint()
+
+    def _open_endpoint(self) -> Endpoint:
+        """Without a fixed port, keep the previous one: peers that leave without a leader use it."""
+        settings, tls = self._resources.settings, self._resources.tls
+        if settings.port:
+            return Endpoint(settings.host, settings.port, tls, self._serve_chunks)
+        path = settings.data_directory / f"worker-{settings.worker_index}.port"
+        with suppress(OSError, ValueError, OverflowError):
+            return Endpoint(settings.host, int(path.read_bytes()), tls, self._serve_chunks)
+        endpoint = Endpoint(settings.host, 0, tls, self._serve_chunks)
+        with suppress(OSError), open_output(path, "wb") as file:
+            file.write(b"%d" % endpoint.port)
+        return endpoint
 
     @property
     def is_busy(self) -> bool:

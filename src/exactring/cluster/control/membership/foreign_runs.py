@@ -12,6 +12,7 @@ class ForeignRuns:
         self._context, self._roster = context, roster
         self._settings_hash, self._job_hash = context.run.hash_settings(), hash_job(context.run.job)
         self._ended_runs: set[tuple[str, str | None]] = set()  # settings hash and run id
+        self._other_job_run_ids: set[str | None] = set()  # they finished without this revision
         self._first_seen_at_s: dict[MachineId, float] = {}
 
     def record_runs(self, state: protocol.MachineState) -> None:
@@ -19,12 +20,14 @@ class ForeignRuns:
         runs = (state.runs.current, *state.runs.inactive)
         for run in (run for run in runs if run and run.has_ended):
             self._ended_runs |= {(run.settings_hash, run.run_id), (run.settings_hash, None)}
+            if run.finished_job_hashes and self._job_hash not in run.finished_job_hashes:
+                self._other_job_run_ids.add(run.run_id)
 
     def is_own_run(self, run: protocol.StoredRun, run_id: str | None) -> bool:
         """A finished run accepts no edit, so a job with other exclusions is the next job."""
         if run.settings_hash != self._settings_hash:
             return False
-        is_other_job = run.finished_job_hashes and self._job_hash not in run.finished_job_hashes
+        is_other_job = run.run_id in self._other_job_run_ids
         return run.run_id == run_id or not is_other_job or bool(self._context.run.expected_machines)
 
     def switch_back(
@@ -47,10 +50,12 @@ class ForeignRuns:
         run_id is None while this leader's run is not known to be published.
         """
         context, current = self._context, state.runs.current
-        if context.run.expected_machines or not current or self.is_own_run(current, run_id):
+        runs = self._list_own_runs(state, run_id)
+        has_this_run = run_id is not None and any(run.run_id == run_id for run in runs)
+        is_other_cluster = current and self.is_own_run(current, run_id) and not has_this_run
+        if context.run.expected_machines or not current or is_other_cluster:
             self._roster.refuse(machine, refusal)
             return
-        runs = self._list_own_runs(state, run_id)
         waited_s = context.now_s - self._first_seen_at_s.setdefault(machine.id, context.now_s)
         if runs or (current.settings_hash, current.run_id) in self._ended_runs:
             self._request_switch(machine, state, runs[0].name if runs else None)
