@@ -167,7 +167,8 @@ def test_a_throttled_read_of_a_few_bytes_is_retried(server):
         f"print([parse_path('s3://{BUCKET}/ready').read_text() for _ in range(3)])"
     )
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "['1', '1', '1']\n"
-    assert [item.kind for item in server.requests].count("GET") == 6
+    # Each of the 3 texts is downloaded twice and compared, and each download is throttled once.
+    assert [item.kind for item in server.requests].count("GET") == 3 * 2 * 2
 
 
 @requires_s3
