@@ -38,6 +38,9 @@ class StoredNotation(Spec, frozen=True, kw_only=True):
     applies_mark_to_keys: Literal[True] | msgspec.UnsetType = msgspec.UNSET
     # The decimal mark of a missing value like 9,999, which later files do not change.
     missing_value_mark: Literal[".", ","] | msgspec.UnsetType = msgspec.UNSET
+    # The text columns in which training kept a key like 1,6 as written, with the decimal mark that
+    # it used, or None if that was unknown. Later files do not change it.
+    text_marks: dict[str, Literal["."] | None] | msgspec.UnsetType = msgspec.UNSET
     exclusion_readings: dict[str, ExclusionReading] | msgspec.UnsetType = msgspec.UNSET
 
     def get_missing_value_mark(self, column_name: str) -> str:

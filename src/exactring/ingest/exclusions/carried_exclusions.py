@@ -33,7 +33,11 @@ from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.tables.chunk import CellError, Column, Mask, convert_to_mask
 from exactring.ingest.tables.lines import get_text_buffers
-from exactring.ingest.tables.values.dates import build_date_like_pattern, parse_dates
+from exactring.ingest.tables.values.dates import (
+    build_date_like_pattern,
+    match_date_formats,
+    parse_dates,
+)
 from exactring.ingest.tables.values.keys import encode_keys, parse_second_fractions
 from exactring.ingest.tables.values.notation import FixedNotation
 from exactring.ingest.tables.values.numbers import FloatArray, match_pattern, parse_numbers
@@ -254,10 +258,8 @@ def _parse_date_cells(column: Column) -> FloatArray:
         return parse_dates(column)
     texts, codes = encode_texts(column)
     pattern = rf"^(?:{build_date_like_pattern(version)}|(?:19|20)\d\d[01]\d[0-3]\d)$"
-    rows, seconds = (
-        np.flatnonzero(match_pattern(texts, pattern)[codes]),
-        np.full(len(codes), np.nan),
-    )
+    rows = np.flatnonzero(match_pattern(texts, pattern)[codes] | match_date_formats(column))
+    seconds = np.full(len(codes), np.nan)
     try:
         seconds[rows] = parse_dates(column.take_rows(rows)) if len(rows) > 0 else ()
     except CellError as error:

@@ -2,6 +2,7 @@
 
 import hashlib
 import logging
+import math
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from pathlib import Path
@@ -21,11 +22,16 @@ from exactring.datasets.manifest import (
 )
 from exactring.datasets.regular_files import open_regular_file
 from exactring.datasets.stored_exclusions import StoredExclusion, read_dataset_exclusions
+from exactring.datasets.stored_notation import read_notation
 from exactring.errors import InputError
 from exactring.ingest.exclusions.carried_exclusions import digest_tokens
 from exactring.ingest.exclusions.filters import is_compared_inexactly
 from exactring.ingest.exclusions.matchers import FilterMatcher, build_matcher
-from exactring.ingest.exclusions.option_values import list_ambiguous_numbers, list_filter_texts
+from exactring.ingest.exclusions.option_values import (
+    list_ambiguous_numbers,
+    list_filter_texts,
+    read_date,
+)
 from exactring.ingest.exclusions.selected_records import SelectedRecords
 from exactring.ingest.key_variants import (
     FoldedIndex,
@@ -115,6 +121,22 @@ def _build_ambiguity_error(column_filter: ColumnFilter, text: str) -> InputError
     )
 
 
+def _check_date_values(directory: Path, column_filter: ColumnFilter, rules: ValueRules) -> None:
+    """Refuse a value that --date-format, which no hash covers, makes another date than rules do."""
+    if not (date_rules := read_notation(directory).date_rules):
+        return
+    for text in map(str.strip, column_filter.values or ()):
+        seconds = read_date(column_filter.column, text, rules, None)
+        if math.isnan(seconds) or seconds == read_date(
+            column_filter.column, text, date_rules, None
+        ):
+            continue
+        raise InputError(
+            f"the exclusion on column {column_filter.column!r} has {text!r}, which is another "
+            "date with the dataset's --date-format; write it as an ISO date, like 2020-01-31"
+        )
+
+
 def _get_stored_rules(manifest: Manifest) -> ValueRules:
     form = manifest.preprocessing.rules.canonical_form
     return msgspec.structs.replace(_STORED_RULES, canonical_form=form)
@@ -155,6 +177,8 @@ def find_matching_records(
     if remaining is not None and remaining is not column_filter:
         reporter = build_job_matcher(manifest, remaining)
     notation = _get_stored_notation(manifest, name)
+    if notation.get_kind(name) == "date":
+        _check_date_values(directory, column_filter, manifest.preprocessing.rules)
     if is_exact := isinstance(notation, FixedNotation):
         rules = msgspec.structs.replace(rules, percent=manifest.preprocessing.rules.percent)
     elif is_compared_inexactly(column_filter):

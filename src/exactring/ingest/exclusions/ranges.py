@@ -17,12 +17,12 @@ from exactring.ingest.exclusions.option_values import (
     read_date,
 )
 from exactring.ingest.options import ColumnFilter
-from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.tables.values.dates import build_date_like_pattern
 from exactring.ingest.tables.values.keys import (
     FRACTION_PATTERN,
     encode_keys,
+    parse_exact_numbers,
     parse_second_fractions,
 )
 from exactring.ingest.tables.values.notation import AFFIX, FixedNotation, build_ambiguous_pattern
@@ -30,7 +30,6 @@ from exactring.ingest.tables.values.numbers import (
     match_pattern,
     parse_numbers,
     refuse_ambiguous_marks,
-    remove_decorations,
 )
 from exactring.ingest.tables.values.text import build_text_array
 
@@ -126,11 +125,8 @@ def _compare_numbers(column: Column, ends: dict[str, str]) -> Mask:
             limit = values.dtype.type(end)
         mask, tied_rows = _OPERATORS[name](values, limit), np.flatnonzero(values == limit)
         if len(tied_rows) > 0:
-            keys = encode_keys(column.take_rows(tied_rows))
-            texts = keys.get_keys()
-            if has_text_type(column.cells):  # a key keeps the spelling of CAD12 and 01,5
-                texts = pc.replace_substring(remove_decorations(texts), ",", ".")
-            results = [_OPERATORS[name](Decimal(text), Decimal(end)) for text in texts.to_pylist()]
-            mask[tied_rows] = np.array(results)[keys.codes]
+            numbers, codes = parse_exact_numbers(column.take_rows(tied_rows))
+            results = [_OPERATORS[name](number, Decimal(end)) for number in numbers]
+            mask[tied_rows] = np.array(results)[codes]
         is_match &= mask
     return is_match

@@ -118,14 +118,16 @@ class RowFilter:
 
 def match_in_any_notation(
     chunk: Chunk, rules: ValueRules, filters: Sequence[RowFilter], notations: Sequence[Notation]
-) -> Mask:
-    """Return the rows that one exclusion selects in each of notations that can read them.
+) -> tuple[Mask, dict[str, Mask]]:
+    """Return the rows that one exclusion selects in each of notations.
 
-    filters has the same exclusions, with their values read in each of notations.
+    Also return, by column, the rows whose cell only some of notations can read, and all of those
+    select. filters has the same exclusions, with their values read in each of notations.
     """
     getters = [_cache_columns(chunk, rules, notation) for notation in notations]
     tables = [item.list_functions() for item in filters]
     is_excluded = np.zeros(chunk.row_count, np.bool_)
+    dependent: dict[str, Mask] = {}
     for key in (key for key in tables[0] if all(key in table for table in tables)):
         rows = np.flatnonzero(~is_excluded)
         results = [
@@ -133,8 +135,10 @@ def match_in_any_notation(
             for get_column, table in zip(getters, tables, strict=True)
         ]
         is_match, is_invalid = np.array(results).transpose(1, 0, 2)
-        is_excluded[rows] = is_match.any(axis=0) & (is_match | is_invalid).all(axis=0)
-    return is_excluded
+        is_excluded[rows] = is_match.all(axis=0)
+        is_dependent = dependent.setdefault(key[0], np.zeros_like(is_excluded))
+        is_dependent[rows] |= is_match.any(axis=0) & (is_match | is_invalid).all(axis=0)
+    return is_excluded, {name: mask & ~is_excluded for name, mask in dependent.items()}
 
 
 def _cache_columns(chunk: Chunk, rules: ValueRules, notation: Notation) -> Callable[[str], Column]:

@@ -178,13 +178,20 @@ class RowSelector:
                 source.check_notation(selection, name, expected, chunk.source_name)
         return self.row_filter.match_rows(chunk, is_excluded, checks_cells)
 
-    def match_in_any_notation(self, chunk: Chunk, notations: Sequence[Notation]) -> Mask:
-        """Return the rows that are excluded whichever of notations applies."""
+    def match_in_any_notation(
+        self, chunk: Chunk, notations: Sequence[Notation]
+    ) -> tuple[Mask, dict[str, Mask]]:
+        """Return the rows that are excluded whichever of notations applies.
+
+        Also return, by column, those of them that need one notation for the cell that selects them.
+        """
         filters = self._assumed_filters = self._assumed_filters or [
             self._build_filter(item) for item in notations
         ]
-        is_match = match_in_any_notation(chunk, self._rules, filters, notations)
-        return self._match_indices(chunk) | is_match
+        is_match, dependent = match_in_any_notation(chunk, self._rules, filters, notations)
+        is_listed = self._match_indices(chunk)
+        is_excluded: Mask = np.logical_or.reduce([is_listed, is_match, *dependent.values()])
+        return is_excluded, {name: mask & ~is_listed for name, mask in dependent.items()}
 
     def _match_indices(self, chunk: Chunk) -> Mask:
         start, stop = chunk.first_index, chunk.first_index + chunk.row_count

@@ -69,6 +69,7 @@ class Schema:
         self._data, self._stored_kinds = data, stored_kinds
         self._rules = get_text_rules(data.rules)
         self._surveys: dict[str, KindProfiles] = {}
+        self._excluded_kinds: dict[str, ColumnKind] = {}  # before the exclusions apply
         if data.selector.column_names:  # they need the notation, which numeric columns show
             self._sample_columns(data.reader.read_chunks(), has_excluded_rows=True)
         self._sample_columns(data.iterate_included_chunks())
@@ -173,7 +174,17 @@ class Schema:
             for name in self._compared_names - self.features.keys()
             if self._samples[name].texts
         }
-        self._data.set_kinds(self.features, compared | self.keys, self.notation)
+        if not is_final and self._data.reader_version > 3:
+            self._excluded_kinds = {
+                name: kind
+                for name, kind in (self.features | compared | self.keys).items()
+                if name in self._data.selector.column_names and name in self._samples
+            }
+        # An exclusion that selects every value of its column must not lose the column's kind.
+        emptied = {
+            n: kind for n, kind in self._excluded_kinds.items() if not self._samples[n].texts
+        }
+        self._data.set_kinds(self.features, compared | self.keys | emptied, self.notation)
 
     def _infer_key_kind(self, name: str, profiles: KindProfiles) -> ColumnKind:
         kind, counts = profiles.infer_kind(name), profiles.get_counts(name)

@@ -31,7 +31,10 @@ class RowExclusions(Protocol):
 
     def match_excluded(self, chunk: Chunk) -> Mask: ...
 
-    def match_in_any_notation(self, chunk: Chunk, notations: Sequence[Notation]) -> Mask: ...
+    def match_in_any_notation(
+        self, chunk: Chunk, notations: Sequence[Notation]
+    ) -> tuple[Mask, dict[str, Mask]]:
+        """Also return, by column, the rows whose selecting cell is valid in one notation only."""
 
 
 class TableReader:
@@ -65,19 +68,26 @@ class TableReader:
         """Let only the included rows decide the decimal mark and the order of day and month.
 
         To compare cells, the exclusions need a notation before that. It is decided by the rows
-        that are not excluded in every notation.
+        that are not excluded in every notation, or else by the cells that exclude the others.
         """
         selection = self.notations.derive_finder({})
         assumed = [self.notations.derive_finder(item) for item in _ASSUMPTIONS]
 
         def read_rows(is_final: bool, source_index: int) -> Iterator[pa.Table]:
+            selecting_cells: list[pa.Table] = []
             for chunk, notation in self._read_source(source_index):
                 if is_final:
                     is_excluded = exclusions.match_excluded(chunk)
                 else:
                     notations = [notation.replace_finder(finder) for finder in assumed]
-                    is_excluded = exclusions.match_in_any_notation(chunk, notations)
+                    is_excluded, dependent = exclusions.match_in_any_notation(chunk, notations)
+                    selecting_cells += [  # the first of a chunk suffices
+                        _select_text_cells(chunk.table.select([name]), mask & (mask.cumsum() == 1))
+                        for name, mask in dependent.items()
+                        if mask.any()
+                    ]
                 yield _select_text_cells(chunk.table, ~is_excluded)
+            yield from selecting_cells
 
         selection.read_evidence_rows = functools.partial(read_rows, False)
         self.notations.read_evidence_rows = functools.partial(read_rows, True)

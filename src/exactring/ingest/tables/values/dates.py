@@ -15,7 +15,7 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import ValueRules
 from exactring.ingest.options import DEFAULT_READER_VERSION
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
-from exactring.ingest.tables.chunk import Column, convert_to_numpy
+from exactring.ingest.tables.chunk import Column, Mask, convert_to_numpy
 from exactring.ingest.tables.values.numbers import FloatArray
 from exactring.ingest.tables.values.text import (
     convert_typed_dates,
@@ -220,6 +220,18 @@ def parse_dates(column: Column) -> FloatArray:
     for first, last in list_date_sentinels(missing_values, rules, column.notation.reader_version):
         seconds[(first <= seconds) & (seconds <= last)] = np.nan
     return seconds
+
+
+def match_date_formats(column: Column) -> Mask:
+    """Return the rows whose cell has one of the column's strptime patterns."""
+    if not (formats := list_date_formats(column.rules, column.name)):
+        return np.zeros(len(column.cells), np.bool_)
+    texts, codes = encode_texts(replace(column, rules=get_text_rules(column.rules)))
+    has_format = [
+        any(_apply_format(text or "", item, None) is not None for item in formats)
+        for text in texts.to_pylist()
+    ]
+    return np.array(has_format, np.bool_)[codes]
 
 
 def _find_order(column: Column, formats: tuple[str, ...]) -> str | None:

@@ -4,6 +4,7 @@ A cell has its canonical text. If it is a number, it also has that number's exac
 +7, 7.0 and 7 are one key. No float takes part, so keys of any length stay distinct.
 """
 
+from dataclasses import replace
 from decimal import Decimal
 from typing import NamedTuple
 
@@ -13,7 +14,12 @@ import pyarrow.compute as pc
 
 from exactring.ingest.tables.arrow_types import TICKS_PER_SECOND, has_text_type
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask, convert_to_numpy
-from exactring.ingest.tables.values.notation import AFFIX, GROUP_SPACES, build_ambiguous_pattern
+from exactring.ingest.tables.values.notation import (
+    AFFIX,
+    GROUP_SPACES,
+    FixedNotation,
+    build_ambiguous_pattern,
+)
 from exactring.ingest.tables.values.numbers import (
     build_number_pattern,
     match_pattern,
@@ -74,6 +80,22 @@ def encode_keys(column: Column) -> CellKeys:
     return CellKeys(pc.if_else(is_misleading, numbers, texts), numbers, codes)
 
 
+def parse_exact_numbers(column: Column) -> tuple[list[Decimal], Int32Array]:
+    """Return (numbers, codes) for a column of any kind in which parse_numbers finds no NaN."""
+    if not has_text_type(column.cells):
+        keys = encode_keys(replace(column, notation=FixedNotation("number")))
+        return list(map(Decimal, keys.get_keys().to_pylist())), keys.codes
+    encoded = pc.dictionary_encode(pc.utf8_trim(column.cells, SPACES))
+    bare, mark = remove_decorations(encoded.dictionary), "."
+    if match_pattern(bare, "[.,]").any():
+        mark = column.notation.find_number_format(column.name).decimal_mark
+    texts = pc.replace_substring(remove_grouping(bare, mark), ",", ".").to_pylist()
+    is_scaled = match_pattern(encoded.dictionary, r"\d.*%") & (column.rules.percent == "fraction")
+    pairs = zip(texts, is_scaled, strict=True)
+    numbers = [Decimal(_divide_by_100(text) if scales else text) for text, scales in pairs]
+    return numbers, convert_to_numpy(encoded.indices)
+
+
 def parse_second_fractions(column: Column) -> pa.Array:
     """Return the digits that parse_dates drops, without trailing zeros; null if there are none."""
     cells = column.cells
@@ -93,8 +115,10 @@ def _convert_numbers(
 ) -> tuple[pa.Array, Mask]:
     """Return the exact digits of the distinct cells, and which were read with a decimal comma."""
     bare = remove_decorations(cells)
+    # Outside a column of numbers, 007.50 may be a code.
+    is_code = match_pattern(bare, _PADDED) & (column.notation.get_kind(column.name) != "number")
     is_percentage = match_pattern(cells, "%")
-    is_number = ~match_pattern(bare, _PADDED) & ~(is_percentage & (column.rules.percent is None))
+    is_number = ~is_code & ~(is_percentage & (column.rules.percent is None))
     has_point, has_comma = (is_number & match_pattern(bare, build_number_pattern(m)) for m in ".,")
     is_ambiguous = is_number & match_pattern(bare, build_ambiguous_pattern(".,"))
     # Among categories, 1,10 is a number only if the file has decimal commas.
@@ -114,6 +138,7 @@ def _convert_numbers(
     numbers = pc.if_else(has_comma, with_comma, with_point)
     for pattern, replacement in (r"^\+|\.$", ""), (r"^\.", "0."), (r"^-\.", "-0."):
         numbers = pc.replace_substring_regex(numbers, pattern, replacement)
+    numbers = pc.replace_substring_regex(numbers, r"^(-?)0+(\d)", r"\1\2")
     is_percentage = is_percentage & (has_point | has_comma)
     if column.rules.percent == "fraction" and is_percentage.any():
         fractions = map(_divide_by_100, numbers.filter(is_percentage).to_pylist())

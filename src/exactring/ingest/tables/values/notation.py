@@ -93,6 +93,9 @@ class Notation:
         """Return the decimal mark of the numbers among categories, or None if it is doubtful."""
         return "."
 
+    def record_text_mark(self, name: str, mark: str | None, has_literal_key: bool) -> None:
+        """Record the result of find_text_mark, and whether it left a key like 1,6 as written."""
+
     def find_key_format(self, name: str) -> NumberFormat:
         """Return the format of the numbers in a column of any kind."""
         if self.get_kind(name) == "text":
@@ -161,7 +164,10 @@ class NotationFinder:
     dialect overrides what the files show, and stored decides what none shows.
     """
 
-    STATE_FIELDS = "currencies", "_marks", "_orders", "_shapes", "_missing_value_marks", "derived"
+    STATE_FIELDS = (
+        *("currencies", "_marks", "_orders", "_shapes", "_missing_value_marks"),
+        *("_text_marks", "_literal_names", "derived"),
+    )
 
     def __init__(
         self,
@@ -188,6 +194,8 @@ class NotationFinder:
         self.collect_evidence = functools.cache(self._collect_evidence)
         self.kinds: dict[str, ColumnKind] = {}
         self._missing_value_marks: set[Any] = set()
+        self._text_marks: dict[str, set[str]] = {}  # by column; "" is an unknown mark
+        self._literal_names: set[str] = set()  # the columns with a key like 1,6 kept as written
         # If set, it reads those rows of a source that count as evidence.
         self.read_evidence_rows: Callable[[int], Iterable[pa.Table]] | None = None
         self.derived: list[NotationFinder] = []  # the first is that of the exclusions
@@ -218,6 +226,7 @@ class NotationFinder:
             own_marks = self.stored_column_marks | self.column_marks
             self.names["number"] = tuple(n for n in self.names["number"] if n not in own_marks)
         self._marks, self._orders, self._shapes = set(), {}, {}
+        self._text_marks, self._literal_names = {}, set()
         self.currencies.clear()
         # That also keeps such a column out of the stacks, whose columns share one decimal mark.
         self.currencies.update(
@@ -247,6 +256,12 @@ class NotationFinder:
     def record_missing_value_mark(self, mark: str) -> None:
         self._missing_value_marks.add(mark)
 
+    def record_text_mark(self, name: str, mark: str | None, has_literal_key: bool) -> None:
+        self._text_marks.setdefault(name, set()).add(mark or "")
+        is_text = self.kinds.get(name, "text") == "text"
+        if has_literal_key and is_text and self.stored.decimal_mark != ",":
+            self._literal_names.add(name)
+
     def record_order(self, name: str, order: str) -> None:
         self._orders.setdefault(name, set()).add(order)
 
@@ -271,7 +286,16 @@ class NotationFinder:
             removes_text_guards=self.stored.removes_text_guards,
             applies_mark_to_keys=self.stored.applies_mark_to_keys,
             missing_value_mark=missing_value_mark or msgspec.UNSET,
+            text_marks=self._summarize_text_marks(selection) or msgspec.UNSET,
         )
+
+    def _summarize_text_marks(self, selection: "NotationFinder") -> dict[str, Any]:
+        text_marks: dict[str, Any] = dict(self.stored.text_marks or {})
+        for name in self._literal_names | selection._literal_names:
+            marks = self._text_marks.get(name, set()) | selection._text_marks.get(name, set())
+            if len(marks) == 1:
+                text_marks[name] = marks.pop() or None
+        return {name: mark for name, mark in text_marks.items() if name not in self.column_marks}
 
     def read_files(self, name: str) -> Iterator[Iterator[pa.Array]]:
         for index in range(len(self._locks)):
@@ -341,6 +365,8 @@ class FileNotation(Notation):
 
     def find_text_mark(self, name: str) -> str | None:
         finder, names = self._finder, self._finder.names["number"]
+        if name in (text_marks := finder.stored.text_marks or {}):
+            return finder.column_marks.get(name) or text_marks[name]
         given_mark, stored_mark = finder.dialect.decimal_mark, finder.stored_column_marks.get(name)
         mark: str | None = finder.column_marks.get(name) or (None if given_mark else stored_mark)
         if not mark and (mark := given_mark or self._find_evidence("number", names)):
@@ -349,6 +375,9 @@ class FileNotation(Notation):
             marks = finder.collect_evidence("number", names) - {None}
             mark = _get_only(marks or {finder.stored.decimal_mark})
         return mark or (None if self._may_group_with_points else ".")
+
+    def record_text_mark(self, name: str, mark: str | None, has_literal_key: bool) -> None:
+        self._finder.record_text_mark(name, mark, has_literal_key)
 
     def find_missing_value_mark(self, name: str) -> str:
         finder = self._finder

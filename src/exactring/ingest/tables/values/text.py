@@ -197,15 +197,27 @@ def _apply_decimal_mark(column: Column, values: pa.Array) -> pa.Array:
     is_number = pc.match_substring_regex(texts, f"^{_COMMA_NUMBER}$")
     if not is_number.true_count:
         return values
-    marks = set(map(column.notation.find_text_mark, column.stacked_names or [column.name]))
-    if len(marks) > 1:  # the caller then reads each column alone
-        raise CellError(f"columns {column.stacked_names} have different decimal marks")
-    if marks == {"."}:
+    names = column.stacked_names or [column.name]
+    mark, *other_marks = set(map(column.notation.find_text_mark, names))
+    has_literal_key = _has_literal_key(texts.filter(is_number), mark)
+    if other_marks or (has_literal_key and len(names) > 1):  # the caller then reads each alone
+        raise CellError(f"columns {names} may have different decimal marks")
+    for name in names:
+        column.notation.record_text_mark(name, mark, has_literal_key)
+    if mark == ".":
         return values
-    if marks == {None}:
+    if mark is None:
         is_number = pc.match_substring_regex(texts, f"^{_COMMA_ZEROS}$")
     numbers = pc.replace_substring(pc.replace_substring(texts, ".", ""), ",", ".")
     return pc.if_else(is_number, numbers, texts)
+
+
+def _has_literal_key(numbers: pa.Array, mark: str | None) -> bool:
+    """Return whether mark leaves one of numbers, which match _COMMA_NUMBER, uninterpreted."""
+    if mark == ",":
+        return False
+    pattern = _COMMA_ZEROS if mark is None else r"-?[1-9]\d{0,2}[.,]\d{3}"
+    return bool(pc.match_substring_regex(numbers, f"^{pattern}$").false_count)
 
 
 def parse_texts(column: Column) -> pa.Array:
