@@ -1,0 +1,43 @@
+"""Open limits of `rebuild` and `verify`. Each test asserts the behaviour without the limit."""
+
+import pyarrow as pa
+import pytest
+
+from exactring import api
+from exactring.audit.rebuild import rebuild_dataset
+from exactring.audit.verify import verify_bundle
+from exactring.errors import MismatchError
+from exactring.saved_state.bundle import Bundle
+from tests.audit.test_rebuild import JOB, ROW_COUNT, build_bundle, build_rows, write_rows
+from tests.support.bundles import forge_job, train_and_export
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="an edit that keeps the encoded records looks like an erasure",
+)
+def test_edit_of_included_rows_in_a_file_with_an_excluded_record_is_refused(tmp_path):
+    source = write_rows(tmp_path / "loans.csv", rows := build_rows(0))
+    bundle = build_bundle(tmp_path, source, keys=["id"], excluded_rows=[(0, 1)])
+    write_rows(source, rows.set_column(2, "note", pa.array(["edited"] * ROW_COUNT)))
+    with pytest.raises(MismatchError):
+        rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="the chain hash does not cover an exclusion of a later step",
+)
+def test_chain_hash_covers_an_exclusion_after_the_last_step(tmp_path):
+    api.prepare(build_rows(0).select(["income", "default"]), tmp_path / "dataset", label="default")
+    exclusion = "[[data.exclusions]]\nstart = 0\nstop = 5\nfrom_step = 3\n"
+    (job_path := tmp_path / "job.toml").write_text(
+        JOB.replace("steps = 1", "steps = 4") + exclusion
+    )
+    bundle = train_and_export(job_path, tmp_path, until_step=1).bundle
+    chain_hash = Bundle(bundle).summary.chain_hash
+    forge_job(bundle, exclusions=())
+    with pytest.raises(MismatchError):
+        verify_bundle(bundle, chain_hash)
