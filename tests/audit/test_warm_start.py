@@ -177,6 +177,7 @@ def copied_parent(request, weeks, tmp_path):
         dataset = weeks[0] / "dataset"
     text = JOB.replace('"dataset"', json.dumps(str(dataset)))
     text = text.replace("dropout = 0.05", 'warm_start = "bundle"')
+    text = text.replace("from_step = 30", "from_step = 1")  # the parent's erasure applies at once
     (tmp_path / "job.toml").write_text(text)
     shutil.rmtree(bundle / "checkpoints")
     return bundle, tmp_path / "job.toml"

@@ -281,3 +281,33 @@ def test_machines_that_handed_over_an_inactive_run_answer_no_older_step(tmp_path
     with weeks.start_week(first, "first-with-a-lost-store", "--min-workers", 3):
         status = wait_for_status(weeks.url, lambda s: s.saved_step or "c" in s.missing_machines)
     assert status.saved_step in (None, 12)
+
+
+@pytest.mark.slow
+def test_released_machine_does_not_connect_again(tmp_path, weeks):
+    program = f"""
+import asyncio, pathlib
+from exactring.cli.main import main
+from exactring.cluster.worker.process import _WorkerProcess as Process
+
+async def wait_and_linger(self, wait=Process._wait_for_exit):
+    await wait(self)
+    await asyncio.sleep(3)
+
+def open_session(self, send, real_open=Process._open_session):
+    if self._departure.is_handed_over:
+        pathlib.Path({str(tmp_path / "connected")!r}).touch()
+    return real_open(self, send)
+
+Process._wait_for_exit, Process._open_session = wait_and_linger, open_session
+main()
+"""
+    weeks.start_machines()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(commands, "COMMAND", [sys.executable, "-c", program])
+        [leaver] = weeks.start_machines(names="c")
+    with weeks.start_week(write_job_file(tmp_path / "1.toml"), "first", "--min-workers", 3):
+        wait_for_status(weeks.url, lambda status: status.state == "finished")
+        leaver.terminate()
+        assert leaver.wait(TIMEOUT_S) == 0
+    assert not (tmp_path / "connected").exists()

@@ -13,12 +13,13 @@ from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.disk.run_directory import ClusterInfo, ProcessInfo, write_cluster_info
 from exactring.cluster.network.addresses import format_url
 from exactring.cluster.run_reader import DirectoryReader
-from exactring.cluster.settings import CoordinatorSettings
+from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.locks import DirectoryLock
 from exactring.transport import sockets
 from exactring.transport.endpoint import open_request_connection
 from tests.cluster.test_access import OTHER_UID, act_as_other_user, requires_ipv6, requires_root
 from tests.support.commands import start_command
+from tests.support.jobs import build_job
 
 pytestmark = requires_root
 
@@ -61,7 +62,9 @@ def test_a_chunk_reader_sends_nothing(listener):
 def test_a_follower_forwards_nothing(listener, tmp_path):
     async def forward_request():
         forwarder = Forwarder(
-            CoordinatorSettings(run=None, run_directory=tmp_path, host="", port=0)
+            CoordinatorSettings(
+                run=RunSettings(job=build_job()), run_directory=tmp_path, host="", port=0
+            )
         )
         try:
             return await forwarder.forward(make_mocked_request("GET", "/"), get_url(listener))

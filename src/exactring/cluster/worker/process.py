@@ -87,7 +87,12 @@ class _WorkerProcess:
     async def run(self) -> int:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self._exit_requested.set)
         signal.signal(signal.SIGALRM, self._count_loop_alarm)
-        connection = maintain_connection(self._resources, self._create_hello, self._open_session)
+        connection = maintain_connection(
+            self._resources,
+            self._create_hello,
+            self._open_session,
+            lambda: self._departure.is_handed_over,
+        )
         # The caller exits the process, so the remaining tasks need no cancellation.
         timers = (
             self._send_heartbeats(),

@@ -45,6 +45,7 @@ async def maintain_connection(
     resources: Resources,
     create_hello: Callable[[], protocol.Hello],
     open_session: Callable[[Send], Receive],
+    is_handed_over: Callable[[], bool],
 ) -> NoReturn:
     """Stay connected to whichever coordinator leads. Training goes on between connections."""
     async with aiohttp.ClientSession(connector=UserCheckingConnector()) as session:
@@ -56,6 +57,8 @@ async def maintain_connection(
                 replacement = await connection.serve(url, dialer)
             finally:
                 await connection.close()
+            if is_handed_over():  # a leader would count it as joined again, and its exit as a loss
+                await asyncio.Event().wait()
             url, socket = replacement or await dialer.connect(is_delayed=True)
 
 
