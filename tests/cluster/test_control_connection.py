@@ -37,7 +37,9 @@ async def connect_worker(directory, hello=HELLO):
     resources = Resources(settings, None, None, None)
     resources.failure_timeout_s = resources.heartbeat_interval_s = TIMEOUT_S
     task = asyncio.create_task(
-        maintain_connection(resources, lambda: hello, lambda _: link.to_worker.put_nowait)
+        maintain_connection(
+            resources, lambda: hello, lambda _: link.to_worker.put_nowait, lambda: False
+        )
     )
     try:
         async with asyncio.timeout(TIMEOUT_S):
