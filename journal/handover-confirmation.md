@@ -27,7 +27,7 @@ its disk any more. If no leader does that, the supervisor runs the same code aft
 ## What went wrong
 
 - The simulator draws a delay for each message, so delivering the new peer lists changed every seeded history, and three tests then failed.
-  Its workers have no supervisor and ignore the lists, so it does not deliver them, and the histories are those of before.
+  Its workers have no supervisor and ignore the lists, so at first it dropped them. That hid [three bugs](changed-tests-review.md#shifted-histories), and it delivers them now.
   In one of the changed histories, slow voters had been left out, 5 of 7 remained, and the loss of a chunk's three holders paused the job until
   `retire`, as documented. Leaving slow voters out later avoided that, but a test with a planted bug no longer caught it, so it was undone.
 - Lists of 63 peers exceeded the leader's tested bytes per machine at 200 machines. Above 64 machines the lists now shrink, to 24.
