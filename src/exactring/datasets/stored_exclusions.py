@@ -4,7 +4,9 @@ The file is outside the dataset hash, which depends on the excluded records and 
 were selected. A bundle has its content in lineage.json, together with the job's exclusions.
 """
 
-from collections.abc import Iterable, Sequence
+import re
+from collections.abc import Hashable, Iterable, Sequence
+from decimal import Decimal
 from pathlib import Path
 from typing import Any, Literal
 
@@ -31,6 +33,8 @@ ExclusionKind = Literal[
     "text", "number", "date", "missing", "range", "unrecorded", "folded", "shared", "distinct"
 ]
 VARIANT_KINDS = "folded", "shared", "distinct"
+
+_NUMBER = re.compile(r"[-+]?\d+(\.\d+)?([eE][-+]?\d{1,3})?", re.ASCII)
 
 
 class StoredExclusion(Spec, frozen=True, kw_only=True, omit_defaults=True):
@@ -91,14 +95,22 @@ def subtract_items(
     items: Iterable[StoredExclusion], removed: Iterable[StoredExclusion]
 ) -> tuple[StoredExclusion, ...]:
     """Return items without the ranges and the digests that removed has for the same column."""
-    digests = {item.replace_digests(): item.digest_array for item in merge_exclusions(removed)}
+    digests = {_identify_item(item): item.digest_array for item in merge_exclusions(removed)}
     remaining = []
     for item in items:
-        if (other := digests.get(item.replace_digests())) is None:
+        if (other := digests.get(_identify_item(item))) is None:
             remaining.append(item)
         elif content := np.setdiff1d(item.digest_array, other).tobytes():
             remaining.append(item.replace_digests(content))
     return tuple(remaining)
+
+
+def _identify_item(item: StoredExclusion) -> Hashable:
+    """Reader versions 1 to 3 stored the ends of a range as written, so 10.0 must equal 10."""
+    ends = item.minimum, item.maximum
+    if all(end is None or _NUMBER.fullmatch(end) for end in ends):
+        return item.column, item.kind, *(end and Decimal(end) for end in ends)
+    return item.column, item.kind, *ends
 
 
 def split_digests(item: StoredExclusion) -> NDArray[np.uint64]:
@@ -130,6 +142,11 @@ def add_job_items(dataset: StoredExclusions, added: Iterable[StoredExclusion]) -
     items = extend_exclusions(dataset.items, added)
     job_items = subtract_items(items, dataset.items) or msgspec.UNSET
     return msgspec.structs.replace(dataset, items=items, job_items=job_items)
+
+
+def list_dataset_items(bundle: StoredExclusions) -> tuple[StoredExclusion, ...]:
+    """Return the items of a bundle that are not recorded as those of its job."""
+    return subtract_items(bundle.items, bundle.job_items or ())
 
 
 def find_dropped_column(parent: StoredExclusions, child: StoredExclusions) -> str | None:

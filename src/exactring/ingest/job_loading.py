@@ -90,7 +90,8 @@ def collect_value_exclusions(
     """Return the exclusions by value of a valid job file and of its dataset.
 
     distinct has what load_job passed to keep_distinct. With is_initial, the job's exclusions
-    count only if they apply from step 1, except on a dataset of an earlier release.
+    count only if they apply from step 1, except on a dataset of an earlier release, and
+    lifted_items also has the forms of earlier releases that those exclusions replace.
     """
     if dataset is None:
         return StoredExclusions()
@@ -98,12 +99,19 @@ def collect_value_exclusions(
     sections = parse_job_file(job_path)[0].data.exclusions
     if sections := tuple(section for section in sections if section.column is not None):
         from exactring.ingest.exclusions.key_columns import build_job_matcher  # loads PyArrow
+        from exactring.ingest.exclusions.released_items import list_released_items
 
         manifest = read_manifest(dataset)
         if is_initial and manifest.format_version > 2:
             sections = tuple(section for section in sections if section.from_step <= 1)
-        matchers = (build_job_matcher(manifest, _build_filter(item, dataset)) for item in sections)
+        filters = [_build_filter(section, dataset) for section in sections]
+        matchers = (build_job_matcher(manifest, item) for item in filters)
         added = [item for matcher in matchers for item in matcher.list_items()]
+        if is_initial and any(key.kind for key in manifest.key_columns):
+            replaced = list(exclusions.lifted_items or ())
+            for column_filter in filters:
+                replaced += list_released_items(column_filter, manifest.preprocessing.rules)
+            exclusions = replace(exclusions, lifted_items=tuple(replaced))
         return add_job_items(exclusions, [*added, *distinct])
     return exclusions
 

@@ -113,7 +113,7 @@ def prepare_dataset(
         raise InputError(f"--weight-scale {options.weight_scale} needs --weight and format 2")
     carried = StoredExclusions()
     if stored is not None and original is None:
-        carried = stored.list_exclusions(options, rules)
+        carried = stored.list_exclusions(options, rules, dialect.reader_version)
     selector = RowSelector(options, rules, carried.items, original, carried)
     with (
         stage_dataset(parse_path(output_directory)) as root,

@@ -26,11 +26,13 @@ from exactring.ingest.exclusions.filters import (
     floor_to_days,
     parse_date_values,
 )
+from exactring.ingest.exclusions.option_values import list_ambiguous_numbers, list_filter_texts
 from exactring.ingest.exclusions.ranges import ValueRange
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.key_folding import list_folded_forms
 from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.options import ColumnFilter, normalize_name
+from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import CellError, Column, Mask, convert_to_mask
 from exactring.ingest.tables.lines import get_text_buffers
 from exactring.ingest.tables.values.dates import (
@@ -39,9 +41,14 @@ from exactring.ingest.tables.values.dates import (
     parse_dates,
 )
 from exactring.ingest.tables.values.keys import encode_keys, parse_second_fractions
-from exactring.ingest.tables.values.notation import FixedNotation
+from exactring.ingest.tables.values.notation import FixedNotation, NumberFormat
 from exactring.ingest.tables.values.numbers import FloatArray, match_pattern, parse_numbers
-from exactring.ingest.tables.values.text import build_text_array, encode_texts, get_canonicalizer
+from exactring.ingest.tables.values.text import (
+    SPACES,
+    build_text_array,
+    encode_texts,
+    get_canonicalizer,
+)
 from exactring.job.arrays import Int64Array
 
 # A digest is the hash of a key's vocabulary hash. So a vocabulary's excluded keys can be found,
@@ -156,7 +163,10 @@ class StoredMatcher:
             bounds = ColumnFilter(column=item.column, minimum=item.minimum, maximum=item.maximum)
             if column.notation.reader_version < 4:
                 return build_range_matcher(bounds)(column)
-            return _read_range(bounds, column.rules).match_rows(column)
+            mark = "."
+            if has_ambiguous_comma(bounds):  # of an earlier release's dataset without a stored mark
+                mark = column.notation.find_key_format(column.name).decimal_mark
+            return _read_range(bounds, column.rules, mark).match_rows(column)
         if item.kind == "number":
             return self._match_floats(column)
         if item.kind == "date":
@@ -170,12 +180,23 @@ class StoredMatcher:
         is_match = self.match_hashes(hash_column_keys(item.column, texts.fill_null("")))
         if numbers.null_count < len(numbers):
             is_match |= self.match_hashes(hash_column_keys(item.column, numbers.fill_null("")))
-        return is_match[codes]
+        return is_match[codes] | self._match_grouped_spellings(column)
 
     def match_hashes(self, key_hashes: pa.Array) -> Mask:
         """Return which results of hash_column_keys are those of an excluded value."""
         categories = self._digests.find_categories(hash_keys(_DIGEST_DOMAIN, key_hashes))
         return categories >= RESERVED_CATEGORY_COUNT
+
+    def _match_grouped_spellings(self, column: Column) -> Mask:
+        """Compare cells like 2.000 as written, with the tokens that upgrade_items adds."""
+        is_match, notation = np.zeros(len(column.cells), np.bool_), column.notation
+        is_upgraded = notation.reader_version > 3 and not notation.applies_mark_to_keys
+        if is_upgraded and has_text_type(column.cells):
+            cells = pc.utf8_trim(column.cells, SPACES).cast(pa.large_string())
+            if (is_grouped := match_pattern(cells, r"^-?\d{1,3}\.000$")).any():
+                hashes = hash_column_keys(self._exclusion.column, cells.filter(is_grouped))
+                is_match[is_grouped] = self.match_hashes(hashes)
+        return is_match
 
     def _match_floats(self, column: Column) -> Mask:
         values = parse_numbers(column)
@@ -193,9 +214,14 @@ class StoredMatcher:
 
 
 @functools.lru_cache(maxsize=1 << 10)
-def _read_range(bounds: ColumnFilter, rules: ValueRules) -> ValueRange:
+def has_ambiguous_comma(bounds: ColumnFilter) -> bool:
+    return any("," in text for text in list_ambiguous_numbers(list_filter_texts(bounds)))
+
+
+@functools.lru_cache(maxsize=1 << 10)
+def _read_range(bounds: ColumnFilter, rules: ValueRules, mark: str) -> ValueRange:
     try:
-        return ValueRange(bounds, rules, FixedNotation())
+        return ValueRange(bounds, rules, FixedNotation(None, NumberFormat(mark)))
     except InputError as error:
         raise InputError(
             f"{error}. An earlier release compared this range as text; pass it to "

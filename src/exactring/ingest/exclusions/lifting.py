@@ -26,6 +26,7 @@ from exactring.ingest.exclusions.carried_exclusions import (
 from exactring.ingest.exclusions.filters import classify_values
 from exactring.ingest.exclusions.matchers import build_matcher
 from exactring.ingest.exclusions.option_values import list_ambiguous_numbers
+from exactring.ingest.exclusions.released_items import upgrade_items
 from exactring.ingest.key_folding import list_folded_forms
 from exactring.ingest.options import ColumnFilter, PrepareOptions, normalize_name
 from exactring.ingest.tables.values.notation import FixedNotation, NumberFormat
@@ -40,13 +41,16 @@ def carry_exclusions(
     rules: ValueRules,
     notation: StoredNotation,
     repeated_columns: Collection[str],
+    needs_upgrade: bool = False,
 ) -> StoredExclusions:
     """Return the items of stored that options do not lift, and what they lift.
 
     notation is that of the dataset of stored, in which a lifted value is written. For
-    repeated_columns, options provably has the exclusions that stored lacks.
+    repeated_columns, options provably has the exclusions that stored lacks. needs_upgrade says
+    that a reader version before 4 wrote stored, and a later one applies it.
     """
-    items, lifted_columns = stored.items, set()
+    items = upgrade_items(stored.items, rules, notation) if needs_upgrade else stored.items
+    lifted_columns = set()
     for text in options.lifted_exclusions:  # COLUMN, COLUMN=VALUE or COLUMN=MIN..MAX
         column, equals_sign, value = text.partition("=")
         name = normalize_name(column)
@@ -75,7 +79,7 @@ def carry_exclusions(
             )
     lifted_items = tuple(
         item
-        for item in (subtract_items(stored.items, items) if options.lifted_exclusions else ())
+        for item in (subtract_items(stored.items, items) if items != stored.items else ())
         if item.kind not in VARIANT_KINDS and normalize_name(item.column) not in lifted_columns
     )
     return StoredExclusions(
@@ -112,6 +116,10 @@ def _lift_value(
             keys += matcher.text_keys.to_pylist()
     keys = list(filter(None, dict.fromkeys(keys)))
     lifted.append(digest_tokens(name, "text", build_text_array(keys)))
+    # upgrade_items adds the token 2.000, which is a key of its own only with a decimal comma.
+    grouped = value if number_format.decimal_mark == "," else f"{value.removesuffix('.000')}.000"
+    if grouped.endswith(".000"):
+        lifted.append(_digest_key(name, grouped))
     kept = subtract_items(items, [item for item in lifted if item.kind not in VARIANT_KINDS])
     if not any((item.column, item.kind) == (name, "text") for item in kept):
         return tuple(i for i in kept if i.column != name or i.kind not in VARIANT_KINDS)

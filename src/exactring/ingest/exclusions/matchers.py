@@ -16,6 +16,7 @@ from exactring.ingest.exclusions.carried_exclusions import (
     digest_filters,
     digest_keys,
     digest_tokens,
+    digest_values,
     encode_date_tokens,
     format_date_tokens,
     match_missing,
@@ -33,6 +34,7 @@ from exactring.ingest.exclusions.option_values import (
     read_date,
 )
 from exactring.ingest.exclusions.ranges import ValueRange
+from exactring.ingest.exclusions.released_items import has_distinct_float
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
@@ -170,6 +172,12 @@ class _ValueMatcher:
             for keys in (self._keys, self._spellings):
                 own = digest_tokens(self._name, "text", keys).digest_array
                 is_left[self._key_indices[np.isin(own, digests["text"])]] = False
+        if "number" in digests:  # of reader versions 1 to 3
+            is_number = np.array(list(map(has_distinct_float, self._keys.to_pylist())), np.bool_)
+            if numbers := self._keys.filter(is_number).to_pylist():
+                own = digest_values(self._name, "number", numbers).digest_array
+                is_stored = np.isin(own, digests["number"]).reshape(-1, len(numbers)).all(axis=0)
+                is_left[self._key_indices[is_number][is_stored]] = False
         if is_left.all():
             return self._filter
         values = list(itertools.compress(self._values, is_left))
@@ -230,15 +238,23 @@ class _RangeMatcher:
         return describe_misses(self._filter.column, [], np.zeros(0, np.bool_), self._has_matched)
 
     def list_items(self) -> list[StoredExclusion]:
+        if point := self._build_point_matcher():
+            return point.list_items()
+        minimum, maximum = self._range.minimum, self._range.maximum
+        name = normalize_name(self._filter.column)
+        return [StoredExclusion(column=name, kind="range", minimum=minimum, maximum=maximum)]
+
+    def subtract_stored(self, stored: StoredExclusions) -> ColumnFilter | None:
+        if point := self._build_point_matcher():
+            return None if point.subtract_stored(stored) is None else self._filter
+        return self._filter if subtract_items(self.list_items(), stored.items) else None
+
+    def _build_point_matcher(self) -> _ValueMatcher | None:
         """A range of one value may be an erasure request, so it is hashed like that value."""
         name, bounds = normalize_name(self._filter.column), self._range
         minimum, maximum = bounds.minimum, bounds.maximum
         is_period = bounds.kind == "date" != classify_values([minimum or ""])
         if minimum and minimum == maximum and not is_period:
             point = ColumnFilter(column=name, values=[minimum])
-            return _ValueMatcher(point, self._rules, FixedNotation(bounds.kind)).list_items()
-        return [StoredExclusion(column=name, kind="range", minimum=minimum, maximum=maximum)]
-
-    def subtract_stored(self, stored: StoredExclusions) -> ColumnFilter | None:
-        items = subtract_items(self.list_items(), stored.items)
-        return self._filter if any(item.kind != "shared" for item in items) else None
+            return _ValueMatcher(point, self._rules, FixedNotation(bounds.kind))
+        return None

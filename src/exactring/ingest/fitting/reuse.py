@@ -28,7 +28,7 @@ from exactring.datasets.stored_exclusions import (
     read_bundle_lineage,
     read_dataset_exclusions,
 )
-from exactring.datasets.stored_lineage import LINEAGE_NAME, read_dataset_lineage
+from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, read_dataset_lineage
 from exactring.datasets.stored_notation import (
     NOTATION_NAME,
     ExclusionReading,
@@ -124,8 +124,10 @@ class StoredFeatures:
             options = replace(options, positive_labels=stored.positive_labels)
         return self._adopt_vocabulary_limits(self._adopt_roles(options))
 
-    def list_exclusions(self, options: PrepareOptions, rules: ValueRules) -> StoredExclusions:
-        """Return the stored exclusions by value that options do not lift."""
+    def list_exclusions(
+        self, options: PrepareOptions, rules: ValueRules, reader_version: int
+    ) -> StoredExclusions:
+        """Return the stored exclusions by value that options do not lift, for reader_version."""
         if self._is_in_bundle:
             stored, repeated = self._read_bundle_exclusions(), set[str]()
         else:
@@ -142,7 +144,11 @@ class StoredFeatures:
         # A job read its values by the kinds of the key columns.
         keys = {c.name: ExclusionReading(kind=c.kind) for c in self._manifest.key_columns if c.kind}
         notation = msgspec.structs.replace(self.notation, exclusion_readings=keys | readings)
-        return carry_exclusions(stored, options, rules, notation, repeated)
+        lineage = self._read_lineage()
+        stored_version = lineage.dialect.get("reader_version", 1) if lineage else 1
+        is_released = stored_version in (1, 2, 3) and self._manifest.format_version < 3
+        needs_upgrade = is_released and reader_version > 3
+        return carry_exclusions(stored, options, rules, notation, repeated, needs_upgrade)
 
     def build_schema(self, data: PrepareInput) -> Schema:
         """If the input lacks a column that only the stored options name, say how to drop it."""
@@ -222,6 +228,11 @@ class StoredFeatures:
         absent = {str(item["column"]) for item in recorded if item not in given}
         return {str(item["column"]) for item in recorded} - absent
 
+    def _read_lineage(self) -> DatasetLineage | None:
+        if self._is_in_bundle:
+            return read_bundle_lineage(self._directory.parent).dataset
+        return read_dataset_lineage(self._directory)
+
     def _list_key_names(self) -> list[str]:
         return [column.name for column in self._manifest.key_columns]
 
@@ -239,10 +250,7 @@ class StoredFeatures:
 
     def _adopt_vocabulary_limits(self, options: PrepareOptions) -> PrepareOptions:
         """Only the lineage has the limits, which keep rare keys out of the model."""
-        if self._is_in_bundle:
-            lineage = read_bundle_lineage(self._directory.parent).dataset
-        else:
-            lineage = read_dataset_lineage(self._directory)
+        lineage = self._read_lineage()
         limits: dict[str, Any] = {
             name: lineage.options[name]
             for name, default in _VOCABULARY_DEFAULTS.items()

@@ -1,0 +1,75 @@
+"""What reader version 3 stored of an exclusion keeps its meaning in later weeks."""
+
+import pytest
+
+from exactring.datasets.stored_exclusions import (
+    find_dropped_column,
+    read_bundle_exclusions,
+    read_dataset_exclusions,
+)
+from exactring.errors import InputError
+from exactring.ingest.job_loading import collect_value_exclusions
+from exactring.ingest.options import Dialect
+from tests.data.test_exact_exclusions import select_rows
+from tests.support.exclusions import (
+    exclude_range,
+    exclude_values,
+    list_job_excluded,
+    write_bundle_preprocessing,
+    write_job_file,
+)
+
+RELEASED_COMMA = Dialect(reader_version=3, decimal_mark=",")
+
+
+@pytest.mark.parametrize(
+    ("selection", "other_selection", "expected"),
+    [
+        ("minimum = 1.0\nmaximum = 2.50", "minimum = 1.0\nmaximum = 2.0", [2, 3, 4, 5]),
+        ("maximum = 0.750", "maximum = 0.25", [0, 1]),
+        ("minimum = 2\nmaximum = 2", "minimum = 9\nmaximum = 9", [4]),
+        ("values = [1.5]", "values = [1.50000001]", [3]),
+        ("values = [1.5, 3]", "values = [1.5, 9]", [3, 6]),
+    ],
+)
+def test_job_repeats_its_released_numeric_exclusion(preparer, selection, other_selection, expected):
+    cells = [index / 2 for index in range(10)]
+    section, other_section = (f'column = "id"\n{text}' for text in (selection, other_selection))
+    select_rows(preparer, cells, keys=["id"], dialect=Dialect(reader_version=3))
+    bundle = write_bundle_preprocessing(released := preparer.output, section)
+    assert select_rows(preparer, cells, preprocessing=bundle) == expected
+    assert list_job_excluded(preparer.output, section) == []
+    with pytest.raises(InputError, match="matches no record"):
+        list_job_excluded(preparer.output, other_section)
+
+    assert select_rows(preparer, cells, preprocessing=released) == []
+    for text, dropped_column in (section, None), (other_section, "id"):
+        job_path = write_job_file(preparer.output, text)
+        initial = collect_value_exclusions(job_path, preparer.output, [], is_initial=True)
+        assert find_dropped_column(read_bundle_exclusions(bundle), initial) == dropped_column
+
+
+@pytest.mark.parametrize("role", ["keys", "numeric"])
+def test_released_range_with_decimal_commas_carries_over(preparer, role):
+    cells, bounds = ["1,119", "1,120", "1,125", "1,129", "1,130", "1,5"], ("1,120", "1,129")
+    options = {role: ["id"], "dialect": RELEASED_COMMA, "separator": ";"}
+    assert select_rows(preparer, cells, exclude_range("id", *bounds), **options) == [1, 2, 3]
+    for _ in range(2):
+        options = {"preprocessing": (parent := preparer.output), "separator": ";"}
+        assert select_rows(preparer, cells, lifted_exclusions=["id=1,120..1,129"], **options) == []
+        assert select_rows(preparer, cells, **options) == [1, 2, 3]
+        assert find_dropped_column(*map(read_dataset_exclusions, (parent, preparer.output))) is None
+
+
+@pytest.mark.parametrize("role", ["keys", "numeric", "categorical"])
+def test_released_grouped_key_carries_over(preparer, role):
+    cells = ["1", "2.000", "3.000", "1.000.000", "5", "5000", "7", "7.000", "8", "9"]
+    erased = exclude_values("id", "2.000", "1.000.000", "5")
+    options = {role: ["id"], "dialect": RELEASED_COMMA, "separator": ";"}
+    assert select_rows(preparer, cells, erased, **options) == [1, 3, 4]
+    # The digest of 5 does not select 5000, nor does a later one of 7 select 7.000.
+    for filters in [exclude_values("id", "7")], []:
+        options = {"preprocessing": preparer.output, "separator": ";"}
+        options["dialect"] = Dialect(decimal_mark=",")
+        assert select_rows(preparer, cells, *filters, **options) == [1, 3, 4, 6]
+    assert select_rows(preparer, cells, lifted_exclusions=["id=2.000"], **options) == [3, 4, 6]
