@@ -246,3 +246,16 @@ def test_the_date_order_outlasts_the_only_record_that_showed_it(tmp_path):
     delete_record(source, "L0")
     result = rebuild_dataset(bundle, source, tmp_path / "rebuilt")
     assert result.dataset_hash == verify_bundle(bundle).dataset_hash
+
+
+@pytest.mark.parametrize("copy_name", ["a.csv.bak", "a-copy.csv"])
+def test_an_unedited_copy_does_not_hide_the_edited_file(tmp_path, copy_name):
+    sources = tmp_path / "sources"
+    paths = [write_rows(sources / f"{name}.csv", build_rows(i)) for i, name in enumerate("ab")]
+    bundle = build_bundle(tmp_path, sources, keys=["id"], excluded_rows=[(5, 6), (45, 46)])
+    shutil.copy(paths[0], sources / copy_name)
+    for path, key in zip(paths, ("L5", "L45"), strict=True):
+        delete_record(path, key)
+    result = rebuild_dataset(bundle, sources, tmp_path / "rebuilt")
+    assert result.dataset_hash == verify_bundle(bundle).dataset_hash
+    assert len(result.unmatched_sources) == 2

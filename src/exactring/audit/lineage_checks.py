@@ -1,6 +1,8 @@
 """The claims of a lineage that `rebuild` checks on the rows, since no dataset hash implies them."""
 
+from collections.abc import Collection
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 
@@ -9,8 +11,10 @@ from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import StoredExclusions
 from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.errors import InputError, MismatchError
+from exactring.ingest.exclusions.key_columns import match_stored_keys
 from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
 from exactring.ingest.options import PrepareOptions, normalize_name
+from exactring.ingest.tables.chunk import Mask
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 from exactring.numerics.sampling.ranges import count_indices, merge_ranges
 
@@ -31,17 +35,26 @@ class LineageChecker:
         excluded: ExcludedRecords,
         skipped: ExcludedRecords,
         are_rows_deleted: bool,
+        job_columns: Collection[str],
     ) -> None:
-        """excluded has the records that `prepare` excluded, and skipped also those of the job."""
+        """excluded has the records that `prepare` excluded, and skipped also those of the job.
+
+        job_columns are the columns on which the job may have one of exclusions.
+        """
         self._pairing, self._options = pairing, options
         self._excluded, self._skipped, self._are_rows_deleted = excluded, skipped, are_rows_deleted
         self._items = [item for item in exclusions.items if item.kind != "unrecorded"]
+        self._job_items = exclusions.job_items or ()
         self._stored_columns = sorted({item.column for item in self._items})
         self.column_names = sorted({*self._stored_columns, *map(normalize_name, filter_columns)})
         self.unchecked_columns = {*self.column_names} - {*self._stored_columns}
         self.is_finished = False  # if so, a later error concerns the output and not the rows
         self._selectors: dict[str, RowSelector] = {}
         self._retained_records: set[tuple[int, str]] = set()  # with the column that excludes each
+        # By column, the first trained record that only the comparison of `prepare` selects.
+        self.missed_records: dict[str, int] = {}
+        # For each chunk's first index, a bitmap of the trained records that its cells select.
+        self._job_matches: dict[str, dict[int, bytes]] = {name: {} for name in job_columns}
         self._visited_ranges: set[tuple[int, int]] = set()
         self._editable_names: set[str] = set()  # of the sources that had an excluded record
         self._visited_names: set[str] = set()
@@ -66,11 +79,22 @@ class LineageChecker:
             except InputError:  # a job compared a key column that is not of the exclusion's kind
                 self.unchecked_columns.add(column)
                 continue
-            for offset in offsets[is_trained & ~selection.is_included][:1].tolist():
-                self._retained_records.add((start + offset, column))
+            if len(selected := offsets[is_trained & ~selection.is_included]) == 0:
+                continue
+            if column in self._job_matches:
+                self._job_matches[column][start] = np.packbits(np.bincount(selected)).tobytes()
+            else:
+                self._retained_records.add((start + int(selected[0]), column))
 
-    def finish_checks(self) -> None:
+    def finish_checks(self, directory: Path) -> None:
         self.is_finished = True
+        for column, bitmaps in sorted(self._job_matches.items()):
+            if bitmaps:
+                self._check_job_matches(directory, column, bitmaps)
+        for column in sorted({item.column for item in self._job_items}):
+            for start, is_match in match_stored_keys(directory, column, self._job_items):
+                is_skipped = self._skipped.build_mask(start, start + len(is_match))
+                self._add_retained_record(column, start, is_match & ~is_skipped)
         for index, column in sorted(self._retained_records):
             raise FalseLineageError(
                 f"{LINEAGE_NAME} has an exclusion on column {column!r} that selects record "
@@ -85,6 +109,22 @@ class LineageChecker:
                     f"{source.name} does not have SHA-256 {record.sha256}, although `prepare` "
                     "excluded none of its records"
                 )
+
+    def _check_job_matches(self, directory: Path, column: str, bitmaps: dict[int, bytes]) -> None:
+        """A job compared the key file and not the cells, so only a match in both is a mismatch."""
+        is_selected = np.zeros(self._excluded.record_count, np.bool_)
+        for start, bitmap in bitmaps.items():
+            is_selected[start + np.flatnonzero(np.unpackbits(np.frombuffer(bitmap, np.uint8)))] = (
+                True
+            )
+        self.missed_records[column] = int(is_selected.argmax())
+        for start, is_match in match_stored_keys(directory, column, self._items):
+            is_match &= is_selected[start : start + len(is_match)]
+            self._add_retained_record(column, start, is_match)
+
+    def _add_retained_record(self, column: str, start: int, is_retained: Mask) -> None:
+        if is_retained.any():
+            self._retained_records.add((start + int(is_retained.argmax()), column))
 
     def _get_selector(self, column: str, rules: ValueRules) -> RowSelector:
         if column not in self._selectors:

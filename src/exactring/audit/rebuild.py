@@ -18,8 +18,8 @@ from exactring.audit.source_pairing import MAX_PAIRING_COUNT, PairedSource, Pair
 from exactring.datasets.manifest import Manifest, read_manifest
 from exactring.datasets.stored_exclusions import (
     StoredExclusions,
+    list_dataset_items,
     read_bundle_exclusions,
-    subtract_items,
 )
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, SourceRecord
 from exactring.datasets.stored_notation import StoredNotation, read_notation
@@ -88,6 +88,11 @@ class _DatasetBuilder:
         self._directory, self._worker_count = directory, worker_count
         self._options, self._dialect = _decode_options(bundle, lineage)
         self._exclusions = read_bundle_exclusions(bundle.directory)
+        keys = read_manifest(bundle.directory / PREPROCESSING_NAME).key_columns
+        # A bundle of an earlier release has no job_items, so its job may have any item on a key.
+        self._unattributed_columns = {
+            key.name for key in keys if bundle.job.exclusions and not key.kind
+        }
         self._excluded = read_excluded_records(bundle, 0)
         self._skipped = read_excluded_records(bundle)
 
@@ -118,8 +123,9 @@ class _DatasetBuilder:
             self._excluded,
             self._skipped,
             form == "absent",
+            self._unattributed_columns | {item.column for item in self._exclusions.job_items or ()},
         )
-        exclusions = _remove_job_items(self._exclusions, options, columns)
+        exclusions = self._remove_job_items()
         original = OriginalDataset(
             lineage.dataset_hash, self._excluded, exclusions, checker, form, notation
         )
@@ -133,23 +139,33 @@ class _DatasetBuilder:
             "that can be compared with its cells"
             for name in sorted(checker.unchecked_columns)
         ]
+        warnings += [
+            f"an exclusion on column {name!r} would select record {index} in `prepare`, but not as "
+            "a job compares the dataset's keys; that record is not excluded"
+            for name, index in checker.missed_records.items()
+        ]
         names = [item.record.name for item in edited]
         return RebuildResult(result.dataset_hash, result.manifest, names, warnings)
 
+    def _remove_job_items(self) -> StoredExclusions:
+        """Return those of the bundle's exclusions that its dataset had.
 
-def _remove_job_items(
-    exclusions: StoredExclusions, options: PrepareOptions, filter_columns: list[str]
-) -> StoredExclusions:
-    """Return those of a bundle's exclusions that its dataset had.
-
-    A bundle of an earlier release has no job_items. A cold start of that release still had
-    exclusions only on filter_columns.
-    """
-    items = subtract_items(exclusions.items, exclusions.job_items or ())
-    if options.preprocessing is None:
-        names = set(map(normalize_name, filter_columns))
-        items = tuple(item for item in items if normalize_name(item.column) in names)
-    return msgspec.structs.replace(exclusions, items=items, job_items=msgspec.UNSET)
+        A cold start had exclusions only on the columns of its filters. The lineage of a dataset
+        from `rebuild` names none, although that dataset has excluded records.
+        """
+        items, recorded = (
+            list_dataset_items(self._exclusions),
+            decode_exclusion_options(self._lineage),
+        )
+        has_excluded_records = self._excluded.included_count < self._excluded.record_count
+        is_rebuilt = has_excluded_records and not (
+            recorded.excluded_filters or recorded.excluded_rows
+        )
+        if self._options.preprocessing is None and not is_rebuilt:
+            filter_columns = {normalize_name(item.column) for item in recorded.excluded_filters}
+            job_columns = self._unattributed_columns - filter_columns
+            items = tuple(item for item in items if item.column not in job_columns)
+        return msgspec.structs.replace(self._exclusions, items=items, job_items=msgspec.UNSET)
 
 
 def _read_dataset_lineage(bundle: Bundle) -> DatasetLineage:

@@ -75,6 +75,26 @@ class SourceMatcher:
             if absent and len(absent) == len(unused):  # edited and renamed: paired by order
                 yield self._build_pairing(chosen | dict(zip(absent, unused, strict=True)))
             yield self._build_pairing(chosen)
+            is_edited = bool(absent) or len(unused) < len(self._substitutes)
+            if is_edited and (replacements := self._find_edited_files(chosen, unused)):
+                yield self._build_pairing(chosen | replacements)
+
+    def _find_edited_files(self, chosen: _Choice, unused: list[int]) -> _Choice:
+        """Return the files of unused that have the name of a record with an identical file.
+
+        Records are deleted from all files or none, so an unedited copy may not fit the others.
+        """
+        by_key: defaultdict[object, list[int]] = defaultdict(list)
+        for index in unused:
+            by_key[_list_location_keys(self._actual[index])[0]].append(index)
+        choice = {}
+        for index, file_index in sorted(chosen.items()):
+            record = self._records[index]
+            candidates = by_key[_list_location_keys(record)[0]]
+            if candidates and self._actual[file_index].sha256 == record.sha256:
+                choice[index] = self._find_closest(record, candidates)[0]
+                candidates.remove(choice[index])
+        return choice
 
     def _group_records(self) -> None:
         by_hash: defaultdict[str | None, list[int]] = defaultdict(list)

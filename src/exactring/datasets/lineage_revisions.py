@@ -11,8 +11,10 @@ from exactring.datasets.stored_exclusions import (
     StoredExclusions,
     encode_exclusions,
     find_dropped_column,
+    list_dataset_items,
     merge_exclusions,
     read_dataset_exclusions,
+    subtract_items,
 )
 from exactring.decoding import DECODE_ERRORS
 
@@ -60,7 +62,9 @@ def merge_lineages(stored: bytes, given: bytes) -> bytes:
         items = tuple(item for item in new.items if item.kind != "unrecorded")
         has_all = find_dropped_column(old, StoredExclusions(items=items)) is None
         kept = (item for item in old.items if item.kind == "unrecorded" or not has_all)
-        exclusions = msgspec.structs.replace(old, items=merge_exclusions([*items, *kept]))
+        items = merge_exclusions([*items, *kept])
+        job_items = subtract_items(items, [*list_dataset_items(old), *list_dataset_items(new)])
+        exclusions = msgspec.structs.replace(old, items=items, job_items=job_items or msgspec.UNSET)
     if set(exclusions.items) != set(old.items):
         merged["exclusions"] = exclusions
     if merged == document:

@@ -1,9 +1,10 @@
 """Key columns: raw values stored beside the records, so that a job can exclude rows by value."""
 
+import contextlib
 import hashlib
 import logging
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from pathlib import Path
 
@@ -21,10 +22,14 @@ from exactring.datasets.manifest import (
     read_manifest,
 )
 from exactring.datasets.regular_files import open_regular_file
-from exactring.datasets.stored_exclusions import StoredExclusion, read_dataset_exclusions
+from exactring.datasets.stored_exclusions import (
+    VARIANT_KINDS,
+    StoredExclusion,
+    read_dataset_exclusions,
+)
 from exactring.datasets.stored_notation import read_notation
-from exactring.errors import InputError
-from exactring.ingest.exclusions.carried_exclusions import digest_tokens
+from exactring.errors import InputError, MismatchError
+from exactring.ingest.exclusions.carried_exclusions import StoredMatcher, digest_tokens
 from exactring.ingest.exclusions.filters import is_compared_inexactly
 from exactring.ingest.exclusions.matchers import FilterMatcher, build_matcher
 from exactring.ingest.exclusions.option_values import (
@@ -222,6 +227,29 @@ def find_matching_records(
             raise InputError(message)
         _logger.warning(message)
     return records
+
+
+def match_stored_keys(
+    directory: Path, name: str, items: Iterable[StoredExclusion]
+) -> Iterator[tuple[int, Mask]]:
+    """Yield for each block of keys its first index, and which keys items select in a job."""
+    manifest = read_manifest(directory)
+    names = [column.name for column in manifest.key_columns]
+    if name not in names:
+        raise MismatchError(
+            f"no job can have an exclusion on column {name!r}: the keys are {names}"
+        )
+    path = directory / get_keys_name(index := names.index(name))
+    rules, notation = _get_stored_rules(manifest), _get_stored_notation(manifest, name)
+    matchers = [StoredMatcher(i) for i in items if i.column == name and i.kind not in VARIANT_KINDS]
+    for first_index, content in _read_blocks(path, manifest.key_columns[index].file_hash):
+        column = _build_stored_column(path, name, content, rules, first_index)
+        column = replace(column, notation=notation.copy_without_history())
+        is_match = np.zeros(len(column.cells), np.bool_)
+        for matcher in matchers:
+            with contextlib.suppress(InputError):  # a job would be refused, so `prepare` had it
+                is_match |= matcher.match_rows(column)
+        yield first_index, is_match
 
 
 def _build_stored_column(

@@ -44,7 +44,8 @@ class RowChecker(Protocol):
     def check_rows(self, rows: IncludedRows, rules: ValueRules) -> None:
         """Called in every pass, on any thread."""
 
-    def finish_checks(self) -> None: ...
+    def finish_checks(self, directory: Path) -> None:
+        """directory has the manifest and the key files of the rebuilt dataset."""
 
 
 class OriginalDataset(NamedTuple):
@@ -160,7 +161,7 @@ class RowSelector:
                 f"{self._original.dataset_hash}"
             )
         if self._original is not None:
-            self._original.checker.finish_checks()
+            self._original.checker.finish_checks(directory)
         if self._original is not None:
             exclusions = self._original.exclusions
         else:

@@ -1,0 +1,89 @@
+"""`rebuild` tells the exclusions of a bundle's dataset from those of its job."""
+
+import json
+
+import pyarrow as pa
+import pytest
+
+from exactring import api
+from exactring.audit.rebuild import rebuild_dataset
+from exactring.datasets.lineage_revisions import merge_lineages
+from exactring.datasets.stored_exclusions import encode_exclusions, read_dataset_exclusions
+from exactring.errors import MismatchError
+from exactring.ingest.job_loading import collect_value_exclusions
+from tests.audit.test_rebuild import JOB, build_bundle, build_rows, edit_lineage, write_rows
+from tests.support.bundles import train_and_export
+from tests.support.exclusions import exclude_values, write_job_file
+
+SECTION = '[[data.exclusions]]\ncolumn = "id"\n'
+
+
+@pytest.mark.parametrize(
+    ("format_version", "job_text"), [(3, JOB), (2, f'{JOB}{SECTION}values = ["L7"]')]
+)
+def test_a_second_rebuild_keeps_the_exclusions(tmp_path, format_version, job_text):
+    source = write_rows(tmp_path / "loans.csv", build_rows(0))
+    options = {"format_version": format_version, "excluded_filters": [exclude_values("id", "L5")]}
+    bundle = build_bundle(tmp_path, source, job_text, keys=["id"], **options)
+    (directory := tmp_path / "second").mkdir()
+    rebuild_dataset(bundle, source, directory / "dataset")
+    (directory / "job.toml").write_text(job_text)
+    bundle = train_and_export(directory / "job.toml", directory).bundle
+    rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+    expected = read_dataset_exclusions(tmp_path / "dataset")
+    assert expected.items and read_dataset_exclusions(tmp_path / "rebuilt") == expected
+
+
+def collect_claims(dataset, *selections):
+    """Return the exclusions of the lineage of a job that has selections on column id."""
+    job_path = write_job_file(dataset, *(f'column = "id"\n{text}' for text in selections))
+    return json.loads(encode_exclusions(collect_value_exclusions(job_path, dataset, [])))
+
+
+@pytest.mark.parametrize("first_selections", [[], ['values = ["L7"]']])
+def test_an_exclusion_of_an_edit_is_not_the_datasets(tmp_path, first_selections):
+    source = write_rows(tmp_path / "loans.csv", build_rows(0))
+    job_text, filters = f'{JOB}{SECTION}values = ["L7", "L8"]', [exclude_values("id", "L5")]
+    bundle = build_bundle(tmp_path, source, job_text, keys=["id"], excluded_filters=filters)
+    first = json.dumps({"exclusions": collect_claims(tmp_path / "dataset", *first_selections)})
+    merged = merge_lineages(first.encode(), (bundle / "lineage.json").read_bytes())
+    edit_lineage(bundle, lambda lineage: lineage.update(json.loads(merged)))
+    rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+    expected = read_dataset_exclusions(tmp_path / "dataset")
+    assert read_dataset_exclusions(tmp_path / "rebuilt") == expected
+
+
+@pytest.mark.parametrize(
+    ("reader_version", "key_format", "selection", "missed_indices"),
+    [
+        (3, "+2547000{:05}", 'values = ["+254700000007", "254700000008"]', [7]),
+        (3, "{}0", 'minimum = 50\nmaximum = "inf"', []),
+        (4, "{}0", 'minimum = 50\nmaximum = "inf"', [10]),
+    ],
+)
+def test_a_job_value_is_checked_as_the_job_compared_it(
+    tmp_path, reader_version, key_format, selection, missed_indices
+):
+    rows = build_rows(0)
+    keys = [key_format.format(index) for index in range(len(rows))]
+    source = write_rows(tmp_path / "loans.csv", rows.set_column(0, "id", pa.array(keys)))
+    job_text, dialect = JOB + SECTION + selection, api.Dialect(reader_version=reader_version)
+    bundle = build_bundle(tmp_path, source, job_text, dialect, keys=["id"], format_version=2)
+    warnings = rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings
+    for warning, index in zip(warnings, missed_indices, strict=True):
+        assert f"would select record {index} in `prepare`" in warning
+
+    claims = collect_claims(tmp_path / "dataset", selection, f"values = [{keys[2]}]")
+    edit_lineage(bundle, lambda lineage: lineage.update(exclusions=claims))
+    with pytest.raises(MismatchError, match="selects record 2,"):
+        rebuild_dataset(bundle, source, tmp_path / "refused")
+
+
+@pytest.mark.parametrize("selection", ['values = ["L2"]', 'minimum = "L2"\nmaximum = "L3"'])
+def test_a_job_exclusion_that_never_happened_is_refused(tmp_path, selection):
+    source = write_rows(tmp_path / "loans.csv", build_rows(0))
+    bundle = build_bundle(tmp_path, source, keys=["id"])
+    claims = collect_claims(tmp_path / "dataset", selection)
+    edit_lineage(bundle, lambda lineage: lineage.update(exclusions=claims))
+    with pytest.raises(MismatchError, match="selects record 2,"):
+        rebuild_dataset(bundle, source, tmp_path / "rebuilt")
