@@ -6,6 +6,7 @@ import re
 from decimal import Decimal
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ColumnKind, ValueRules
@@ -84,7 +85,7 @@ class ValueRange:
         is_date = match_pattern(column.cells, date_pattern).any()
         if notation.kind == "date" or (is_date and not any(map(_SORTABLE_CODE.fullmatch, texts))):
             raise InputError(f"{self._start}; write both as ISO dates, like 2020-01-31")
-        if notation.kind == "number":
+        if notation.kind == "number" and _build_code_pattern(texts) is None:
             raise InputError(f"{self._start}; write both as plain numbers, like 1500 or 0.25")
         return "text", texts
 
@@ -92,10 +93,26 @@ class ValueRange:
         """As text, 900 is after 1k."""
         if match_pattern(build_text_array(ends), rf"^{AFFIX}\d").any():
             keys = encode_keys(column)
+            is_ordered = match_pattern(keys.get_keys(), rf"{_NUMBER}|^\d{{4}}-\d\d-\d\d")
+            if code_pattern := _build_code_pattern(ends):
+                if column.notation.get_kind(column.name) == "number":
+                    is_ordered = convert_to_mask(keys.texts.is_valid())
+                is_ordered = is_ordered & ~match_pattern(keys.texts, code_pattern)
             column.refuse_rows(
-                match_pattern(keys.get_keys(), rf"{_NUMBER}|^\d{{4}}-\d\d-\d\d")[keys.codes],
+                is_ordered[keys.codes],
                 f"a number or date, but {self._start}; write both as plain numbers or ISO dates",
             )
+
+
+def _build_code_pattern(ends: list[str]) -> str | None:
+    """For ends like 100A and 120A, match the keys whose order as text is that of their numbers.
+
+    Return None for other ends, and for magnitudes like 100K.
+    """
+    are_codes = all(re.fullmatch(r"[0-9]+[A-Z]", end) for end in ends)
+    if not are_codes or len(set(map(len, ends))) > 1 or all(end[-1] in "KMB" for end in ends):
+        return None
+    return rf"^\d{{{len(ends[0]) - 1}}}[A-Z]*$"
 
 
 def _start_with_year(column: Column, texts: list[str]) -> bool:
@@ -124,7 +141,9 @@ def _compare_numbers(column: Column, ends: dict[str, str]) -> Mask:
         with np.errstate(over="ignore"):
             limit = values.dtype.type(end)
         mask, tied_rows = _OPERATORS[name](values, limit), np.flatnonzero(values == limit)
-        if len(tied_rows) > 0:
+        # A float cell that equals the end is inside, although its shortest digits may differ.
+        is_exact = pa.types.is_floating(column.cells.type) and Decimal(end) == float(limit)
+        if len(tied_rows) > 0 and not is_exact:
             numbers, codes = parse_exact_numbers(column.take_rows(tied_rows))
             results = [_OPERATORS[name](number, Decimal(end)) for number in numbers]
             mask[tied_rows] = np.array(results)[codes]

@@ -1,0 +1,14 @@
+# A range on large float32 values lost an end
+
+**Found by.** The independent test of the fixes to input files.
+
+**Symptom.** `100000000..100000016` excluded 2 records of a float32 column instead of 3, without a warning. Commit e7e2432 excluded 3.
+
+**Cause.** A cell that rounds to an end is compared by its shortest digits, here 100000020.
+
+**Fix.** A float cell that equals the end exactly is inside too.
+
+**Test.** `test_range_includes_the_float32_values_at_its_ends` in `tests/data/test_range_ends.py`.
+
+**Open.** A job's range on such a `--key` still loses that end, because the key file has only the shortest digits; a test in the same file is expected to fail.
+Storing exact digits instead would lose the end 1000000000000, whose float32 is 999999995904.

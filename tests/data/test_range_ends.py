@@ -1,0 +1,61 @@
+"""A range of codes or of large floats selects the records between its ends, on every route."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from exactring.errors import InputError
+from exactring.ingest.exclusions.key_columns import find_matching_records
+from exactring.ingest.options import ColumnFilter
+
+LARGE_FLOATS = np.float32(1e8) + 8 * np.arange(60, dtype=np.float32)
+
+
+def build_table(keys):
+    rows = np.arange(len(keys))
+    return pa.table({"k": keys, "x": rows % 17, "default": rows % 2})
+
+
+def build_range(minimum, maximum):
+    return ColumnFilter(column="k", minimum=str(minimum), maximum=str(maximum))
+
+
+def count_excluded(preparer, keys, /, **options):
+    return len(keys) - preparer.prepare_inputs(build_table(keys), **options).manifest.included_count
+
+
+@pytest.mark.parametrize("suffixes", [["A"], ["A", ""], ["", "A", "B", "AB"]])
+def test_range_of_codes_with_equal_digit_counts_is_accepted(preparer, suffixes):
+    keys = [f"{number}{suffix}" for number in range(100, 400) for suffix in suffixes]
+    expected, bounds = sum("100A" <= key <= "120A" for key in keys), build_range("100A", "120A")
+    preparer.prepare_inputs(build_table(keys), keys=["k"])
+    assert find_matching_records(preparer.output, bounds, print).count == expected
+    assert count_excluded(preparer, keys, keys=["k"], excluded_filters=[bounds]) == expected
+    assert count_excluded(preparer, keys, preprocessing=preparer.output) == expected
+
+
+@pytest.mark.parametrize(
+    ("last_key", "minimum", "maximum"),
+    [("11A", "100A", "120A"), ("1100", "100A", "120A"), ("400", "100k", "120k")],
+)
+def test_range_whose_text_order_differs_from_that_of_numbers_is_refused(
+    preparer, last_key, minimum, maximum
+):
+    keys, bounds = [*map(str, range(100, 400)), last_key], build_range(minimum, maximum)
+    with pytest.raises(InputError, match="plain numbers"):
+        count_excluded(preparer, keys, keys=["k"], excluded_filters=[bounds])
+
+
+@pytest.mark.parametrize("start", range(5))
+@pytest.mark.parametrize("format_end", [int, np.format_float_positional])
+def test_range_includes_the_float32_values_at_its_ends(preparer, start, format_end):
+    bounds = build_range(*map(format_end, LARGE_FLOATS[[start, start + 2]]))
+    assert count_excluded(preparer, LARGE_FLOATS, excluded_filters=[bounds]) == 3
+    assert count_excluded(preparer, LARGE_FLOATS, preprocessing=preparer.output) == 3
+
+
+@pytest.mark.xfail(strict=True, reason="a key file has the float32 100000016 as 100000020")
+def test_range_of_a_job_includes_the_float32_key_at_its_end(preparer):
+    preparer.prepare_inputs(build_table(LARGE_FLOATS), keys=["k"])
+    bounds = build_range(100_000_000, 100_000_016)
+    assert find_matching_records(preparer.output, bounds, print).count == 3
