@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring.errors import InputError
+from exactring.ingest.options import ColumnFilter
 from tests.support.tables import assert_batches_equal, format_csv
 
 WORDS = "RENT", "OWN", "Source Verified", "Average", "Total Loss", "Trailer", "a, b", 'Disks 5"'
@@ -120,3 +121,21 @@ def test_range_that_was_allowed_in_training_is_accepted(preparer):
     table = build_table(rate=rates + 1)
     preparer.prepare_inputs(table, preprocessing=preparer.output, allow_unknown=["rate"])
     assert_accepted(preparer, table)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="excluded keys count as unknown ones")
+def test_training_file_with_a_frequent_excluded_category_is_accepted(preparer):
+    table = build_table(home=["RENT", "OWN", "MORTGAGE"] * 200)
+    preparer.prepare_inputs(table, excluded_filters=[ColumnFilter(column="home", values=["OWN"])])
+    assert len(preparer.encode_inputs(table).labels) == 600
+
+
+def test_binary_labels_with_three_decimals_are_read_beside_decimal_commas(preparer):
+    lines = ["rate;default\n", *(f"{n % 7},5;{n % 2}\n" for n in range(40))]
+    expected = preparer.prepare_text("".join(lines)).dataset_hash
+    path = preparer.write_file(lines[0] + "".join(lines[1:]).replace("\n", ".000\n"))
+    assert preparer.prepare_inputs(path).dataset_hash == expected
+    assert_accepted(preparer, path)
+    lines[10] = "3,5;1.000\n"  # beside 0 and 1, it is a thousand
+    with pytest.raises(InputError, match=r"line 11.*must be binary"):
+        preparer.prepare_text("".join(lines))

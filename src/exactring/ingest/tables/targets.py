@@ -5,8 +5,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import Column
-from exactring.ingest.tables.values.numbers import FloatArray, parse_numbers
+from exactring.ingest.tables.values.numbers import FloatArray, match_pattern, parse_numbers
 from exactring.ingest.tables.values.text import encode_texts
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, UNIT_SAMPLE_WEIGHT, Bytes, Int32Array
 
@@ -28,11 +29,19 @@ def parse_labels(
     """
     encoded_texts, codes = encode_texts(column)
     texts = encoded_texts.to_pylist()
+    if "1000" in texts and not positive_labels and _has_only_fixed_point_labels(column):
+        texts = ["1" if text == "1000" else text for text in texts]
     classes = [_classify_label(text, positive_labels, negative_labels) for text in texts]
     labels: Bytes = np.array(classes, np.uint8)[codes]
     if max(classes, default=0) > 1:
         _refuse_labels(column, labels, positive_labels)
     return labels, texts
+
+
+def _has_only_fixed_point_labels(column: Column) -> bool:
+    """Binary labels 0.000 and 1.000 have one reading, whatever the file's decimal mark is."""
+    cells = column.cells
+    return has_text_type(cells) and bool(match_pattern(cells, r"^\s*[01]\.000\s*$").all())
 
 
 def _refuse_labels(column: Column, labels: Bytes, positive_labels: Sequence[str]) -> None:
