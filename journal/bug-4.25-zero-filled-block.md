@@ -12,3 +12,7 @@ Shorter padding at the end of a field stays accepted.
 **Test.** `test_zero_filled_sector_is_refused_at_any_offset` in `tests/data/test_csv_damage.py`.
 
 **Cost.** One more scan of each block.
+
+**Short runs.** The independent test of the fixes to input files asked whether three zero bytes before a record should be refused. In a table of three columns they stay
+refused: an append that a power loss cut leaves a run of any length there, and this one may have been a record. With more columns they are accepted
+(`test_leading_zero_bytes_are_refused_only_if_they_may_replace_a_record`). Before the header, commit e7e2432 refused them too.

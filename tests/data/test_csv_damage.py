@@ -153,3 +153,38 @@ def test_second_record_is_no_subtotal_of_a_similar_first_one(preparer):
     lines = [f"{4 * 10**15 + n},{202301 + n % 12},RENT,A,{'YN'[n % 2]}\n" for n in range(30)]
     lines[1] = lines[1].replace("RENT,A", "Trailer,")
     assert count_records(preparer, "account,vintage,home,grade,default\n" + "".join(lines)) == 30
+
+
+@pytest.mark.parametrize(
+    ("names", "address"),
+    [
+        ("age address default", "12 Main St,Apt 4\nAustin,TX"),
+        ("age default address", "12 Main St\nAustin,TX,78701"),
+        ("address age default", "Flat 2,Rose Court,12 Main St\nLeeds"),
+        ("amount age address default", "Flat 2,12 Main St\r\nAustin,TX,USA"),
+    ],
+)
+def test_two_line_address_with_the_separators_of_two_records_is_one_cell(preparer, names, address):
+    columns = {"age": range(20, 40), "amount": range(500, 520), "default": [0, 1] * 10}
+    columns = {name: columns.get(name, [address] * 20) for name in names.split()}
+    expected = preparer.prepare_inputs(pa.table(columns)).dataset_hash
+    assert preparer.prepare_text(format_csv(columns)).dataset_hash == expected
+
+
+@pytest.mark.parametrize("cell", ["", "NULL", "A", "41AB", "true", "not given"])
+@pytest.mark.parametrize("missing_value", ["not given", "age=not given"])
+def test_stray_quotes_in_adjacent_rows_are_refused(preparer, cell, missing_value):
+    text = "employer,age,default\n" + "".join(f"Acme,{20 + n},{'YN'[n % 2]}\n" for n in range(20))
+    preparer.prepare_text(text, missing_values=[missing_value])
+    path = preparer.write_file(f'{text}"Big Sky,{cell},Y\nPipes 12",30,N\n')
+    with pytest.raises(InputError, match="line 22: a quote is not closed"):
+        preparer.encode_inputs(path)
+    with pytest.raises(InputError, match="line 22: a quote is not closed"):
+        preparer.prepare_inputs(path, missing_values=[missing_value])
+
+
+def test_leading_zero_bytes_are_refused_only_if_they_may_replace_a_record(preparer):
+    start, end = "".join([HEADER, *LINES[:9]]), "".join(LINES[9:])
+    assert count_records(preparer, start + "\0" * 3 + end) == 300
+    with pytest.raises(InputError, match="line 11 has 4 zero bytes"):
+        count_records(preparer, start + "\0" * 4 + end)

@@ -217,6 +217,7 @@ class InputEncoder:
             label=preprocessing.label if with_labels else None,
             dialect=dialect or Dialect(),
             warn=functools.cache(warn),  # each message once
+            missing_values=rules.missing_values,
         )
 
         def encode_chunk(chunk: Chunk) -> EncodedRows:

@@ -74,6 +74,7 @@ class PrepareInput:
             warn=warn,
             keeps_blank_rows=selector.keeps_blank_rows,
             keeps_invalid_bytes=selector.has_excluded_rows,
+            missing_values=rules.missing_values,
             report_index=self._index_names.add,
         )
         if self.format_version == 1:

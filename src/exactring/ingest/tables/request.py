@@ -29,6 +29,7 @@ class ReadRequest:
     converts_periods: bool = True  # else a pandas Period is its ordinal number
     keeps_invalid_bytes: bool = False  # until Chunk.refuse_footer, since the row may be excluded
     keeps_blank_rows: bool = False  # else a CSV row of bare separators is no record
+    missing_values: Sequence[str] = ()  # those of ValueRules
     # Called with the normalized name of each required column that is a row index.
     report_index: Callable[[str], None] = lambda _: None
 

@@ -1,18 +1,24 @@
 """Refusing CSV text that parses, but not into the rows of the table, because of its quotes."""
 
 import re
+from collections.abc import Sequence
 
 import numpy as np
 
 from exactring.errors import InputError
 from exactring.ingest.tables.csv.blocks import Block
 from exactring.ingest.tables.csv.header import Header
+from exactring.ingest.tables.request import ReadRequest
+from exactring.ingest.tables.values.text import DEFAULT_MISSING_VALUES
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel
 
 _QUOTE, _BACKSLASH, _LINE_FEED, _CARRIAGE_RETURN, _SPACE = b'"\\\n\r '
 _ESCAPED, _UNCLOSED, _MULTI_LINE, _JOINS_CELLS = range(4)
 _MAX_LINE_BYTES = 1 << 16
+_NUMBER = re.compile(r"[-+$]?\d[\d.,]*")
+_WORDS = re.compile(r"(?:\d\w* )?[^\W\d]{2,}\.?(?:[- ].*)?")  # Austin, Apt 4 or 12 Main St
+_NUMERIC_WORDS = "true", "false", "inf", "infinity", *DEFAULT_MISSING_VALUES
 
 
 @compile_kernel("int64(uint8[::1], int64, int64, int64, int64[::1])")
@@ -52,17 +58,22 @@ def _find_suspect_field(
     return -1
 
 
-def check_quotes(block: Block, header: Header, reader_version: int, source_name: str) -> None:
+def check_quotes(block: Block, header: Header, request: ReadRequest, source_name: str) -> None:
     """Raise InputError if a quote in block joins rows or cells, or is escaped with a backslash."""
     content, span = block.content, np.array([0, -1])
     separator, field_count = header.separator, len(header.names)
+    reader_version = request.dialect.reader_version
     arguments = ord(separator), max(1, field_count - 1), span
     while (fault := _find_suspect_field(content, int(span[1]) + 1, *arguments)) >= 0:
         if fault == _JOINS_CELLS and reader_version < 4:
             continue
         if fault == _MULTI_LINE and not (
             _spans_records(content, span, separator, field_count)
-            or (reader_version > 3 and _has_record_layout(content, span, separator, field_count))
+            or (
+                reader_version > 3
+                and _has_record_layout(content, span, separator, field_count)
+                and not _has_words_for_numbers(content, span, separator, request.missing_values)
+            )
         ):
             continue
         first, last = map(block.find_line, span)
@@ -95,13 +106,37 @@ def _has_record_layout(content: Bytes, span: Int64Array, separator: str, field_c
     return end_count == field_count - 1 and first.count(mark) == later_count
 
 
-def _spans_records(content: Bytes, span: Int64Array, separator: str, field_count: int) -> bool:
-    """Return whether the lines of a quoted field are whole records, with numbers aligned."""
+def _has_words_for_numbers(
+    content: Bytes, span: Int64Array, separator: str, missing_values: Sequence[str]
+) -> bool:
+    """Return whether a field of two lines has words in each column where its row has a number.
+
+    As two records, these lines would be invalid. So the field is a text, such as an address.
+    """
+    rows = _split_lines(content, span, separator)
+    if len(rows) != 2 or len(rows[0]) != len(rows[1]):
+        return False
+    last_line = content[span[0] : span[1] + 1].tobytes().splitlines()[-1]
+    index = last_line.count(separator.encode())  # of the field's column
+    first, last = ([cell.decode(errors="replace").strip() for cell in row] for row in rows)
+    outside, inside = first[:index] + last[index + 1 :], last[:index] + first[index + 1 :]
+    cells = [cell for cell, other in zip(inside, outside, strict=True) if _NUMBER.fullmatch(other)]
+    valid = {text.rpartition("=")[2].lower() for text in (*_NUMERIC_WORDS, *missing_values)}
+    return bool(cells) and all(_WORDS.fullmatch(c) and c.lower() not in valid for c in cells)
+
+
+def _split_lines(content: Bytes, span: Int64Array, separator: str) -> list[list[bytes]]:
+    """Return the cells of the lines that a quoted field spans, as if quotes were plain text."""
     opening, closing = span.tolist()
     before = content[max(0, opening - _MAX_LINE_BYTES) : opening + 1].tobytes().splitlines()[-1]
     after = content[closing : closing + _MAX_LINE_BYTES].tobytes().splitlines()[0]
     text = before + content[opening + 1 : closing].tobytes() + after
-    rows = [line.split(separator.encode()) for line in text.splitlines() if line]
+    return [line.split(separator.encode()) for line in text.splitlines() if line]
+
+
+def _spans_records(content: Bytes, span: Int64Array, separator: str, field_count: int) -> bool:
+    """Return whether the lines of a quoted field are whole records, with numbers aligned."""
+    rows = _split_lines(content, span, separator)
     if any(len(fields) != field_count for fields in rows):
         return False
     return any(

@@ -125,7 +125,7 @@ class _BlockParser:
             table = csv_fields.split_fields(block, separator, self._modes)
         if table is None or self._may_have_non_records(table):
             table = self._read_table(records, footer_count > 0)
-            check_quotes(block, self._header, self._version, self._source.name)
+            check_quotes(block, self._header, self._request, self._source.name)
             kept_rows, is_undecodable = range(table.num_rows), np.zeros(table.num_rows, np.bool_)
             if self._request.keeps_invalid_bytes and not is_utf8(block.content):
                 table, is_undecodable = replace_invalid_bytes(table)
@@ -188,7 +188,7 @@ class _BlockParser:
         elif is_utf8(block.content):
             with contextlib.suppress(pa.ArrowInvalid):
                 return self._run_parser(block, _skip_blank_row)
-        check_quotes(block, self._header, self._version, self._source.name)
+        check_quotes(block, self._header, self._request, self._source.name)
         if self._request.dialect.footer_rows != 0:
             for line in records.remove_headings():
                 self._request.warn(f"{self._source.name}: the text in line {line} is skipped")
