@@ -38,13 +38,14 @@ Seeds 10,000 to 10,029 passed in each of 20 scenarios, of which four were new co
 | Format 3 in the tests of `prepare`; the thread count; the count of throttled reads; new arguments | As strict: exact expectations of documented changes. |
 | `test_sigterm_to_the_whole_cluster_writes_a_last_backup` (new in this round) | It allows a null `saved_step`, but compares the backup with the published record. As strict about the backup. |
 | `test_a_backup_of_a_later_revision_…` (new in this round) | Another set-up, with the same assertions. |
+| `copied_parent` in `test_warm_start.py` | As strict: its `from_step = 30` was the trigger of a bug, and no assertion changed. Such a run of e7e2432 still resumes. |
 
 ## Tests weakened before this round
 
 | Test | Verdict |
 |---|---|
 | `test_worker_fails_at_each_phase_of_a_save` | **Restored** as `scale` cases with all faults on one machine. They passed, in 46 s and 284 s. |
-| `test_worker_fails_in_each_phase_of_a_step` | The slices have every failpoint. Of the original `scale` cases, `one-trainer` and `kernel-threads` passed; `task-threads` had not ended when this was written. |
+| `test_worker_fails_in_each_phase_of_a_step` | The slices have every failpoint. The three original `scale` cases passed, in 553 to 691 s. |
 | The capped link | **Restored** as a `scale` case in which the machine returns with its disk. It passed in 234 s. |
 | `test_abandoned_save_…` | As strict by reading: `min_workers=3` makes the watched machine a member of the blocked generation. `BOUNDED_DISK` allows only the spare saves that the record names. |
 | The minority leader | Right: three of five voters are no read quorum. Progress is required with five of seven. |
