@@ -269,6 +269,15 @@ def test_next_dataset_may_scale_its_weights(preparer):
         assert preparer.read_records().weights.tolist() == [1802, 180]
 
 
+def test_weight_scale_carries_over_only_with_its_column(preparer):
+    text = build_text(x=[1, 2], w=[0.25, 0.5], v=[1, 2])
+    preparer.prepare_text(text, weight="w", weight_scale=4, ignore=["v"])
+    parent = preparer.output
+    for column in ("W", "v"):
+        preparer.prepare_text(text, preprocessing=parent, weight=column)
+        assert preparer.read_records().weights.tolist() == [256, 512]
+
+
 def test_all_absent_columns_are_named(preparer):
     with pytest.raises(InputError, match="no column 'a', nor 'b'"):
         preparer.prepare_text(build_text(x=[1]), categorical=["a", "b"])

@@ -36,6 +36,9 @@ class StoredNotation(Spec, frozen=True, kw_only=True):
     removes_text_guards: Literal[True] | msgspec.UnsetType = msgspec.UNSET
     # Without it, training read a label or category 2,0 as it is, and 2.000 always as 2.
     applies_mark_to_keys: Literal[True] | msgspec.UnsetType = msgspec.UNSET
+    # Without it, training read 03.01.2020 10:00 as January whatever the date format, and each week
+    # of %Y-%W as January 1.
+    follows_date_formats: Literal[True] | msgspec.UnsetType = msgspec.UNSET
     # The decimal mark of a missing value like 9,999, which later files do not change.
     missing_value_mark: Literal[".", ","] | msgspec.UnsetType = msgspec.UNSET
     # The text columns in which training kept a key like 1,6 as written, with the decimal mark that

@@ -107,7 +107,10 @@ def prepare_dataset(
     rules = _build_value_rules(options, format_version, keeps_thousands)
     if stored is not None:
         stored_rules = get_reading_rules(stored.preprocessing, format_version, stored.notation)
-        scale = stored_rules.weight_scale if options.weight_scale is None else rules.weight_scale
+        keeps_scale = options.weight_scale is None
+        if dialect.reader_version > 3:  # the factor is that of one column
+            keeps_scale &= normalize_name(options.weight or "") == stored.preprocessing.weight
+        scale = stored_rules.weight_scale if keeps_scale else rules.weight_scale
         rules = replace(stored_rules, weight_scale=scale)
     if options.weight_scale is not None and (format_version == 1 or options.weight is None):
         raise InputError(f"--weight-scale {options.weight_scale} needs --weight and format 2")
@@ -129,6 +132,9 @@ def prepare_dataset(
         checkpoints = Checkpoints(root, [directory, root / _SPILL_NAME], fingerprint)
         names = None if stored is None else stored.preprocessing.list_feature_names()
         notation = stored.notation if stored else original.notation if original else None
+        # Unlike keys, dates need not be read as the parent's were. Format 1 stores no notation.
+        if notation is not None and format_version > 1:
+            notation = replace(notation, follows_date_formats=dialect.reader_version > 3 or UNSET)
         data = PrepareInput(
             sources,
             options,

@@ -23,6 +23,7 @@ from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.tables.chunk import Column
 from exactring.ingest.tables.values.dates import parse_dates
+from exactring.ingest.tables.values.notation import Notation
 from exactring.ingest.tables.values.numbers import list_stored_sentinels
 from exactring.ingest.tables.values.text import (
     build_text_array,
@@ -51,6 +52,8 @@ class SingleRowParser:
         notation: StoredNotation | None = None,
     ) -> None:
         notation = notation or StoredNotation()
+        self._date_notation = Notation()
+        self._date_notation.follows_date_formats = bool(notation.follows_date_formats)
         self._rules, self._names = rules, preprocessing.list_feature_names()
         numeric, categorical = preprocessing.numeric_columns, preprocessing.categorical_columns
         self._date_indices = [index for index, item in enumerate(numeric) if item.kind == "date"]
@@ -114,7 +117,9 @@ class SingleRowParser:
             return None
         if not (isinstance(cell, date) or (isinstance(cell, str) and _ISO_DATE.fullmatch(cell))):
             raise _UnusualValueError
-        seconds = parse_dates(Column(name, name, pa.array([cell]), self._rules))
+        seconds = parse_dates(
+            Column(name, name, pa.array([cell]), self._rules, self._date_notation)
+        )
         return float(seconds[0]) / SECONDS_PER_DAY
 
     def _parse_key(self, cell: object, missing_keys: set[str]) -> str:

@@ -39,7 +39,7 @@ from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
-from exactring.ingest.tables.values.dates import count_period_days
+from exactring.ingest.tables.values.dates import count_period_days, list_date_formats
 from exactring.ingest.tables.values.keys import (
     FRACTION_PATTERN,
     encode_keys,
@@ -189,6 +189,7 @@ class _ValueMatcher:
         Outside a column of dates only ISO dates count, because S12020 may be an identifier.
         """
         targets: list[tuple[int, float, bool]] = []
+        formats = list_date_formats(column.rules, column.name)
         for index in np.flatnonzero(is_iso_date | (notation.kind == "date")).tolist():
             text = column.cells[index].as_py()
             start = read_date(column.spelling, text, column.rules, notation.date_order)
@@ -198,7 +199,7 @@ class _ValueMatcher:
             elif ":" in text or start % SECONDS_PER_DAY:
                 targets.append((index, start, False))
             else:
-                days = range(count_period_days(text, start))
+                days = range(count_period_days(text, start, formats))
                 targets += [(index, start + day * SECONDS_PER_DAY, True) for day in days]
         indices, seconds, is_day = np.array(targets, np.float64).reshape(-1, 3).T.copy()
         self._date_indices = indices.astype(np.int64)

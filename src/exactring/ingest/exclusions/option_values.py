@@ -51,7 +51,8 @@ def read_date(spelling: str, text: str, rules: ValueRules, order: str | None) ->
     formats = () if _ISO_START.match(text) else list_date_formats(rules, normalize_name(spelling))
     orders = [order] if order else ["day-first", "month-first"]
     readings = (
-        parse_date(text, DateRules(formats, rules.earliest_year or None, o)) for o in orders
+        parse_date(text, DateRules(formats, rules.earliest_year or None, o, reads_weeks=True))
+        for o in orders
     )
     if len(seconds := set(filter(math.isfinite, readings))) > 1:
         raise InputError(

@@ -56,6 +56,7 @@ class TableReader:
                 converts_periods=True if version > 1 else UNSET,
                 removes_text_guards=True if version > 2 else UNSET,
                 applies_mark_to_keys=True if version > 3 else UNSET,
+                follows_date_formats=True if version > 3 else UNSET,
             )
         request = replace(request, converts_periods=bool(stored_notation.converts_periods))
         self._sources, self._request, self._pool = sources, request, pool

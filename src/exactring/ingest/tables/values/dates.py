@@ -177,6 +177,7 @@ class DateRules(NamedTuple):
     earliest_year: int | None = None
     order: str | None = None  # "day-first" or "month-first"
     follows_format_order: bool = True  # else, as in reader version 3, 03.01.2020 is always January
+    reads_weeks: bool = False  # else each week of %Y-%W is January 1, which suffices for inference
 
 
 def list_date_formats(rules: ValueRules, column_name: str | None) -> tuple[str, ...]:
@@ -192,7 +193,8 @@ def parse_dates(column: Column) -> FloatArray:
     rules = DateRules(
         list_date_formats(column.rules, column.name),
         column.rules.earliest_year or None,
-        follows_format_order=column.notation.reader_version > 3,
+        follows_format_order=column.notation.follows_date_formats,
+        reads_weeks=column.notation.follows_date_formats,
     )
     if has_date_type(column.cells):
         seconds: FloatArray = convert_typed_dates(column.cells)
@@ -273,7 +275,9 @@ def list_date_sentinels(
 @functools.lru_cache(maxsize=1 << 15)  # each chunk has mostly the same dates
 def parse_date(text: str, rules: DateRules) -> float:
     """Return the seconds of text, or NaN. A time without a zone is in UTC."""
-    results = {_apply_format(text, item, rules.earliest_year) for item in rules.formats} - {None}
+    results = {
+        _apply_format(text, item, rules.earliest_year, rules.reads_weeks) for item in rules.formats
+    } - {None}
     if results:  # two patterns must not disagree
         return (results.pop() or 0.0) if len(results) == 1 else math.nan
     for pattern in _PATTERNS:
@@ -311,8 +315,13 @@ def lacks_leading_zero(text: str, date_format: str) -> bool:
     return text.isdecimal() and len(text) + 1 == _PACKED_LENGTHS.get(date_format)
 
 
-def count_period_days(text: str, start_seconds: float) -> int:
+def count_period_days(text: str, start_seconds: float, formats: tuple[str, ...]) -> int:
     """Return the length of the day, week, month, quarter or half year that text names."""
+    for item in filter(_is_week_format, formats):
+        if _apply_format(text, item, None, reads_weeks=True) is not None:
+            first = datetime.fromtimestamp(start_seconds, UTC)
+            weeks = [(first + timedelta(day)).strftime(item) for day in range(7)]
+            return weeks.count(weeks[0])  # a new year ends a week of %U or %W
     match = next(filter(None, (pattern.fullmatch(text) for pattern in _PATTERNS)), None)
     fields = {name for name, value in match.groupdict().items() if value} if match else {"day"}
     start = np.datetime64(int(start_seconds), "s").astype("datetime64[D]")
@@ -331,7 +340,9 @@ def count_period_days(text: str, start_seconds: float) -> int:
     return int((stop.astype("datetime64[D]") - start).astype(np.int64))
 
 
-def _apply_format(text: str, date_format: str, earliest_year: int | None) -> float | None:
+def _apply_format(
+    text: str, date_format: str, earliest_year: int | None, reads_weeks: bool = False
+) -> float | None:
     """Return None if text does not have date_format, and NaN if its century is ambiguous."""
     if "%q" in date_format:  # the quarter, which strptime lacks
         for index, names in enumerate(QUARTER_SPELLINGS):
@@ -345,6 +356,8 @@ def _apply_format(text: str, date_format: str, earliest_year: int | None) -> flo
         text = f"0{text}"
     for spelling in (text, f"{text} 00:00:00", f"{text}T00:00:00"):  # canonical text lacks midnight
         with contextlib.suppress(ValueError, re.error):
+            if reads_weeks and _is_week_format(date_format):
+                return _parse_week(spelling, date_format, earliest_year)
             moment = datetime.strptime(spelling, date_format)
             # strptime lets fields be short, so it would read the amount 200011 as %Y%m%d.
             if text.isdecimal() and moment.strftime(date_format) != spelling:
@@ -352,9 +365,33 @@ def _apply_format(text: str, date_format: str, earliest_year: int | None) -> flo
             if "%y" in date_format:
                 if earliest_year is None:  # 12/31/99 may be in 1999, 2099 or 9999
                     return math.nan
-                moment = moment.replace(year=earliest_year + (moment.year - earliest_year) % 100)
+                moment = moment.replace(year=_resolve_century(moment.year, earliest_year))
             return _convert_to_seconds(moment)
     return None
+
+
+def _is_week_format(date_format: str) -> bool:
+    return bool(re.search("%[UVW]", date_format)) and not re.search("%[aAbBdjmquw]", date_format)
+
+
+def _parse_week(text: str, date_format: str, earliest_year: int | None) -> float:
+    """Return the first day of a week, or raise ValueError. strptime needs a weekday for that."""
+    if "%V" in date_format:
+        return _convert_to_seconds(datetime.strptime(f"{text} 1", f"{date_format} %u"))
+    # As minutes, the weeks 0 to 53 are parsed without any effect on the year.
+    fields = datetime.strptime(text, re.sub("%[UW]", "%M", date_format))
+    year, weekday = fields.year, "0" if "%U" in date_format else "1"
+    if "%y" in date_format:
+        if earliest_year is None:
+            return math.nan
+        year = _resolve_century(year, earliest_year)
+    week_format = "%Y %U %w" if "%U" in date_format else "%Y %W %w"
+    start = datetime.strptime(f"{year:04} {fields.minute} {weekday}", week_format)
+    return _convert_to_seconds(max(start, datetime(year, 1, 1)))
+
+
+def _resolve_century(year: int, earliest_year: int) -> int:
+    return earliest_year + (year - earliest_year) % 100
 
 
 def _build_datetime(fields: dict[str, str | None], order: str | None) -> datetime:

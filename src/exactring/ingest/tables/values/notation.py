@@ -72,6 +72,7 @@ class Notation:
 
     reader_version = DEFAULT_READER_VERSION
     removes_text_guards = applies_mark_to_keys = False
+    follows_date_formats = True
     compares_chunks = True  # so a cell may be refused because of the cells of earlier calls
 
     def __init__(self) -> None:
@@ -285,6 +286,7 @@ class NotationFinder:
             converts_periods=self.stored.converts_periods,
             removes_text_guards=self.stored.removes_text_guards,
             applies_mark_to_keys=self.stored.applies_mark_to_keys,
+            follows_date_formats=self.stored.follows_date_formats,
             missing_value_mark=missing_value_mark or msgspec.UNSET,
             text_marks=self._summarize_text_marks(selection) or msgspec.UNSET,
         )
@@ -352,6 +354,7 @@ class FileNotation(Notation):
         self.reader_version = finder.dialect.reader_version
         self.removes_text_guards = bool(finder.stored.removes_text_guards)
         self.applies_mark_to_keys = bool(finder.stored.applies_mark_to_keys)
+        self.follows_date_formats = bool(finder.stored.follows_date_formats)
         self._separator = separator
 
     def replace_finder(self, finder: NotationFinder) -> "FileNotation":
