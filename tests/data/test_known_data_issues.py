@@ -129,3 +129,11 @@ def test_long_excluded_key_carries_over_to_floats_or_is_refused(preparer):
     table = build_table(id=np.array(keys, np.float64), age=[20, 21, 22])
     with contextlib.suppress(InputError):
         assert list_excluded(preparer.prepare_inputs(table, preprocessing=preparer.output)) == [1]
+
+
+@expect_failure("without notation.json, a job reads a dotted date with the day first")
+def test_job_on_a_copy_without_notation_excludes_no_other_day(preparer):
+    select_rows(preparer, ["01.02.2020", "02.01.2020"], keys=["id"], date_format="%m.%d.%Y")
+    (preparer.output / "notation.json").unlink()
+    with contextlib.suppress(InputError):
+        assert list_job_excluded(preparer.output, 'column = "id"\nvalues = ["01.02.2020"]') == [0]
