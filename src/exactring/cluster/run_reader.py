@@ -37,7 +37,7 @@ from exactring.cluster.disk.run_directory import (
     read_cluster_info,
     read_event_log,
 )
-from exactring.cluster.record import EMPTY_HASH, CheckpointId, CommitRecord, History, hash_content
+from exactring.cluster.record import EMPTY_HASH, CommitRecord, History, hash_content
 from exactring.cluster.status import Status
 from exactring.errors import InputError, MismatchError
 from exactring.ledger.entry import encode_entries
@@ -321,18 +321,23 @@ class BackupReader(DirectoryReader):
     def __init__(self, directory: Path) -> None:
         self.directory = self._coordinator_directory = directory
         self.store = BackupStore(directory)
-        self._archives: tuple[CheckpointId, ...] = ()  # of the history that was read last
+        self._history: History | None = None  # the one that was read last
 
     def find_client(self) -> None:
         return None
 
     def read_status(self) -> Status:
-        """Check the head and the archives by content."""
+        """Check the head, the archives and the preprocessing files by content."""
         status = self.read_stored_status()
         reason = "this is a backup" if status.state == "stopped" else status.reason
-        checkpoints, archives = self.store.checkpoints, self._archives
+        assert self._history is not None
+        record, job = self._history.record, self._history.job
+        checkpoints, archives = self.store.checkpoints, record.archives
         if steps := [item.step for item in archives if not checkpoints.has_intact_chunks(item)]:
             problem = f"the archives of steps {steps} are missing or damaged"
+            return replace(status, reason=reason, backup_error=problem)
+        if name := self.store.find_missing_preprocessing(record, job):
+            problem = f"the preprocessing file {name} is missing or damaged"
             return replace(status, reason=reason, backup_error=problem)
         return replace(status, reason=reason, backup_step=status.saved_step)
 
@@ -343,8 +348,7 @@ class BackupReader(DirectoryReader):
         raise InputError(f"{self.directory} is a backup, not a run directory")
 
     def _read_stored_history(self, is_head_only: bool = False) -> _StoredHistory:
-        history = self.store.read_history()
-        self._archives = history.record.archives
+        history = self._history = self.store.read_history()
         return _StoredHistory(history, is_head=True)
 
 

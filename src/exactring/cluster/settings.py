@@ -146,6 +146,8 @@ class CoordinatorSettings:
     store_url: str | None = None  # None: SQLite in run_directory
     credentials: Path | None = None
     exit_when_done: bool = False
+    # By name, the preprocessing files without a checksum, as they were at the process's start.
+    unhashed_files: dict[str, bytes] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -7,7 +7,7 @@ import hashlib
 import logging
 import re
 import shutil
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -22,7 +22,15 @@ from exactring.cluster.backup.shards import (
     read_file,
     write_file,
 )
-from exactring.cluster.record import CheckpointId, CommitRecord, Hash, History, list_revision_files
+from exactring.cluster.record import (
+    EMPTY_HASH,
+    CheckpointId,
+    CommitRecord,
+    Hash,
+    History,
+    hash_content,
+    list_revision_files,
+)
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError
 from exactring.job.revision import find_revision_problem
@@ -38,7 +46,7 @@ _STEP_NAME = re.compile(r"step-(\d{9,})\b.*")
 _MANIFEST_NAME = re.compile(r"step-(\d{9,})-(\d{6,})\.json")
 _HASH_NAME = re.compile(r"[0-9a-f]{64}")
 _MAX_ENTRY_BYTES = 1 << 20  # as in a bundle; an entry has 11 bytes for each tensor
-_MAX_EVENT_LOG_BYTES = 4 << 30
+_MAX_EVENT_LOG_BYTES = _MAX_LINEAGE_BYTES = 4 << 30
 
 _logger = logging.getLogger(__name__)
 
@@ -101,7 +109,7 @@ class BackupStore:
         if names - {MARKER_NAME} and newest is None and stored_marker not in (None, marker):
             problem = "it is of another job"
         if problem:
-            raise InputError(f"--backup {self.directory} cannot take this job: {problem}")
+            raise self._build_refusal(problem)
         if stored_marker != marker:
             write_file(self.directory / MARKER_NAME, msgspec.json.encode(marker))
         self._is_claimed = True
@@ -166,16 +174,48 @@ class BackupStore:
         logs = (read_file(path, _MAX_EVENT_LOG_BYTES) for path in paths)
         return b"".join(dict.fromkeys(line for log in logs for line in log.splitlines(True)))
 
-    def copy_preprocessing(self, source: Path) -> None:
-        """Copy each file of source whose copy is missing or differs."""
+    def copy_preprocessing(self, source: Path, unhashed_files: Mapping[str, bytes]) -> None:
+        """Write unhashed_files and the hashed files of source, where the copy differs."""
         stored = list_files(self.directory / PREPROCESSING_NAME)
         for name, path in list_files(source).items():
-            is_content_addressed = _HASH_NAME.fullmatch(name) is not None
-            file_hash = name if is_content_addressed else _hash_file(path)
-            if not self._has_hash(stored.get(name), file_hash):
+            if _HASH_NAME.fullmatch(name) and not self._has_hash(stored.get(name), name):
                 content = path.read_bytes()
-                if hashlib.sha256(content).hexdigest() == file_hash:
+                if hash_content(content) == name:
                     write_file(self.directory / PREPROCESSING_NAME / name, content)
+        for name, content in unhashed_files.items():
+            if not self._has_hash(stored.get(name), hash_content(content)):
+                write_file(self.directory / PREPROCESSING_NAME / name, content)
+
+    def check_job_values(self, stored: BackupManifest, lineage: bytes) -> None:
+        """Raise InputError if lineage lacks a value that the job file of stored excludes."""
+        from exactring.datasets.lineage_revisions import find_removed_column  # loads NumPy
+
+        values_hash = stored.record.values_hash
+        values = values_hash != EMPTY_HASH and self._read_hashed_file(values_hash)
+        if values and (column := find_removed_column(values, lineage)) and self.is_intact(stored):
+            raise self._build_refusal(_describe_missing_value(column))
+
+    def check_revision(self, record: CommitRecord) -> None:
+        """Raise InputError if, with record, a reader would lack its or the backup's exclusions.
+
+        The backup must have the lineage of record. claim_directory compares the excluded records.
+        """
+        for manifest in self.read_manifests():
+            stored, problem = manifest.record, None
+            if column := self._find_missing_column(stored, record):
+                problem = _describe_missing_value(column)
+            elif stored.step > record.step and (
+                stored.job_hashes[-1] != record.job_hashes[-1]
+                or self._find_missing_column(record, stored)
+            ):
+                problem = (
+                    f"its step {stored.step} has other exclusions, and remains the newest until "
+                    "the run reaches that step"
+                )
+            if problem is None:
+                return
+            if self.is_intact(manifest):
+                raise self._build_refusal(problem)
 
     def find_missing_preprocessing(self, record: CommitRecord, job: Job) -> str | None:
         """Return the hash of a file that an export of job needs, and that is absent or damaged."""
@@ -229,6 +269,24 @@ class BackupStore:
                 if step < first_step and not (name == CHECKPOINTS_NAME and step in retained_steps):
                     _delete_path(path)
                     self._checks.discard_result(path)
+
+    def _build_refusal(self, problem: str) -> InputError:
+        return InputError(f"--backup {self.directory} cannot take this job: {problem}")
+
+    def _find_missing_column(self, expected: CommitRecord, record: CommitRecord) -> str | None:
+        """Return a column with a value that only expected excludes, if both lineages are intact."""
+        from exactring.datasets.lineage_revisions import find_missing_column  # loads NumPy
+
+        if expected.lineage_hash == record.lineage_hash:
+            return None
+        first, second = (self._read_hashed_file(item.lineage_hash) for item in (expected, record))
+        return find_missing_column(first, second) if first and second is not None else None
+
+    def _read_hashed_file(self, file_hash: str | None) -> bytes | None:
+        if file_hash is None:
+            return None
+        content = read_file(self.directory / PREPROCESSING_NAME / file_hash, _MAX_LINEAGE_BYTES)
+        return content if hash_content(content) == file_hash else None
 
     def _list_manifests(self) -> list[tuple[int, int, Path]]:
         """Return the step, the number within that step and the path of each, in order."""
@@ -286,6 +344,10 @@ class BackupStore:
 
     def _get_ledger_path(self, record: CommitRecord) -> Path:
         return self.directory / _LEDGERS_NAME / f"step-{record.step:09d}-{record.chain_hash}.jsonl"
+
+
+def _describe_missing_value(column: str) -> str:
+    return f"it has an excluded value or range of {column=} that the run lacks"
 
 
 def _build_record(record: CommitRecord, archives: Collection[CheckpointId]) -> CommitRecord:

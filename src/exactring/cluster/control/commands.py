@@ -16,18 +16,21 @@ class Commands(Struct, frozen=True, kw_only=True):
     settings_hash: str = ""
     stopped_at_unix_s: float | None = None
     stop_leader_urls: tuple[str, ...] = ()  # of the coordinators that have led the stopped job
+    stop_term_id: str | None = None  # the last term that has kept the job stopped
     retired: Membership = ()
     accepts_unknown_saves: bool = False  # until a record is published
     directory_ctime_ns: int = 0  # of the marker file beside an exclusive store; a copy has another
 
-    def add_stop(self, at_unix_s: float, leader_url: str) -> "Commands":
+    def add_stop(self, at_unix_s: float, leader_url: str, term_id: str | None = None) -> "Commands":
         urls = tuple(sorted({*self.stop_leader_urls, leader_url}))
-        return replace(self, stopped_at_unix_s=at_unix_s, stop_leader_urls=urls)
+        return replace(
+            self, stopped_at_unix_s=at_unix_s, stop_leader_urls=urls, stop_term_id=term_id
+        )
 
     def remove_stops(self, stops: Collection[float]) -> "Commands":
         if self.stopped_at_unix_s not in stops:
             return self
-        return replace(self, stopped_at_unix_s=None, stop_leader_urls=())
+        return replace(self, stopped_at_unix_s=None, stop_leader_urls=(), stop_term_id=None)
 
     def add_retired(
         self, machines: Collection[MachineId], accepts_unknown_saves: bool

@@ -113,12 +113,14 @@ class BackupWriter:
     async def _write_metadata(self, history: History, archives: Collection[CheckpointId]) -> bool:
         """Write all but the checkpoints, read it back, and return whether a manifest was added."""
         store, preprocessing = self._store, self._settings.run_directory / PREPROCESSING_DIRECTORY
-        await _call_in_thread(lambda: store.copy_preprocessing(preprocessing))
+        unhashed_files = self._settings.unhashed_files
+        await _call_in_thread(lambda: store.copy_preprocessing(preprocessing, unhashed_files))
         record, job = history.record, history.job
         if name := await _call_in_thread(lambda: store.find_missing_preprocessing(record, job)):
             raise ExactringError(
                 f"{preprocessing / name} is missing or damaged; restart the coordinator"
             )
+        await _call_in_thread(lambda: store.check_revision(record))
         with suppress(OSError):  # an unreadable file is replaced
             if await _call_in_thread(lambda: store.has_history(history, archives)):
                 return False

@@ -41,7 +41,13 @@ def check_backup_path(run: RunSettings) -> None:
     if (path := get_backup_path(run)) is None:
         return
     store, may_be_outdated = BackupStore(path), not run.expected_machines  # a follower's job file
-    future = start_daemon_call(lambda: store.claim_directory(run.job, may_be_outdated), "backup")
+
+    def claim_directory() -> None:
+        newest = store.claim_directory(run.job, may_be_outdated)
+        if newest and not (may_be_outdated or run.expected_ledger or run.is_restored):
+            store.check_job_values(newest, run.lineage)
+
+    future = start_daemon_call(claim_directory, "backup")
     try:
         future.result(START_CHECK_TIMEOUT_S)
     except RequestRefusedError:

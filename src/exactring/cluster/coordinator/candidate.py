@@ -99,8 +99,8 @@ class Candidate:
         try:
             may_lead = time.monotonic() >= self._may_lead_at_s
             # It must lead to resume the job, so that its job file and options apply.
-            is_resuming = store.term_id is None and await self.command_log.poll_resume()
-            await self._storage.call_store(partial(store.poll, may_lead, is_resuming))
+            preempted_term_id = None if store.term_id else await self.command_log.poll_resume()
+            await self._storage.call_store(partial(store.poll, may_lead, preempted_term_id))
             if self.driver and self.driver.record_count and store.term_id:
                 await self.command_log.record_publication(store.term_id)
             if self._settings.store_url is not None:

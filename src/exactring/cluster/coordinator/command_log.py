@@ -40,10 +40,10 @@ class CommandLog:
     def retired_names(self) -> set[str]:
         return {machine.name for machine in self._commands.retired}
 
-    async def poll_resume(self) -> bool:
-        """Return whether this process is the restarted leader of a job that is still stopped."""
+    async def poll_resume(self) -> str | None:
+        """Return the term to preempt, if this process is the restarted leader of a stopped job."""
         if self._has_read_stops and not self.earlier_stops:
-            return False
+            return None
         is_late, self._has_attempted_read = self._has_attempted_read, True
         commands = await self._read_commands()
         if not self._has_read_stops:
@@ -56,7 +56,8 @@ class CommandLog:
             )
             self._has_read_stops = True
         has_led = self._storage.store.url in commands.stop_leader_urls
-        return has_led and commands.stopped_at_unix_s in self.earlier_stops
+        is_resuming = has_led and commands.stopped_at_unix_s in self.earlier_stops
+        return commands.stop_term_id if is_resuming else None
 
     async def start_term(self, term_id: str) -> Commands:
         """Return the commands that bind the new term."""
@@ -76,7 +77,9 @@ class CommandLog:
 
     async def record_stop(self, term_id: str, at_unix_s: float) -> None:
         url, is_stored = self._storage.store.url, not self._is_exclusive
-        await self._update_commands(term_id, lambda item: item.add_stop(at_unix_s, url), is_stored)
+        await self._update_commands(
+            term_id, lambda item: item.add_stop(at_unix_s, url, term_id), is_stored
+        )
 
     async def record_retirement(
         self, term_id: str, machines: Collection[MachineId], accepts_unknown_saves: bool

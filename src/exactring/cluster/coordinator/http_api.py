@@ -155,7 +155,8 @@ class HttpApi:
     async def _get_sidecar(self, request: web.Request) -> web.Response:
         directory, dataset_hash = self._settings.run_directory, request.match_info["hash"]
         kind = request.match_info["kind"]
-        content = await asyncio.to_thread(find_sidecar, directory, dataset_hash, kind)
+        if (content := self._settings.unhashed_files.get(f"{dataset_hash}.{kind}")) is None:
+            content = await asyncio.to_thread(find_sidecar, directory, dataset_hash, kind)
         return web.Response(body=content)
 
     async def _post_stop(self, _: web.Request, driver: LeaderDriver) -> web.Response:

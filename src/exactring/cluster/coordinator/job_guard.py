@@ -79,12 +79,16 @@ class JobGuard:
     async def wait_for_outcome(self, is_leading: Callable[[], bool]) -> Status:
         """Return the leader's final status, or a refusal if it is that of another revision."""
         status = await self._storage.wait_for_outcome(is_leading)
-        values = self._settings.run.excluded_values
         while True:
             with suppress(StoreError):
                 record = await self._storage.read_stored_record()
                 break
             await asyncio.sleep(POLL_INTERVAL_S)
+        return self.check_outcome(status, record)
+
+    def check_outcome(self, status: Status, record: CommitRecord | None) -> Status:
+        """Return status, or a refusal if the final record is of another revision."""
+        values = self._settings.run.excluded_values
         if record is None or status.exit_code:
             return status
         lacks_values = bool(values) and record.values_hash != hash_content(values)

@@ -7,6 +7,7 @@ import signal
 import socket
 from collections.abc import Iterator
 from contextlib import AsyncExitStack, ExitStack, closing, contextmanager
+from dataclasses import replace
 
 from aiohttp import web
 
@@ -18,6 +19,7 @@ from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.http_api import HttpApi
 from exactring.cluster.coordinator.job_guard import JobGuard, find_directory_problem
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
+from exactring.cluster.disk.preprocessing_files import read_unhashed_files
 from exactring.cluster.disk.resolved_job import store_job_inputs
 from exactring.cluster.disk.run_directory import (
     COORDINATOR_DIRECTORY,
@@ -31,7 +33,7 @@ from exactring.cluster.network.credentials import check_listen_host, load_http_s
 from exactring.cluster.processes import raise_open_file_limit
 from exactring.cluster.protocol import Done
 from exactring.cluster.run_checks import check_archive_count, check_run_settings
-from exactring.cluster.settings import CoordinatorSettings
+from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import Backend, PrefixedBackend
 from exactring.cluster.store.election import ControlStore
@@ -60,6 +62,7 @@ def run_coordinator(
         owner_id = compute_directory_id(lock.directory, url)
         if settings.store_url is not None and (refusal := find_directory_problem(settings)):
             return refusal
+        settings = replace(settings, unhashed_files=read_unhashed_files(lock.directory))
         store = ControlStore(backend, url, settings.store_url is None, owner_id=owner_id)
         return asyncio.run(
             _serve_requests(settings, listener, CoordinatorStorage(store, lock), event_log)
@@ -143,11 +146,14 @@ async def _serve_requests(
             stack.callback(task.cancel)
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         status = done.pop().result()
+        published = candidate.driver.leader.published if candidate.driver else None
         if not settings.run.expected_machines:  # `train` terminates its own workers
             await _deliver_done(candidate, status, stop_signals)
         is_job_outcome = not stop_signals and status.exit_code != InputError.exit_code
         if settings.store_url is not None and candidate.driver and is_job_outcome:
             await storage.write_outcome(candidate.driver.term_id, status, is_delivered=True)
+        if is_job_outcome and guard.has_followed and published:
+            return guard.check_outcome(status, published.record)
         return status
 
 
@@ -179,12 +185,25 @@ async def _wait_for_end(
         if status.exit_code == InputError.exit_code:  # this process's own job file or data
             driver.release_done()
             return status
+        if settings.exit_when_done and _is_stop_unpublished(settings.run, driver, status):
+            status = driver.get_status(await _confirm_head(driver))
+            if driver.has_ended or not driver.is_done:
+                continue
         if settings.store_url is not None and reported_term_id != driver.term_id:
             reported_term_id = driver.term_id
             await storage.write_outcome(driver.term_id, status, not settings.exit_when_done)
             driver.release_done()
         if settings.exit_when_done:
             return status
+
+
+def _is_stop_unpublished(run: RunSettings, driver: LeaderDriver, status: Status) -> bool:
+    """Return whether a stop ended without the voters, which may have published later steps."""
+    published = driver.leader.published
+    if published is None or status.state != "stopped" or run.expected_machines:
+        return False
+    until_step, record = run.options.until_step, published.record
+    return record.stopped_at_unix_s is None and (until_step is None or record.step < until_step)
 
 
 async def _confirm_head(driver: LeaderDriver) -> bool:

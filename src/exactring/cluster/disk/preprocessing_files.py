@@ -5,6 +5,7 @@ Files are named by their SHA-256, so a start with another job's dataset overwrit
 
 import os
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from pathlib import Path
 
 from exactring.cluster.disk.revision_files import read_hashed_file
@@ -72,6 +73,15 @@ def store_hashed_files(run_directory: Path, files: Mapping[str, bytes]) -> None:
 def find_hashed_files(run_directory: Path, hashes: Iterable[str]) -> dict[str, bytes]:
     """Return the intact files among hashes."""
     return {h: content for h in hashes if (content := find_preprocessing_file(run_directory, h))}
+
+
+def read_unhashed_files(run_directory: Path) -> dict[str, bytes]:
+    """Return by name the readable files HASH.KIND, whose later damage no hash would show."""
+    files = {}
+    for path in (run_directory / PREPROCESSING_DIRECTORY).glob("[0-9a-f]" * 64 + ".*"):
+        with suppress(OSError):
+            files[path.name] = path.read_bytes()
+    return files
 
 
 def _store_lineage(run: RunSettings, run_directory: Path) -> None:

@@ -63,14 +63,14 @@ class ControlStore:
         self._record_time_s = get_time_s()
         self._candidate_term_id = secrets.token_hex(8)
 
-    def poll(self, may_lead: bool = True, may_preempt: bool = False) -> None:
+    def poll(self, may_lead: bool = True, preempted_term_id: str | None = None) -> None:
         """Renew the lease, or take it if it has expired, and update term_id and leader_url.
 
-        With may_preempt, the lease is also taken from a live leader.
+        The lease of the term preempted_term_id is taken even if its leader is alive.
         """
         try:
             if self.term_id is None:
-                self._acquire_lease(may_lead, may_preempt)
+                self._acquire_lease(may_lead, preempted_term_id)
             elif self._is_exclusive:
                 self._read_lease()
             else:
@@ -103,13 +103,13 @@ class ControlStore:
         self.resign()
         self._backend.close()
 
-    def _acquire_lease(self, may_lead: bool, may_preempt: bool) -> None:
+    def _acquire_lease(self, may_lead: bool, preempted_term_id: str | None) -> None:
         lease = self._read_lease()
         is_available = (
             lease is None
             or lease.owner_id == self._owner_id  # this candidate, or its predecessor
             or self._is_exclusive
-            or may_preempt
+            or lease.term_id == preempted_term_id
             or self._has_lease_expired()
         )
         if self._unconfirmed_write_count > _MAX_UNCONFIRMED_WRITE_COUNT and not self._is_exclusive:

@@ -1,0 +1,71 @@
+"""A backup that is reported as complete restores the run's exclusions and preprocessing."""
+
+import shutil
+from contextlib import ExitStack
+
+import pytest
+
+from exactring.cluster.run_reader import open_run
+from tests.cli.test_job_edits import count_next_exclusions, prepare_customers, write_customer_job
+from tests.support.backups import flip_bit, train_job, write_revision
+from tests.support.commands import run_command, start_coordinator, start_machine, wait_for_status
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture(scope="module")
+def original(tmp_path_factory):
+    """A finished run whose excluded value C100 has no record in its dataset."""
+    directory = tmp_path_factory.mktemp("backup-revisions")
+    prepare_customers(directory, "dataset", 100)
+    job = write_customer_job(directory / "job.toml", "C7", "C100")
+    train_job(job, directory / "run", "--backup", directory / "backup")
+    return directory
+
+
+def test_a_run_without_an_excluded_value_does_not_replace_the_backup(original, tmp_path):
+    backup = shutil.copytree(original / "backup", tmp_path / "backup")
+    train_job(job := write_customer_job(original / "earlier.toml", "C7"), tmp_path / "run")
+    options = "--run-dir", tmp_path / "refused", "--backup", backup
+    assert "customer" in run_command("train", job, *options, exit_code=2).stderr
+    run_command("export", tmp_path / "run", "--output", bundle := tmp_path / "bundle")
+    options = "--backup", backup, "--failure-timeout", 2
+    status = train_job(bundle, tmp_path / "resumed", *options, exit_code=5)
+    assert status["backup_step"] is None and "customer" in status["backup_error"]
+    assert count_next_exclusions(tmp_path, backup, "next") == 20
+
+
+@pytest.mark.parametrize("from_steps", [(), (30,)])
+def test_a_step_below_that_of_another_revision_is_not_reported(tmp_path, from_steps):
+    options = "--backup", tmp_path / "backup", "--until-step"
+    train_job(write_revision(tmp_path / "job.toml"), tmp_path / "lost", *options, 25)
+    job = write_revision(tmp_path / "job.toml", *from_steps)
+    options = *options, 20, "--failure-timeout", 2
+    status = train_job(job, tmp_path / "run", *options, exit_code=5 if from_steps else 0)
+    assert status["backup_step"] == (None if from_steps else 20)
+    assert status["backup_step"] or "step 25" in status["backup_error"]
+
+
+def test_the_status_of_a_backup_names_a_damaged_preprocessing_file(original, tmp_path):
+    backup = shutil.copytree(original / "backup", tmp_path / "backup")
+    assert open_run(backup).read_status().backup_step == 12
+    history = open_run(backup).read_history()
+    for name in (history.job.data.dataset_hash, *history.record.file_hashes):
+        flip_bit(backup / "preprocessing" / name)
+        status = open_run(backup).read_status()
+        assert status.backup_step is None and name in status.backup_error
+        flip_bit(backup / "preprocessing" / name)
+
+
+def test_a_damaged_sidecar_of_the_coordinator_reaches_no_backup_and_no_reader(original, tmp_path):
+    (expected,) = original.glob("backup/preprocessing/*.notation")
+    with ExitStack() as stack:
+        options = "--backup", tmp_path / "backup"
+        _, url = start_coordinator(stack, original / "job.toml", tmp_path / "run", *options)
+        wait_for_status(url, lambda item: item.total_steps)
+        flip_bit(tmp_path / "run/preprocessing" / expected.name)
+        for name in "ab":
+            start_machine(stack, url, tmp_path / name)
+        wait_for_status(url, lambda item: item.backup_step)
+        assert open_run(url).read_sidecar(expected.stem, "notation") == expected.read_bytes()
+    assert (tmp_path / "backup/preprocessing" / expected.name).read_bytes() == expected.read_bytes()
