@@ -46,6 +46,30 @@ def test_a_step_below_that_of_another_revision_is_not_reported(tmp_path, from_st
     assert status["backup_step"] or "step 25" in status["backup_error"]
 
 
+def test_one_damaged_manifest_drops_no_edit(tmp_path):
+    backup = tmp_path / "backup"
+    for from_steps in ((), (30,)):
+        job = write_revision(tmp_path / "job.toml", *from_steps)
+        status = train_job(job, tmp_path / "run", "--backup", backup, "--until-step", 10)
+    for path in backup.glob("manifests/*"):
+        flip_bit(path)
+        assert open_run(backup).read_status().job_hash == status["job_hash"]
+        flip_bit(path)
+
+
+@pytest.mark.xfail(strict=True, reason="an ended job compares its backup only every interval")
+def test_a_stop_after_the_end_rewrites_a_deleted_backup(tmp_path):
+    job, backup = write_revision(tmp_path / "job.toml"), tmp_path / "backup"
+    with ExitStack() as stack:
+        _, url = start_coordinator(stack, job, tmp_path / "run", "--backup", backup)
+        for name in "ab":
+            start_machine(stack, url, tmp_path / name)
+        wait_for_status(url, lambda item: item.state == "finished")
+        shutil.rmtree(backup)
+        run_command("stop", url)
+    assert backup.exists()
+
+
 def test_the_status_of_a_backup_names_a_damaged_preprocessing_file(original, tmp_path):
     backup = shutil.copytree(original / "backup", tmp_path / "backup")
     assert open_run(backup).read_status().backup_step == 12

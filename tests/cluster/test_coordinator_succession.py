@@ -2,20 +2,26 @@
 
 import asyncio
 import json
+import time
 from contextlib import ExitStack, closing
+from dataclasses import replace
 
 import pytest
 
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.storage import CoordinatorStorage
+from exactring.cluster.record import MachineId
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.store.election import ControlStore
 from exactring.locks import DirectoryLock, is_directory_locked
+from tests.cli.test_job_edits import prepare_customers, write_customer_job
 from tests.cluster.test_coordinator_storage import JOB, MemoryBackend
-from tests.support.backups import write_revision
+from tests.support.backups import train_job, write_revision
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     ENDLESS_STEP_COUNT,
+    count_terms,
+    run_command,
     start_command,
     start_coordinator,
     start_machine,
@@ -26,11 +32,14 @@ from tests.support.commands import (
 from tests.support.waiting import wait_until
 
 
-def test_a_restarted_leader_preempts_only_a_term_that_keeps_the_job_stopped(tmp_path):
-    backend = MemoryBackend()
-    settings = CoordinatorSettings(
-        run=RunSettings(job=JOB), run_directory=tmp_path, host="", port=0, store_url="memory"
+def build_settings(directory):
+    return CoordinatorSettings(
+        run=RunSettings(job=JOB), run_directory=directory, host="", port=0, store_url="memory"
     )
+
+
+def test_a_restarted_leader_preempts_only_a_term_that_keeps_the_job_stopped(tmp_path):
+    backend, settings = MemoryBackend(), build_settings(tmp_path)
 
     def start_candidate(lock, url):
         store = ControlStore(backend, url, get_time_s=lambda: 0.0)  # no lease expires
@@ -60,6 +69,62 @@ def test_a_restarted_leader_preempts_only_a_term_that_keeps_the_job_stopped(tmp_
 
     with closing(DirectoryLock(tmp_path)) as lock:
         asyncio.run(run_elections(lock))
+
+
+@pytest.mark.parametrize(("offset_s", "is_binding"), [(-1, False), (1, True), (3600, False)])
+def test_a_stop_during_the_start_of_a_standby_binds_it(tmp_path, offset_s, is_binding):
+    backend, started_at_unix_s = MemoryBackend(), time.time() - 10
+    settings = replace(build_settings(tmp_path), started_at_unix_s=started_at_unix_s)
+
+    async def take_over(lock):
+        storages = [CoordinatorStorage(ControlStore(backend, url), lock) for url in "ab"]
+        leader, standby = (CommandLog(settings, storage) for storage in storages)
+        storages[0].store.poll()
+        await leader.record_stop(storages[0].store.term_id, started_at_unix_s + offset_s)
+        storages[0].store.resign()
+        storages[1].store.poll(True, await standby.poll_resume())
+        return await standby.start_term(storages[1].store.term_id)
+
+    with closing(DirectoryLock(tmp_path)) as lock:
+        assert (asyncio.run(take_over(lock)).stopped_at_unix_s is not None) == is_binding
+
+
+@pytest.mark.slow
+def test_a_standby_with_the_job_file_of_a_resumed_bundle_reports_success(tmp_path):
+    prepare_customers(tmp_path, "dataset", 100)
+    job, bundle = write_customer_job(tmp_path / "job.toml", "C7"), tmp_path / "bundle"
+    train_job(job, tmp_path / "run", "--until-step", 4)
+    run_command("export", tmp_path / "run", "--output", bundle)
+    options = "--store", f"sqlite://{tmp_path}/store.sqlite", "--exit-when-done"
+    with ExitStack() as stack:
+        _, first = start_coordinator(stack, bundle, tmp_path / "a", *options, "--resume")
+        wait_until(lambda: count_terms(tmp_path / "a"))
+        standby, second = start_coordinator(stack, job, tmp_path / "b", *options)
+        wait_for_status(second, lambda status: status.total_steps)
+        for name in ("m0", "m1"):
+            start_machine(stack, first, tmp_path / name)
+        assert standby.wait(COMMAND_TIMEOUT_S) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the restore leaves the unchanged marker file in place")
+def test_a_store_that_was_restored_in_place_is_detected(tmp_path):
+    settings = replace(build_settings(tmp_path), store_url=None)
+
+    async def run_term(lock, backend, machine_name):
+        store = ControlStore(backend, "a", is_exclusive=True)
+        store.poll()
+        log = CommandLog(settings, CoordinatorStorage(store, lock))
+        await log.start_term(store.term_id)
+        is_restored = log.is_store_restored
+        await log.record_retirement(store.term_id, [MachineId(machine_name, "disk")], False)
+        await log.record_publication(store.term_id)
+        return is_restored
+
+    with closing(DirectoryLock(tmp_path)) as lock:
+        asyncio.run(run_term(lock, backend := MemoryBackend(), "m0"))
+        old_backend = MemoryBackend(backend)
+        asyncio.run(run_term(lock, backend, "m1"))
+        assert asyncio.run(run_term(lock, old_backend, "m2"))
 
 
 @pytest.mark.slow

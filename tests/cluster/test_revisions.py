@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from exactring.cluster import protocol
 from exactring.cluster.control.commit.file_transfer import build_store_request
-from exactring.cluster.control.commit.revisions import choose_revision
+from exactring.cluster.control.commit.revisions import cache_exclusion_hashes, choose_revision
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Resign, Term, Tick
 from exactring.cluster.control.leader import Leader
@@ -28,6 +28,7 @@ from exactring.cluster.run_checks import check_run_settings
 from exactring.cluster.settings import Origin, RunSettings
 from exactring.datasets.lineage_revisions import merge_lineages
 from exactring.errors import InputError, MismatchError
+from exactring.job import record_sets
 from exactring.job.layout import Layout
 from exactring.job.spec import Exclusion, RecordSet, hash_job, hash_job_settings
 from tests.support.jobs import build_job
@@ -92,6 +93,33 @@ def test_origin_of_an_earlier_revision_never_supplies_a_differing_step(is_resume
         else:
             with pytest.raises(InputError, match="stop = 9 was removed"):
                 start_term(context, stored)
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"is_resumed": True, "resumed_step": 4},
+        pytest.param({}, marks=pytest.mark.xfail(strict=True, reason="no origin was recorded")),
+    ],
+    ids=["current_release", "earlier_release"],
+)
+def test_edited_run_accepts_only_the_bundle_that_it_began_from(fields):
+    stored = build_history([JOB, EDITED], 15, **fields)
+    assert start_term(build_context(JOB, 4), stored) == stored
+    with pytest.raises(InputError, match="stop = 9 was removed"):
+        start_term(build_context(JOB, 8), stored)
+
+
+def test_a_term_hashes_no_packed_exclusion(monkeypatch):
+    """That can take longer than the lease lasts."""
+    records = record_sets.pack_ranges([(0, 2), (5, 9)])
+    job = replace(JOB, exclusions=(Exclusion(start=0, stop=9, from_step=10, records=records),))
+    stored = build_history([job], 15)
+    cache_exclusion_hashes(job)
+    with pytest.raises(MismatchError, match="step 10"):
+        start_term(build_context(job), replace(stored, entries=build_ledger(EDITED)[:16]))
+    monkeypatch.setattr(record_sets, "hash_step_exclusions", lambda _: pytest.fail("hashed again"))
+    assert start_term(build_context(job), stored) == stored
 
 
 def test_edit_ends_an_overflow_and_an_export():

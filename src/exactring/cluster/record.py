@@ -102,6 +102,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     lineage_hash: Hash | None = None  # None in the records of earlier releases
     values_hash: Hash = EMPTY_HASH  # of the job file's exclusions by value
     is_resumed: bool | None = None  # the run began from a bundle or backup; None if unknown
+    resumed_step: Natural | None = None  # the step of that bundle or backup
     step: Natural
     data_cursor: Natural
     chain_hash: Hash

@@ -146,6 +146,7 @@ class CoordinatorSettings:
     store_url: str | None = None  # None: SQLite in run_directory
     credentials: Path | None = None
     exit_when_done: bool = False
+    started_at_unix_s: float | None = None  # of the process, before it loaded the job
     # By name, the preprocessing files without a checksum, as they were at the process's start.
     unhashed_files: dict[str, bytes] = field(default_factory=dict)
 

@@ -69,8 +69,11 @@ class BackupManifest(msgspec.Struct, frozen=True):
 def describe_content(record: CommitRecord) -> tuple[object, ...]:
     """Return the fields of record that determine its backup."""
     head = record.step, record.chain_hash, record.data_cursor, record.checkpoints[-1]
-    revision = record.job_hashes[-1], record.lineage_hash, record.values_hash
-    return record.public_run_id, *revision, *head, record.archives, record.failure
+    return record.public_run_id, *_describe_revision(record), *head, record.archives, record.failure
+
+
+def _describe_revision(record: CommitRecord) -> tuple[object, ...]:
+    return record.job_hashes[-1], record.lineage_hash, record.values_hash
 
 
 class BackupStore:
@@ -251,14 +254,17 @@ class BackupStore:
         record = _build_record(history.record, archives)
         # Listed before the check of the revision, so that a deposed leader cannot outrank an edit.
         numbers = [number for step, number, _ in self._list_manifests() if step == record.step]
-        self.claim_directory(history.job)
+        newest = self.claim_directory(history.job)
         if not self.is_intact(
             manifest := BackupManifest(record, history.job, _hash_record(record))
         ):
             entries = history.entries[: record.step + 1]
             write_file(self._get_ledger_path(record), encode_entries(entries))
-        name = f"step-{record.step:09d}-{max(numbers, default=0) + 1:06d}.json"
-        write_file(self.directory / _MANIFESTS_NAME / name, msgspec.json.encode(manifest))
+        # A reader skips a damaged manifest, so the one before it must have an edit too.
+        is_edit = newest and _describe_revision(newest.record) != _describe_revision(record)
+        for offset in (1, 2) if is_edit else (1,):
+            name = f"step-{record.step:09d}-{max(numbers, default=0) + offset:06d}.json"
+            write_file(self.directory / _MANIFESTS_NAME / name, msgspec.json.encode(manifest))
 
     def delete_old_steps(self, head_step: int, retained_steps: Collection[int]) -> None:
         """Delete what precedes the newest manifests up to head_step, except retained_steps."""

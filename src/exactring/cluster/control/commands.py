@@ -1,7 +1,8 @@
 """The operator's commands that the control store keeps, because no record may be publishable.
 
 A stop is identified by its time. It binds every coordinator that did not find it in the store when
-its process started, so no two clocks are compared (journal/bug-3.20-stop-forgotten.md).
+its process started, so clocks are compared only for a stop during that start
+(journal/bug-3.20-stop-forgotten.md).
 """
 
 from collections.abc import Collection

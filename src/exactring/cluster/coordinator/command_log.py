@@ -1,6 +1,7 @@
 """Writing `stop` and `retire` to the control store before the Leader applies them."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable, Collection
 from functools import partial
@@ -19,7 +20,7 @@ class CommandLog:
     """One for each process. Its coroutines raise StoreError, also if term_id has lost the lease."""
 
     def __init__(self, settings: CoordinatorSettings, storage: CoordinatorStorage) -> None:
-        self.started_at_unix_s = time.time()
+        self.started_at_unix_s = settings.started_at_unix_s or time.time()
         self.earlier_stops: tuple[float, ...] = ()  # they preceded this process, which resumes them
         self._storage = storage
         # An exclusive store needs no stop: only a restarted process reads it, and that one resumes.
@@ -46,16 +47,18 @@ class CommandLog:
             return None
         is_late, self._has_attempted_read = self._has_attempted_read, True
         commands = await self._read_commands()
+        has_led = self._storage.store.url in commands.stop_leader_urls
         if not self._has_read_stops:
             record = await self._storage.read_stored_record()
             stops = commands.stopped_at_unix_s, record.stopped_at_unix_s if record else None
+            # A stop during the start binds. One from the future comes from a clock that is ahead.
+            end_unix_s = math.inf if is_late else -math.inf if has_led else time.time()
             self.earlier_stops = tuple(
                 at_unix_s
                 for at_unix_s in stops
-                if at_unix_s is not None and not (is_late and at_unix_s >= self.started_at_unix_s)
+                if at_unix_s is not None and not self.started_at_unix_s <= at_unix_s <= end_unix_s
             )
             self._has_read_stops = True
-        has_led = self._storage.store.url in commands.stop_leader_urls
         is_resuming = has_led and commands.stopped_at_unix_s in self.earlier_stops
         return commands.stop_term_id if is_resuming else None
 

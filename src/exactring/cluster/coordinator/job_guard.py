@@ -88,10 +88,9 @@ class JobGuard:
 
     def check_outcome(self, status: Status, record: CommitRecord | None) -> Status:
         """Return status, or a refusal if the final record is of another revision."""
-        values = self._settings.run.excluded_values
         if record is None or status.exit_code:
             return status
-        lacks_values = bool(values) and record.values_hash != hash_content(values)
+        lacks_values = not (self._is_settled or self._get_verdict(record))
         if record.job_hashes[-1] != self._job_hash or lacks_values:
             problem = f"it {status.state} as job {record.job_hashes[-1]}, with other exclusions"
             return _build_refusal(describe_refusal(problem))
@@ -138,16 +137,22 @@ class JobGuard:
     async def _has_own_values(self, leader_url: str, record: CommitRecord) -> bool | None:
         """Return whether the run has the job file's excluded values; None if that is unknown."""
         values = self._settings.run.excluded_values
-        if not values or record.values_hash == hash_content(values):
-            return True
-        if record.lineage_hash not in self._verdicts:
+        if self._get_verdict(record) is None:
             lineage = await self._forwarder.fetch(
                 f"{leader_url}/v1/lineage/{record.job_hashes[-1]}"
             )
             if hash_content(lineage) != record.lineage_hash:
                 return None
             self._verdicts[record.lineage_hash] = find_removed_column(values, lineage) is None
-        return self._verdicts[record.lineage_hash]
+        return self._get_verdict(record)
+
+    def _get_verdict(self, record: CommitRecord) -> bool | None:
+        """A run that was resumed from a bundle or backup has the values only in its lineage."""
+        run = self._settings.run
+        if not run.excluded_values or record.values_hash == hash_content(run.excluded_values):
+            return True
+        is_own_lineage = record.lineage_hash == hash_content(run.lineage)
+        return is_own_lineage or self._verdicts.get(record.lineage_hash)
 
     def _warn_of_other_revision(self, record: CommitRecord, lacks_values: bool) -> None:
         if lacks_values or self._job_hash not in record.job_hashes:

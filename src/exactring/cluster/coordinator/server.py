@@ -11,6 +11,7 @@ from dataclasses import replace
 
 from aiohttp import web
 
+from exactring.cluster.control.commit.revisions import cache_exclusion_hashes
 from exactring.cluster.control.events import TICK_INTERVAL_S, StopRequested
 from exactring.cluster.coordinator.backups import check_backup_path
 from exactring.cluster.coordinator.candidate import Candidate
@@ -58,6 +59,7 @@ def run_coordinator(
     listener replaces settings.host and settings.port with a socket that outlives this process.
     """
     backend = _open_backend(settings)
+    cache_exclusion_hashes(settings.run.job)
     with open_coordinator(settings, advertised_host, listener) as (listener, lock, url, event_log):
         owner_id = compute_directory_id(lock.directory, url)
         if settings.store_url is not None and (refusal := find_directory_problem(settings)):

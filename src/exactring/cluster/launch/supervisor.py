@@ -1,5 +1,6 @@
 """One machine's workers: compile once, fork them, and restart those that die."""
 
+import errno
 import gc
 import os
 import signal
@@ -35,6 +36,7 @@ from exactring.errors import ExactringError, InputError
 from exactring.files import TEMPORARY_SUFFIX
 from exactring.locks import LOCK_TIMEOUT_S, DirectoryLock
 from exactring.object_store import RequestRefusedError, StoreUnavailableError
+from exactring.transient_errors import is_transient_error
 
 STOP_TIMEOUT_S = 120.0
 SNAPSHOT_DIRECTORY = "intervals"
@@ -50,7 +52,7 @@ def run_supervisor(settings: WorkerSettings) -> None:
     Worker i listens on settings.port + i. Call this in a process that has only one thread.
     """
     _check_settings(settings)
-    with closing(lock_data_directory(settings.data_directory)) as lock:
+    with closing(_lock_worker_directory(settings.data_directory)) as lock:
         # Until a ProcessGroup takes the signal over.
         signal.signal(signal.SIGTERM, lambda *_: _exit_before_start(settings))
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})  # see cli/__init__.py
@@ -77,6 +79,16 @@ def run_supervisor(settings: WorkerSettings) -> None:
                 _finish_handover(settings, noticed_at_s)
             if not is_interval_replay or group.stop_signals or _replay_intervals(settings):
                 return
+
+
+def _lock_worker_directory(directory: Path) -> DirectoryLock:
+    """A failed, full or read-only disk is no usage error, so that systemd restarts `worker`."""
+    try:
+        return lock_data_directory(directory)
+    except InputError as error:
+        if is_transient_error(error) or getattr(error.__cause__, "errno", None) == errno.EROFS:
+            raise ExactringError(str(error)) from error
+        raise
 
 
 def _finish_handover(settings: WorkerSettings, noticed_at_s: float) -> None:

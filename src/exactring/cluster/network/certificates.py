@@ -4,6 +4,7 @@ import ipaddress
 import os
 import secrets
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from pathlib import Path
@@ -50,6 +51,7 @@ def _generate_read_only_files() -> dict[str, bytes]:
 
 def _write_files(output_directory: Path, contents: dict[str, bytes]) -> None:
     check_outside_bundles(output_directory, f"--output {output_directory}")
+    created_names = []
     try:
         for name in contents:
             if (output_directory / name).exists():
@@ -58,10 +60,14 @@ def _write_files(output_directory: Path, contents: dict[str, bytes]) -> None:
         for name, content in contents.items():
             # The mode is set at creation: a later chmod would not revoke an open descriptor.
             with open(output_directory / name, "xb", opener=partial(os.open, mode=0o600)) as file:
+                created_names.append(name)
                 file.write(content)
                 sync_file(file)
         sync_directory(output_directory)
     except OSError as error:
+        for name in created_names:  # they would block a retry
+            with suppress(OSError):
+                (output_directory / name).unlink()
         raise InputError(f"cannot write credentials to {output_directory}: {error}") from error
 
 

@@ -3,6 +3,7 @@
 import dataclasses
 from collections.abc import Mapping, Sequence
 
+from msgspec import UNSET, msgpack
 from msgspec.structs import replace
 
 from exactring.cluster.control.context import Context
@@ -12,6 +13,8 @@ from exactring.errors import InputError, MismatchError
 from exactring.job.revision import describe_refusal, find_revision_problem
 from exactring.job.spec import Job, hash_job
 from exactring.ledger.entry import LedgerEntry, hash_job_input
+
+_exclusion_hashes: dict[str, str] = {}  # by the hash of the packed form
 
 
 def choose_revision(
@@ -78,6 +81,8 @@ def _may_keep_stored_revision(context: Context, stored: History) -> bool:
     is_ancestor = 0 < count <= len(stored.entries) and (
         run.expected_ledger[-1] == stored.entries[count - 1]
     )
+    if run.job_file_hash is None and record.resumed_step is not None:  # a bundle does not advance
+        is_ancestor &= record.resumed_step == count - 1
     if run.required_step is not None:  # the store of the backup that it resumed from is down
         is_ancestor = run.required_step <= record.step
     return context.term.may_be_outdated or (is_ancestor and record.is_resumed is not False)
@@ -128,8 +133,27 @@ def _find_foreign_step(job: Job, entries: Sequence[LedgerEntry]) -> int | None:
     """Return the first step of entries at which other exclusions start than those of job."""
     steps = {item.from_step for item in job.exclusions if item.from_step < len(entries)}
     steps.update(entry.step for entry in entries[1:] if entry.job_input_hash)
-    differing = (s for s in steps if entries[s].job_input_hash != hash_job_input(job, s))
-    return min(differing, default=None)
+    differing = (s for s in steps if entries[s].job_input_hash != _hash_exclusions(job, s))
+    confirmed = (
+        s for s in sorted(differing) if entries[s].job_input_hash != hash_job_input(job, s)
+    )
+    return next(confirmed, None)
+
+
+def cache_exclusion_hashes(job: Job) -> None:
+    """Hash the packed exclusions before an election, because that can outlast a lease."""
+    for step in {item.from_step for item in job.exclusions if item.records is not UNSET}:
+        _hash_exclusions(job, step)
+
+
+def _hash_exclusions(job: Job, step: int) -> str:
+    """Return hash_job_input(job, step), which is cached if step has packed exclusions."""
+    exclusions = [item for item in job.exclusions if item.from_step == step]
+    if all(item.records is UNSET for item in exclusions):
+        return hash_job_input(job, step)
+    if (key := hash_content(msgpack.encode(exclusions))) not in _exclusion_hashes:
+        _exclusion_hashes[key] = hash_job_input(job, step)
+    return _exclusion_hashes[key]
 
 
 def _check_ledger(job: Job, entries: Sequence[LedgerEntry], owner: str) -> None:
