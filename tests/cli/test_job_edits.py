@@ -3,6 +3,7 @@
 import contextlib
 import json
 import shutil
+import socket
 
 import pytest
 
@@ -83,10 +84,16 @@ def test_follower_takes_over_with_the_values_of_an_edit(tmp_path):
     store = "--store", f"sqlite://{tmp_path}/store.sqlite"
     with contextlib.ExitStack() as stack:
         leader, first = start_coordinator(stack, edited, tmp_path / "a", *store, "--until-step", 8)
-        wait_for_status(first, lambda status: status.total_steps)
-        _, second = start_coordinator(stack, original, tmp_path / "b", *store)
-        for directory in tmp_path.glob("run/machines/*"):
-            start_machine(stack, f"{first},{second}", directory, "--threads", 1)
+        # The follower starts last, because a leader resigns if its machines start slowly.
+        with socket.socket() as reservation:
+            reservation.bind(("127.0.0.1", 0))
+            address = f"127.0.0.1:{reservation.getsockname()[1]}"
+            for directory in tmp_path.glob("run/machines/*"):
+                start_machine(stack, f"{first},http://{address}", directory, "--threads", 1)
+            wait_for_status(first, lambda status: status.saved_step == 8)
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            options = *store, "--listen", address
+            _, second = start_coordinator(stack, original, tmp_path / "b", *options)
         wait_for_status(second, lambda status: status.saved_step == 8)
         assert count_next_exclusions(tmp_path, second, "from-follower") == 20
         leader.kill()

@@ -102,7 +102,7 @@ def test_a_standby_with_the_job_file_of_a_resumed_bundle_reports_success(tmp_pat
         standby, second = start_coordinator(stack, job, tmp_path / "b", *options)
         wait_for_status(second, lambda status: status.total_steps)
         for name in ("m0", "m1"):
-            start_machine(stack, first, tmp_path / name)
+            start_machine(stack, f"{first},{second}", tmp_path / name)
         assert standby.wait(COMMAND_TIMEOUT_S) == 0
 
 
@@ -131,25 +131,20 @@ def test_a_store_that_was_restored_in_place_is_detected(tmp_path):
 def test_a_successor_with_an_earlier_job_file_does_not_report_success(tmp_path):
     original, edited = write_revision(tmp_path / "0.toml"), write_revision(tmp_path / "1.toml", 7)
     store = "--store", f"sqlite://{tmp_path}/store.sqlite"
+    train_job(original, tmp_path / "run", "--until-step", 4)
+    directories = list(tmp_path.glob("run/machines/*"))
     with ExitStack() as stack:
-        leader, first = start_coordinator(
-            stack, original, tmp_path / "a", *store, "--until-step", 4
-        )
-        wait_for_status(first, lambda status: status.total_steps)
-        editor, second = start_coordinator(stack, edited, tmp_path / "b", *store, "--until-step", 8)
+        leader, url = start_coordinator(stack, edited, tmp_path / "a", *store, "--until-step", 8)
         with ExitStack() as machines:
-            for name in ("m0", "m1"):
-                machine = start_machine(machines, f"{first},{second}", tmp_path / name)
-                machines.callback(kill_machine, machine, tmp_path / name)
-            wait_for_status(first, lambda status: status.saved_step == 4)
-            leader.kill()
-            wait_for_status(second, lambda status: status.saved_step == 8)
+            for directory in directories:
+                machines.callback(kill_machine, start_machine(machines, url, directory), directory)
+            wait_for_status(url, lambda status: (status.state, status.saved_step) == ("stopped", 8))
             options = *store, "--exit-when-done"
-            successor, third = start_coordinator(stack, original, tmp_path / "c", *options)
-            wait_for_status(third, lambda status: status.saved_step == 8)
-        editor.kill()
-        for name in ("m0", "m1"):
-            machine = start_machine(stack, third, tmp_path / name, "--exit-when-done")
+            successor, url = start_coordinator(stack, original, tmp_path / "b", *options)
+            wait_for_status(url, lambda status: status.saved_step == 8)
+        leader.kill()
+        for directory in directories:
+            machine = start_machine(stack, url, directory, "--exit-when-done")
         assert (successor.wait(COMMAND_TIMEOUT_S), machine.wait(COMMAND_TIMEOUT_S)) == (2, 0)
         assert "other exclusions" in json.load(successor.stdout)["reason"]
 
