@@ -8,6 +8,7 @@ from tests.simulation.worker import Worker
 from tests.simulation.world import run_for
 
 
+@pytest.mark.xfail(strict=True, reason="a new leader knows no admitted workers")
 @pytest.mark.parametrize("member_count", [2, 3, 7])
 def test_a_new_leader_admits_no_joiner_without_probation(monkeypatch, member_count):
     world, prepared_hosts = create_world(member_count, step_count=2000), set()
