@@ -10,7 +10,6 @@ import pytest
 
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.storage import CoordinatorStorage
-from exactring.cluster.record import MachineId
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.store.election import ControlStore
 from exactring.locks import DirectoryLock, is_directory_locked
@@ -104,27 +103,6 @@ def test_a_standby_with_the_job_file_of_a_resumed_bundle_reports_success(tmp_pat
         for name in ("m0", "m1"):
             start_machine(stack, f"{first},{second}", tmp_path / name)
         assert standby.wait(COMMAND_TIMEOUT_S) == 0
-
-
-@pytest.mark.xfail(strict=True, reason="the restore leaves the unchanged marker file in place")
-def test_a_store_that_was_restored_in_place_is_detected(tmp_path):
-    settings = replace(build_settings(tmp_path), store_url=None)
-
-    async def run_term(lock, backend, machine_name):
-        store = ControlStore(backend, "a", is_exclusive=True)
-        store.poll()
-        log = CommandLog(settings, CoordinatorStorage(store, lock))
-        await log.start_term(store.term_id)
-        is_restored = log.is_store_restored
-        await log.record_retirement(store.term_id, [MachineId(machine_name, "disk")], False)
-        await log.record_publication(store.term_id)
-        return is_restored
-
-    with closing(DirectoryLock(tmp_path)) as lock:
-        asyncio.run(run_term(lock, backend := MemoryBackend(), "m0"))
-        old_backend = MemoryBackend(backend)
-        asyncio.run(run_term(lock, backend, "m1"))
-        assert asyncio.run(run_term(lock, old_backend, "m2"))
 
 
 @pytest.mark.slow

@@ -95,16 +95,15 @@ def test_origin_of_an_earlier_revision_never_supplies_a_differing_step(is_resume
                 start_term(context, stored)
 
 
-@pytest.mark.parametrize(
-    "fields",
-    [
-        {"is_resumed": True, "resumed_step": 4},
-        pytest.param({}, marks=pytest.mark.xfail(strict=True, reason="no origin was recorded")),
-    ],
-    ids=["current_release", "earlier_release"],
-)
-def test_edited_run_accepts_only_the_bundle_that_it_began_from(fields):
-    stored = build_history([JOB, EDITED], 15, **fields)
+def test_edited_run_of_an_earlier_release_refuses_a_bundle_from_before_the_edit():
+    unedited = build_history([JOB], 9, is_resumed=None)
+    assert start_term(build_context(JOB, 8), unedited) == unedited
+    with pytest.raises(InputError, match="stop = 9 was removed"):
+        start_term(build_context(JOB, 8), build_history([JOB, EDITED], 15, is_resumed=None))
+
+
+def test_edited_run_accepts_only_the_bundle_that_it_began_from():
+    stored = build_history([JOB, EDITED], 15, is_resumed=True, resumed_step=4)
     assert start_term(build_context(JOB, 4), stored) == stored
     with pytest.raises(InputError, match="stop = 9 was removed"):
         start_term(build_context(JOB, 8), stored)

@@ -4,16 +4,19 @@ import asyncio
 import math
 import time
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
 
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.coordinator.storage import CoordinatorStorage
-from exactring.cluster.disk.run_directory import STORE_MARKER_FILE
+from exactring.cluster.disk.run_directory import STORE_FILE, STORE_MARKER_FILE
 from exactring.cluster.record import MachineId
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.files import write_durably
+
+MAX_CTIME_LAG_S = 2.0  # after a write; it allows for file systems with coarse timestamps
 
 
 class CommandLog:
@@ -31,6 +34,8 @@ class CommandLog:
         self._lock = asyncio.Lock()
         self._marker_path = settings.run_directory / STORE_MARKER_FILE
         self._directory_ctime_ns = 0
+        if self._is_exclusive:
+            self._mark_restored_store()
 
     @property
     def is_store_restored(self) -> bool:
@@ -100,6 +105,17 @@ class CommandLog:
                 item.remove_stops(stops), accepts_unknown_saves=False, directory_ctime_ns=ctime_ns
             ),
         )
+
+    def _mark_restored_store(self) -> None:
+        """Rewrite the marker if an incremental restore, which skips it, has replaced the store.
+
+        A write sets both ctime and mtime, but such a restore sets the backup's mtime. The first
+        write of the lease erases that difference.
+        """
+        with suppress(OSError):  # a new directory has no store; the first poll reports other errors
+            stat = self._marker_path.with_name(STORE_FILE).stat()
+            if stat.st_ctime - stat.st_mtime > MAX_CTIME_LAG_S:
+                write_durably(self._marker_path, b"")
 
     def _read_marker_ctime(self) -> int:
         if not self._marker_path.exists():

@@ -85,7 +85,7 @@ def _may_keep_stored_revision(context: Context, stored: History) -> bool:
         is_ancestor &= record.resumed_step == count - 1
     if run.required_step is not None:  # the store of the backup that it resumed from is down
         is_ancestor = run.required_step <= record.step
-    return context.term.may_be_outdated or (is_ancestor and record.is_resumed is not False)
+    return context.term.may_be_outdated or (is_ancestor and bool(record.is_resumed))
 
 
 def _adopt_stored_job(context: Context, stored: History) -> None:

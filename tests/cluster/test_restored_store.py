@@ -1,0 +1,48 @@
+"""Detection of an SQLite store that a restore has replaced without the marker file beside it."""
+
+import asyncio
+import os
+import shutil
+from contextlib import closing
+
+import pytest
+
+from exactring.cluster.coordinator.command_log import CommandLog
+from exactring.cluster.coordinator.storage import CoordinatorStorage
+from exactring.cluster.disk.run_directory import STORE_FILE
+from exactring.cluster.settings import CoordinatorSettings, RunSettings
+from exactring.cluster.store.election import ControlStore
+from exactring.cluster.store.sqlite import SqliteBackend
+from exactring.locks import DirectoryLock
+from tests.support.jobs import build_job
+
+
+async def run_term(directory, publishes=True):
+    """Return is_store_restored of the first term of a new process."""
+    run = RunSettings(job=build_job(steps=20))
+    settings = CoordinatorSettings(run=run, run_directory=directory, host="", port=0)
+    store = ControlStore(SqliteBackend(directory / STORE_FILE), "url", is_exclusive=True)
+    with closing(DirectoryLock(directory)) as lock:
+        storage = CoordinatorStorage(store, lock)
+        log = CommandLog(settings, storage)
+        await log.poll_resume()
+        store.poll()
+        await log.start_term(store.term_id)
+        is_restored = log.is_store_restored
+        if publishes:
+            await log.record_publication(store.term_id)
+        await storage.close()
+    return is_restored
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_store_restored_in_place_counts_as_old_until_a_publication(tmp_path, is_restored):
+    assert not asyncio.run(run_term(tmp_path))
+    backup = shutil.copy2(tmp_path / STORE_FILE, tmp_path / "backup")
+    os.utime(backup, (0, backup.stat().st_mtime - 60))  # the backup is one minute old
+    assert not asyncio.run(run_term(tmp_path))
+    if is_restored:
+        shutil.copy2(backup, tmp_path / STORE_FILE)
+    assert asyncio.run(run_term(tmp_path, publishes=False)) == is_restored
+    assert asyncio.run(run_term(tmp_path)) == is_restored
+    assert not asyncio.run(run_term(tmp_path))
