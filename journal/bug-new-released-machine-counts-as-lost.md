@@ -9,3 +9,4 @@
 **Fix.** It no longer connects after a release.
 
 **Test.** `test_released_machine_does_not_connect_again`.
+ Before the fix, the same symptom failed `test_every_machine_is_replaced_half_at_a_time_after_sigterm` once, on a loaded host.

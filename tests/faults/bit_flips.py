@@ -56,7 +56,7 @@ def compute_chain_hashes(job_path, directory):
     return [json.loads(line)["chain_hash"] for line in lines]
 
 
-def flip_resident_bit(pid, generator, is_table):
+def flip_resident_bit(pid, generator, is_table=False):
     """Flip a bit of the writable resident memory of process pid; each bit is equally likely.
 
     If is_table, it is in the anonymous read-only memory, which has the kernels' constant tables.

@@ -104,8 +104,7 @@ def _lock_staging(target: Path) -> Iterator[Path]:
 def _has_other_content(target: Path) -> bool:
     """An interrupted upload leaves files of a dataset without its manifest."""
     if not target.is_dir():
-        # An empty object with a directory's name is a marker, as some tools write it.
-        return target.exists() and not (isinstance(target, S3Path) and target.stat().st_size == 0)
+        return target.is_nonempty_object() if isinstance(target, S3Path) else target.exists()
     paths = list(target.iterdir()) if isinstance(target, S3Path) else list_content(target)
     if isinstance(target, S3Path) or (target / INNER_STAGING_NAME).is_dir():
         return not all(_DATASET_FILE_NAME.fullmatch(path.name) for path in paths)

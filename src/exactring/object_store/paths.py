@@ -101,6 +101,14 @@ class S3Path(PosixPath):
             return self._has_children()
         return (version is None or version.st_size == 0) and self._has_children()
 
+    def is_nonempty_object(self) -> bool:
+        """An empty one marks a directory, and a policy for team/* does not cover the key team."""
+        try:
+            version = self._read_version()
+        except AccessDeniedError:
+            return False
+        return version is not None and version.st_size > 0
+
     def is_symlink(self) -> bool:
         return False
 

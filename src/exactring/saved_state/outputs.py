@@ -109,7 +109,7 @@ def _has_other_content(target: Path) -> bool:
     if not isinstance(target, S3Path):
         if not (target / INNER_STAGING_NAME).is_dir():
             return target.exists() and (not target.is_dir() or bool(list_content(target)))
-    elif target.is_file() and target.stat().st_size > 0:  # an empty one marks a directory
+    elif target.is_nonempty_object():
         return True
     names = [path.relative_to(target).as_posix() for path in target.rglob("*") if path.is_file()]
     if isinstance(target, S3Path) and names and SUMMARY_NAME not in names:
