@@ -46,3 +46,12 @@ def test_store_restored_in_place_counts_as_old_until_a_publication(tmp_path, is_
     assert asyncio.run(run_term(tmp_path, publishes=False)) == is_restored
     assert asyncio.run(run_term(tmp_path)) == is_restored
     assert not asyncio.run(run_term(tmp_path))
+
+
+@pytest.mark.xfail(strict=True, reason="the file's times look like those of a write")
+def test_store_restored_with_a_new_modification_time_counts_as_old(tmp_path):
+    asyncio.run(run_term(tmp_path))
+    content = (tmp_path / STORE_FILE).read_bytes()
+    asyncio.run(run_term(tmp_path))
+    (tmp_path / STORE_FILE).write_bytes(content)
+    assert asyncio.run(run_term(tmp_path))

@@ -137,3 +137,54 @@ def test_job_on_a_copy_without_notation_excludes_no_other_day(preparer):
     (preparer.output / "notation.json").unlink()
     with contextlib.suppress(InputError):
         assert list_job_excluded(preparer.output, 'column = "id"\nvalues = ["01.02.2020"]') == [0]
+
+
+@expect_failure("the other columns of a later file decide whether the category 1,4 is 1.4")
+def test_excluded_comma_category_carries_over_to_a_file_with_decimal_points(preparer):
+    def write_rows(age):
+        keys = ["1,6", "1,4", "petrol", "diesel"] * 10
+        rows = (f"{key};{age};{index % 3 // 2}\n" for index, key in enumerate(keys))
+        return preparer.write_file("id;age;default\n" + "".join(rows))
+
+    filters = [exclude_values("id", "1,4")]
+    first = preparer.prepare_inputs(
+        write_rows("31,5"), categorical=["id"], excluded_filters=filters
+    )
+    second = preparer.prepare_inputs(
+        write_rows("31.5"), preprocessing=preparer.output, allow_unknown=["id"]
+    )
+    assert (first.manifest.included_count, second.manifest.included_count) == (30, 30)
+
+
+@expect_failure("the ends of a range are read as ISO months, whatever the column's format is")
+def test_range_of_weeks_selects_weeks(preparer):
+    cells, column_filter = (
+        [f"2023-{week:02}" for week in range(1, 41)],
+        exclude_range("id", "2023-05", "2023-08"),
+    )
+    table = pa.table({"id": cells, "default": [0, 1] * 20})
+    result = preparer.prepare_inputs(
+        table, date_format="id=%Y-%W", excluded_filters=[column_filter]
+    )
+    assert result.manifest.excluded_ranges == ((4, 8),)
+
+
+@expect_failure("an exponent's digits are counted as a group of thousands", InputError)
+def test_exponent_is_accepted_beside_integers(preparer):
+    cells = ["1.5e+07", *(str(index * 41_237) for index in range(39))]
+    result = preparer.prepare_text(format_csv({"amount": cells, "default": [0, 1] * 20}))
+    assert len(result.manifest.preprocessing.numeric_columns) == 1
+
+
+@expect_failure("only notation.json has the date format of a key column")
+def test_job_without_the_notation_file_does_not_swap_day_and_month(preparer):
+    table = pa.table(
+        {"id": ["01.02.2020", "02.01.2020"] * 2, "x": [1, 2, 3, 4], "default": [0, 1] * 2}
+    )
+    preparer.prepare_inputs(table, keys=["id"], date_format="%m.%d.%Y")
+    (preparer.output / "notation.json").unlink()
+    with contextlib.suppress(InputError):
+        assert list_job_excluded(preparer.output, 'column = "id"\nvalues = ["01.02.2020"]') == [
+            0,
+            2,
+        ]

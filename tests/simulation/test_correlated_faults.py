@@ -139,6 +139,7 @@ def test_leader_goes_on_after_the_loss_of_one_of_two_zones(waits_for_successors)
     if waits_for_successors:
         world.clock.run_until(world.clock.now_s + 0.5, lambda: len(list_voters(world)) == 14)
     count = 7 if waits_for_successors else len(list_voters(world)) // 2
+    assert count >= 6
     assert Counter(world.zones[name] for name in list_voters(world)) == {"a": count, "b": count}
     saved_step = world.published.record.step
     destroy_machines(world, [name for name in world.workers if world.zones[name] == "a"])

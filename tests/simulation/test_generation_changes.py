@@ -85,6 +85,10 @@ def test_many_joiners_are_not_postponed(world_with_joiner, has_late_messages):
     while get_status(world).machine_count < expected_count:
         run_until_event(world, "training_resumed")
     assert world.clock.now_s - started_at_s < 4
+    world.clock.run_until(
+        started_at_s + 30, lambda: get_status(world).machine_count == MACHINE_COUNT + 20
+    )
+    assert get_status(world).machine_count == MACHINE_COUNT + 20
 
 
 @pytest.mark.parametrize("seed", range(4))
