@@ -18,7 +18,8 @@ The simulator dropped the peer lists, because delivering them shifted its seeded
 | Seed 2526 never finished | Simulator: one of two voters was destroyed before the first publication. `retire` then asks for `--accept-unknown-saves`, as documented. | The operator passes it, only if nothing was ever published |
 | `notices`, seed 56, at 3496a9b | Simulator: the lease check stores the leader's own epoch again; all three epochs were 2 | Its assertion already allows exactly that |
 
-The review itself wrote the changes in the fourth to eighth row, so its verdict on them is not independent.
+The review itself wrote the changes in the fourth to eighth row, so a second review checked them. It found the sixth and the eighth slightly weaker.
+The late joiners must now join too, the seventh has a lower bound, and the operator passes the flag only after a refusal.
 Seeds 10,000 to 10,029 passed in each of 20 scenarios, of which four were new combinations.
 
 ## Tests changed in this round
