@@ -169,7 +169,6 @@ def test_range_of_weeks_selects_weeks(preparer):
     assert result.manifest.excluded_ranges == ((4, 8),)
 
 
-@expect_failure("an exponent's digits are counted as a group of thousands", InputError)
 def test_exponent_is_accepted_beside_integers(preparer):
     cells = ["1.5e+07", *(str(index * 41_237) for index in range(39))]
     result = preparer.prepare_text(format_csv({"amount": cells, "default": [0, 1] * 20}))

@@ -17,6 +17,7 @@ UNAMBIGUOUS_MARK = 32  # 12.5, 0.125 or 1.234.567
 AMBIGUOUS_SHAPES = {".": AMBIGUOUS_POINT, ",": AMBIGUOUS_COMMA}
 
 _ZERO, _NINE, _POINT, _COMMA, _MINUS, _DOLLAR, _UPPER_A = b"09.,-$A"
+_PLUS, _LOWER_E, _UPPER_E = b"+eE"
 _MAX_DIGIT_COUNT = 15
 
 
@@ -39,6 +40,10 @@ def _classify_number(content: Bytes, start: int, stop: int, sentinels: np.ndarra
             if index + 1 < stop and _ZERO <= content[index + 1] <= _NINE and not is_abbreviation:
                 mark_count, mark = mark_count + 1, byte
         else:
+            if byte in (_LOWER_E, _UPPER_E) and fraction_count > 0 and index + 1 < stop:
+                next_byte = content[index + 1]
+                if next_byte in (_PLUS, _MINUS) or _ZERO <= next_byte <= _NINE:
+                    return UNAMBIGUOUS_MARK  # a mantissa has no grouping
             is_negative |= byte == _MINUS
             has_symbol |= byte == _DOLLAR or byte >= _UPPER_A
     if digit_count + fraction_count == 0:
