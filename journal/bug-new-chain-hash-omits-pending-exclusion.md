@@ -1,14 +1,29 @@
-# The chain hash does not cover exclusions after the last step
+# The chain hash confirmed exclusions that it does not cover
 
 **Found by:** the independent test of the operator's tools.
 
-**How it showed:** A bundle of step 10 lost an exclusion from step 15, and passed `--expect CHAIN_HASH`.
+**How it showed:** In a bundle of step 10, an exclusion from step 15 could be altered, added or removed, and
+`verify --expect CHAIN_HASH` exited with 0.
 
 **Cause:** An exclusion enters the chain at its own step, because a published hash must not change when one is added.
 
-**Fix:** None is possible in the check: the job without that exclusion has the same ledger up to step 10, so the altered
-bundle is also an honest one. The script therefore still exits with 1. `verify`, the report and the manual no longer
-claim to cover such exclusions. The bundle hash does.
+**Fix:** `verify` no longer succeeds with the chain hash while the bundle has an excluded range that no given hash covers.
+It exits with 2, not 4, because the bundle may be honest. `--expect` is repeatable and takes the job hash, which `status`
+and `export` have always printed beside the chain hash. The two cover every exclusion, also in released bundles.
 
-**Test:** `test_verify_says_that_the_chain_omits_later_exclusions` in `tests/audit/test_altered_fields.py`; seen to fail
-without the fix.
+**Remains, and why no fix is possible:** The chain hash alone does not detect that *all* later exclusions were removed. The
+result has the job, the ledger and the model of an honest run of the job without them, which a test shows. So one of
+three properties has to go, and the options were:
+
+| Option | Why not |
+|---|---|
+| Refuse the chain hash alone for every unfinished run | It refuses the ordinary check of a stopped run that never had an exclusion. |
+| Let `export` print a chain hash that is extended by the later exclusions | The hash of a published step would change with an edit, and differ from those of `status`, `ledger` and `replay`. |
+| Compare with the job hash in the events | A forger rewrites those too. |
+
+The script removes the only exclusion and passes only the chain hash, so it still exits with 1.
+
+**Test:** `tests/audit/test_pending_exclusions.py`; seen to fail without the fix.
+`test_chain_hash_covers_an_exclusion_after_the_last_step` is the removal, and is expected to fail.
+
+**Cost:** An honest unfinished bundle with a later exclusion needs the job hash or the bundle hash too.

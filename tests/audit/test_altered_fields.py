@@ -109,7 +109,7 @@ def test_each_altered_field_is_refused_or_shown_as_a_claim(bundle, tmp_path, nam
     sections = render_sections(bundle, tmp_path / "report.html")
     document = list(map(json.loads, text.splitlines())) if name.endswith("l") else json.loads(text)
     write_document(bundle, name, document)
-    verify_bundle(bundle, original.chain_hash)
+    verify_bundle(bundle, [original.chain_hash, original.job_hash])
     # Of a long list, the first two items and the last stand for the others.
     fields = {
         re.sub(r"/([2-9]|\d\d+)(?=/|$)", "/N", "/".join(map(str, (name, *keys)))): (keys, value)
@@ -121,7 +121,8 @@ def test_each_altered_field_is_refused_or_shown_as_a_claim(bundle, tmp_path, nam
         functools.reduce(operator.getitem, keys[:-1], altered)[keys[-1]] = value
         try:
             write_document(bundle, name, altered)
-            verify_bundle(bundle, original.chain_hash)
+            # The forged job hash detects nothing, so each refusal is due to the chain.
+            verify_bundle(bundle, [original.chain_hash, Bundle(bundle).summary.job_hash])
         except (MismatchError, InputError, msgspec.ValidationError):
             continue
         labels = [label for pattern, label in CLAIMS.items() if re.fullmatch(pattern, field_name)]

@@ -47,6 +47,8 @@ from exactring.saved_state.weights import (
     read_checkpoint_masters,
 )
 
+ExpectedHashes = str | Collection[str] | None
+
 _BITMAP_BLOCK_BYTES = 1 << 20
 UNCOVERED_CONTENT_NOTE = (
     "Exclusion reasons and events are NOT verified, nor is the lineage: no ledger hash covers "
@@ -70,9 +72,9 @@ class Verification(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def verify_bundle(
-    directory: Path, expected_hash: str | None = None, trusted_signers: Collection[str] = ()
+    directory: Path, expected_hash: ExpectedHashes = None, trusted_signers: Collection[str] = ()
 ) -> Verification:
-    """Check all of a bundle. expected_hash is its last weights or chain hash, or its own hash.
+    """Check all of a bundle. Each expected_hash is its weights, chain, job or bundle hash.
 
     If there are trusted_signers, which are fingerprints, one of them must have signed the bundle.
     """
@@ -80,7 +82,7 @@ def verify_bundle(
 
 
 def check_bundle(
-    bundle: Bundle, expected_hash: str | None = None, trusted_signers: Collection[str] = ()
+    bundle: Bundle, expected_hash: ExpectedHashes = None, trusted_signers: Collection[str] = ()
 ) -> Verification:
     """Like verify_bundle, for a caller that goes on to use the bundle that was checked."""
     summary = bundle.summary
@@ -91,8 +93,9 @@ def check_bundle(
         raise MismatchError(
             f"{bundle.directory} is {state}; --public-key has {sorted(trusted_signers)}"
         )
-    if expected_hash is not None:  # the checks below tie the summary's hashes to the content
-        _check_expected_hash(bundle, expected_hash.strip().lower())
+    expected_hashes = normalize_hashes(expected_hash)
+    for value in sorted(expected_hashes):  # the checks below tie the summary to the content
+        _check_expected_hash(bundle, value)
     steps = [checkpoint.step for checkpoint in summary.checkpoints]
     if steps != sorted(set(steps)) or steps[-1:] != [summary.step]:
         raise MismatchError(f"{SUMMARY_NAME} must list checkpoints in order up to {summary.step}")
@@ -114,6 +117,8 @@ def check_bundle(
     _check_bitmaps(bundle)
     check_excluded_rows(bundle, decode_lineage(bundle.read_lineage(), bundle.job).dataset)
     _check_other_files(bundle)
+    if not trusted_signers:
+        _check_pending_exclusions(bundle, expected_hashes)
     return Verification(
         step=summary.step,
         total_steps=summary.total_steps,
@@ -157,13 +162,34 @@ def _find_signer(bundle: Bundle) -> str | None:
     return check_signature(bundle.directory / CHECKSUMS_NAME, content, public_key)
 
 
+def normalize_hashes(hashes: ExpectedHashes) -> set[str]:
+    values = [hashes] if isinstance(hashes, str) else hashes or ()
+    return {value.strip().lower() for value in values}
+
+
+def _check_pending_exclusions(bundle: Bundle, expected_hashes: set[str]) -> None:
+    """Success with the chain hash confirms all excluded ranges, but later ones are not chained.
+
+    Raises InputError and not MismatchError, because the bundle may be unaltered.
+    """
+    summary = bundle.summary
+    steps = [item.from_step for item in bundle.job.exclusions if item.from_step > summary.step]
+    is_job_covered = expected_hashes & {summary.job_hash, bundle.compute_hash()}
+    if steps and summary.chain_hash in expected_hashes and not is_job_covered:
+        raise InputError(
+            f"the chain hash of step {summary.step} cannot confirm the exclusion with from_step = "
+            f"{min(steps)}; also pass the job hash that `status` or `export` printed as a second "
+            "--expect, or pass the bundle hash"
+        )
+
+
 def _check_expected_hash(bundle: Bundle, expected_hash: str) -> None:
     actual, bundle_hash = bundle.summary, bundle.compute_hash()
-    if expected_hash not in (actual.weights_hash, actual.chain_hash, bundle_hash):
+    if expected_hash not in (actual.weights_hash, actual.chain_hash, actual.job_hash, bundle_hash):
         raise MismatchError(
             f"the expected hash {expected_hash!r} is neither the weights hash "
             f"{actual.weights_hash} nor the chain hash {actual.chain_hash} of step {actual.step}, "
-            f"nor the bundle hash {bundle_hash}"
+            f"nor the job hash {actual.job_hash}, nor the bundle hash {bundle_hash}"
         )
 
 

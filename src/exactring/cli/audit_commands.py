@@ -63,28 +63,33 @@ def run_export(
 
 def run_verify(
     bundle: BundleArgument,
-    expected_hash: Annotated[
-        str | None,
-        Option("--expect", metavar="HASH", help="A trusted weights, chain or bundle hash."),
+    expected_hashes: Annotated[
+        list[str] | None,
+        Option(
+            "--expect",
+            metavar="HASH",
+            help="A trusted weights, chain, job or bundle hash; repeatable.",
+        ),
     ] = None,
     public_key_paths: PublicKeysOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Check a bundle's hash chain and every file offline. It recomputes no step."""
     from exactring.audit.signatures import describe_signer, load_fingerprints
-    from exactring.audit.verify import UNCOVERED_CONTENT_NOTE, verify_bundle
+    from exactring.audit.verify import UNCOVERED_CONTENT_NOTE, normalize_hashes, verify_bundle
 
     signers = load_fingerprints(public_key_paths or ())
-    verification = verify_bundle(bundle, expected_hash, signers)
+    hashes = normalize_hashes(expected_hashes)
+    verification = verify_bundle(bundle, hashes, signers)
     print_result(verification, as_json)
     if not as_json:
         print("verified: every file is intact and matches the ledger; no step was recomputed")
         if verification.monotonic:
             print("proved from the weights: each monotonic constraint holds for every input")
         print(f"The bundle is {describe_signer(verification.signer, signers)}.")
-        if not signers and (expected_hash or "").strip().lower() != verification.bundle_hash:
+        if not signers and verification.bundle_hash not in hashes:
             print(UNCOVERED_CONTENT_NOTE)
-            if verification.step < verification.total_steps:
+            if verification.step < verification.total_steps and verification.job_hash not in hashes:
                 print(f"Exclusions after step {verification.step} are NOT verified either.")
 
 
