@@ -1,14 +1,15 @@
-"""Flip bits in a worker of a running `train`, and compare what it publishes with a clean run.
+"""Flip bits in a process of a running `train`, and compare what it publishes with a clean run.
 
-    python -m tests.faults.bit_flips DIRECTORY [--target address|table] [TRAIN_OPTION...]
+    python -m tests.faults.bit_flips DIRECTORY [--target TARGET] [--coordinator] [TRAIN_OPTION...]
 
-After each flip it waits for the publication of a step that began later. docs/integrity.md has the
-results.
+After each flip it waits for the publication of a step that began later. The directory of a run
+that stalls, fails or publishes a wrong hash is kept. docs/integrity.md has the results.
 """
 
 import argparse
 import contextlib
 import functools
+import http.client
 import json
 import mmap
 import os
@@ -24,7 +25,6 @@ from pathlib import Path
 
 import numpy as np
 
-from exactring.cluster.disk.run_directory import LOG_FILE
 from tests.faults.bit_flip_injector import FAULTY_MACHINE
 from tests.faults.disks import read_event_log
 from tests.faults.processes import PRODUCT, run_command
@@ -44,44 +44,52 @@ SAVES_PER_FLIP = 3  # the first may be under way at the flip, and the second of 
 PROGRESS_TIMEOUT_S = 60
 POLL_INTERVAL_S = 0.02
 _PAGE_IS_PRESENT = np.uint64(1 << 63)
+_PAGE_IS_EXCLUSIVE = np.uint64(1 << 56)
+ADDRESS_KINDS = {"address": "any address", "table": "constant table", "private": "private page"}
 
 
 class RunEndedError(Exception):
     """Its argument is the outcome of the last flip, or None if the run just reached its end."""
 
 
-def compute_chain_hashes(job_path, directory):
+def get_hashes(entry):
+    return entry["chain_hash"], entry["weights_hash"]
+
+
+def compute_expected_hashes(job_path, directory):
     run_command(*PRODUCT, "train", job_path, "--run-dir", directory, timeout_s=1800)
     lines = run_command(*PRODUCT, "ledger", directory, "--json").stdout.splitlines()
-    return [json.loads(line)["chain_hash"] for line in lines]
+    return [get_hashes(json.loads(line)) for line in lines]
 
 
-def flip_resident_bit(pid, generator, is_table=False):
-    """Flip a bit of the writable resident memory of process pid; each bit is equally likely.
+def flip_resident_bit(pid, generator, target="address", bit_count=1):
+    """Flip bit_count bits of the writable resident memory of process pid, each equally likely.
 
-    If is_table, it is in the anonymous read-only memory, which has the kernels' constant tables.
+    The target "table" is the anonymous read-only memory, which has the kernels' constant tables.
+    "private" is the pages that pid shares with no other process, so those written since its fork.
     """
-    pages = []
+    pages, is_table = [], target == "table"
+    flags = _PAGE_IS_EXCLUSIVE if target == "private" else _PAGE_IS_PRESENT
     with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as page_map:
         for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
             addresses, permissions, _, _, _, *name = line.split()
             if (permissions == "r--p" and not name) if is_table else permissions.startswith("rw"):
                 start, stop = (int(text, 16) // mmap.PAGESIZE for text in addresses.split("-"))
                 entries = os.pread(page_map.fileno(), 8 * (stop - start), 8 * start)
-                pages += (
-                    start + np.flatnonzero(np.frombuffer(entries, "u8") & _PAGE_IS_PRESENT)
-                ).tolist()
-    address = generator.choice(pages) * mmap.PAGESIZE + generator.randrange(mmap.PAGESIZE)
+                pages += (start + np.flatnonzero(np.frombuffer(entries, "u8") & flags)).tolist()
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        [byte] = os.pread(memory.fileno(), 1, address)
-        os.pwrite(memory.fileno(), bytes([byte ^ 1 << generator.randrange(8)]), address)
+        for _ in range(bit_count):
+            address = generator.choice(pages) * mmap.PAGESIZE + generator.randrange(mmap.PAGESIZE)
+            [byte] = os.pread(memory.fileno(), 1, address)
+            os.pwrite(memory.fileno(), bytes([byte ^ 1 << generator.randrange(8)]), address)
 
 
 class InjectedRun:
-    def __init__(self, directory, job_path, chain_hashes, options):
+    def __init__(self, directory, job_path, expected_hashes, options):
         shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir()
-        self._directory, self._chain_hashes, self._step = directory, chain_hashes, 0
+        self._directory, self._expected_hashes, self._step = directory, expected_hashes, 0
+        self.last_answer = None
         command = [sys.executable, "-m", "tests.faults.bit_flip_injector", directory, "train"]
         command += [job_path, "--run-dir", directory / "run", *TRAIN_OPTIONS, *options]
         with (directory / "train.log").open("wb") as log:
@@ -96,7 +104,7 @@ class InjectedRun:
 
     def count_recoveries(self):
         events = read_event_log(self._directory / "run" / "coordinator")
-        return sum(event["event"] == "generation_ended" for event in events)
+        return sum(event["event"] in ("generation_ended", "term_started") for event in events)
 
     def flip_buffer_bit(self, generator):
         """Return the kind of the buffer."""
@@ -107,16 +115,18 @@ class InjectedRun:
         self._poll_until(response.exists)
         return (self._directory / "kind").read_text()
 
-    def flip_address_bit(self, generator, is_table=False):
+    def flip_address_bit(self, generator, target, machine, bit_count):
+        """machine is None for the coordinator."""
+
         def try_flip():
             with contextlib.suppress(FileNotFoundError, ProcessLookupError, IndexError):
                 processes = self._read_cluster_file()["processes"]
-                pid = [p["pid"] for p in processes if p.get("machine") == FAULTY_MACHINE][0]  # noqa: RUF015
-                flip_resident_bit(pid, generator, is_table)
+                pid = [p["pid"] for p in processes if p.get("machine") == machine][0]  # noqa: RUF015
+                flip_resident_bit(pid, generator, target, bit_count)
                 return True
 
         self._poll_until(try_flip)
-        return "constant table" if is_table else "any address"
+        return ADDRESS_KINDS[target]
 
     def wait_for_saves(self, count):
         """Check count further publications of a generation that has all machines."""
@@ -128,11 +138,15 @@ class InjectedRun:
             url = self._read_cluster_file()["url"]
             with urllib.request.urlopen(f"{url}/v1/status", timeout=PROGRESS_TIMEOUT_S) as response:
                 status = json.load(response)
-        except OSError:  # `train` is starting or ending
+        except (OSError, http.client.HTTPException) as error:  # the coordinator starts or ends
+            self.last_answer = repr(error)
             return False
+        self.last_answer = status
         step = status["saved_step"] or 0
-        if step and status["chain_hash"] != self._chain_hashes[step]:
+        if step and [get_hashes(status)] != self._expected_hashes[step : step + 1]:
             raise RunEndedError("wrong hash")
+        if 0 < step < self._step:
+            raise RunEndedError("older step")
         if step <= self._step or (status["state"], status["machine_count"]) != ("running", 3):
             return False
         self._step = step
@@ -154,24 +168,36 @@ class InjectedRun:
             run_command(*PRODUCT, "status", self._directory / "run", "--json").stdout
         )
         raise RunEndedError(
-            None if status["chain_hash"] == self._chain_hashes[-1] else "wrong hash"
+            None if get_hashes(status) == self._expected_hashes[-1] else "wrong hash"
         )
 
     def _read_cluster_file(self):
         return json.loads((self._directory / "run" / "cluster.json").read_bytes())
 
 
-def inject_flips(directory, flip_count, seed, target="buffer", options=(), workload=WORKLOAD):
+def inject_flips(
+    directory,
+    flip_count,
+    seed,
+    target="buffer",
+    options=(),
+    workload=WORKLOAD,
+    *,
+    machine=FAULTY_MACHINE,
+    bit_count=1,
+):
     """Return a list of [kind of buffer, outcome]. A late symptom counts against the last flip."""
     directory.mkdir(parents=True, exist_ok=True)
     job_path, generator, results = directory / "job.toml", random.Random(seed), []
     job_path.write_text(workload.format_job_file())
-    chain_hashes = compute_chain_hashes(job_path, directory / "clean")
+    expected_hashes = compute_expected_hashes(job_path, directory / "clean")
     while len(results) < flip_count:
-        run = InjectedRun(directory / "injected", job_path, chain_hashes, options)
-        flip_bit = functools.partial(run.flip_address_bit, is_table=target == "table")
+        run = InjectedRun(directory / "injected", job_path, expected_hashes, options)
+        flip_bit = functools.partial(
+            run.flip_address_bit, target=target, machine=machine, bit_count=bit_count
+        )
         flip_bit = run.flip_buffer_bit if target == "buffer" else flip_bit
-        first_index = len(results)
+        first_index, outcome = len(results), None
         try:
             run.wait_for_saves(1)
             while len(results) < flip_count:
@@ -185,12 +211,11 @@ def inject_flips(directory, flip_count, seed, target="buffer", options=(), workl
             if outcome := error.args[0]:
                 results[-1][1] = outcome
                 print(len(results), *results[-1], "after", results[-3:-1], file=sys.stderr)
-                shutil.copy(
-                    directory / "injected" / "run" / LOG_FILE,
-                    directory / f"{seed}-{len(results)}.log",
-                )
+                print("last answer:", run.last_answer, file=sys.stderr)
         finally:
             run.close()
+        if outcome:
+            (directory / "injected").rename(directory / f"{seed}-{len(results)}")
     return results
 
 
@@ -199,10 +224,20 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--flips", type=int, default=250)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--target", choices=["buffer", "address", "table"], default="buffer")
+    parser.add_argument("--target", choices=["buffer", *ADDRESS_KINDS], default="buffer")
+    parser.add_argument("--coordinator", action="store_true", help="instead of a worker")
+    parser.add_argument("--bits", type=int, default=1, help="random bits in each flip")
     arguments, options = parser.parse_known_args()
+    if arguments.target == "buffer" and (arguments.coordinator or arguments.bits != 1):
+        parser.error("--coordinator and --bits need a --target other than buffer")
     results = inject_flips(
-        arguments.directory, arguments.flips, arguments.seed, arguments.target, options
+        arguments.directory,
+        arguments.flips,
+        arguments.seed,
+        arguments.target,
+        options,
+        machine=None if arguments.coordinator else FAULTY_MACHINE,
+        bit_count=arguments.bits,
     )
     for (kind, outcome), count in sorted(Counter(map(tuple, results)).items()):
         print(f"{kind}\t{outcome}\t{count}")
