@@ -8,7 +8,14 @@ import pytest
 from exactring.cluster.run_reader import open_run
 from tests.cli.test_job_edits import count_next_exclusions, prepare_customers, write_customer_job
 from tests.support.backups import flip_bit, train_job, write_revision
-from tests.support.commands import run_command, start_coordinator, start_machine, wait_for_status
+from tests.support.commands import (
+    COMMAND_TIMEOUT_S,
+    run_command,
+    start_command,
+    start_coordinator,
+    start_machine,
+    wait_for_status,
+)
 
 pytestmark = pytest.mark.slow
 
@@ -57,17 +64,56 @@ def test_one_damaged_manifest_drops_no_edit(tmp_path):
         flip_bit(path)
 
 
-@pytest.mark.xfail(strict=True, reason="an ended job compares its backup only every interval")
+def finish_job(stack, directory, *options):
+    """Return the coordinator, its URL and the workers of a finished job with a backup."""
+    job, options = (
+        write_revision(directory / "job.toml"),
+        ("--backup", directory / "backup", *options),
+    )
+    coordinator, url = start_coordinator(stack, job, directory / "run", *options)
+    workers = [start_machine(stack, url, directory / name, "--threads", 1) for name in "ab"]
+    wait_for_status(url, lambda item: item.state == "finished")
+    return coordinator, url, workers
+
+
+def terminate_processes(processes):
+    for process in processes:
+        process.terminate()
+    return {process.wait(COMMAND_TIMEOUT_S) for process in processes}
+
+
 def test_a_stop_after_the_end_rewrites_a_deleted_backup(tmp_path):
-    job, backup = write_revision(tmp_path / "job.toml"), tmp_path / "backup"
+    backup = tmp_path / "backup"
     with ExitStack() as stack:
-        _, url = start_coordinator(stack, job, tmp_path / "run", "--backup", backup)
-        for name in "ab":
-            start_machine(stack, url, tmp_path / name)
-        wait_for_status(url, lambda item: item.state == "finished")
-        shutil.rmtree(backup)
-        run_command("stop", url)
-    assert backup.exists()
+        _, url, _ = finish_job(stack, tmp_path)
+        for _ in range(2):
+            shutil.rmtree(backup)
+            stop = stack.enter_context(start_command("stop", url))
+            while stop.poll() is None:
+                assert open_run(url).read_status().state == "finished"
+            assert stop.returncode == 0
+            assert backup.exists() and open_run(backup).read_status().backup_step == 40
+
+
+@pytest.mark.parametrize("role", ["coordinator", "worker"])
+def test_sigterm_after_the_end_repairs_the_backup(tmp_path, role):
+    backup = tmp_path / "backup"
+    with ExitStack() as stack:
+        coordinator, _, workers = finish_job(stack, tmp_path)
+        flip_bit(max(backup.glob("**/step-*40/*"), key=lambda path: path.stat().st_size), -1)
+        assert open_run(backup).read_status().backup_step != 40
+        assert terminate_processes(workers if role == "worker" else [coordinator]) == {0}
+    assert open_run(backup).read_status().backup_step == 40
+
+
+def test_a_backup_that_no_worker_can_rewrite_fails_a_stop_and_the_coordinator(tmp_path):
+    with ExitStack() as stack:
+        coordinator, url, workers = finish_job(stack, tmp_path, "--failure-timeout", 2)
+        for worker in workers:
+            worker.kill()
+        shutil.rmtree(tmp_path / "backup")
+        assert "backup is incomplete" in run_command("stop", url, exit_code=5).stderr
+        assert terminate_processes([coordinator]) == {5}
 
 
 def test_the_status_of_a_backup_names_a_damaged_preprocessing_file(original, tmp_path):

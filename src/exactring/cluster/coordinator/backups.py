@@ -106,24 +106,24 @@ class BackupScheduler:
         self._deferred_messages: list[tuple[float, int, protocol.CoordinatorMessage]] = []
         self._stored_content: object = None  # of the last attempt, if it succeeded
         self._final_content: object = None  # for which the last backup succeeded or timed out
+        self._is_comparison_due = False  # the last backup is to be repeated
         self._final_deadline_s = math.inf
         self._has_attempted = asyncio.Event()
 
     @property
     def has_final_backup_ended(self) -> bool:
         """Whether the workers of a job that is done may exit."""
-        published = self._leader.published
-        if self._writer is None or published is None:
-            return True
-        return describe_content(published.record) == self._final_content
+        return self._covers_published(self._final_content) and not self._is_comparison_due
 
     @property
     def is_complete(self) -> bool:
         """Whether nothing that is published remains to be backed up."""
-        published = self._leader.published
-        if self._writer is None or published is None:
-            return True
-        return describe_content(published.record) == self._stored_content
+        return self._covers_published(self._stored_content)
+
+    def request_comparison(self) -> None:
+        """Repeat a last backup that has succeeded, because its files may have changed since."""
+        if self._leader.is_done and self._stored_content is not None:
+            self._is_comparison_due = True
 
     def send_after_final_backup(
         self, connection_id: int, message: protocol.Done | protocol.Release
@@ -134,12 +134,16 @@ class BackupScheduler:
             return
         due_at_s = math.inf
         if isinstance(message, protocol.Release):
+            self.request_comparison()
             due_at_s = time.monotonic() + RELEASE_DELAY_FACTOR * self._options.failure_timeout_s
         self._deferred_messages.append((due_at_s, connection_id, message))
         self._send_deferred_messages()
 
-    def extend_status(self, status: Status) -> Status:
-        if status.state in ("stopped", "finished") and not self.has_final_backup_ended:
+    def extend_status(self, status: Status, answers_stop: bool) -> Status:
+        """A repeated last backup makes an ended job "running" only if the status answers_stop."""
+        is_pending = not self._covers_published(self._final_content)
+        is_pending |= answers_stop and self._is_comparison_due
+        if status.state in ("stopped", "finished") and is_pending:
             status = replace(status, state="running", reason="writing the last backup")
         return replace(status, backup_step=self._step, backup_error=self._problem)
 
@@ -155,6 +159,12 @@ class BackupScheduler:
                 self._write_backups(writer),
                 self._poll_deferred_messages(),
             )
+
+    def _covers_published(self, content: object) -> bool:
+        published = self._leader.published
+        if self._writer is None or published is None:
+            return True
+        return describe_content(published.record) == content
 
     async def _list_backups(self, writer: BackupWriter) -> None:
         """List the backup at the start of the term, and after each attempt to write it."""
@@ -193,7 +203,7 @@ class BackupScheduler:
                 continue
             content = describe_content(published.record)
             is_idle = self._leader.is_done or self._leader.has_paused_for_shutdown
-            is_final = is_idle and content != self._final_content
+            is_final = is_idle and not self.has_final_backup_ended
             is_due = start_s >= due_at_s
             if published.record.step != seen_step and self._problem is None:
                 # At the due time the saved step may be old, so the last save before it is taken.
@@ -225,6 +235,7 @@ class BackupScheduler:
         self._final_deadline_s = min(self._final_deadline_s, deadline_s)
         if self._problem is None or now_s >= self._final_deadline_s:
             self._final_content, self._final_deadline_s = content, math.inf
+            self._is_comparison_due = False
             self._send_deferred_messages()
 
     async def _try_backup(self, writer: BackupWriter) -> bool:

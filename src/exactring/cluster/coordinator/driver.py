@@ -88,13 +88,15 @@ class LeaderDriver:
     def has_complete_backup(self) -> bool:
         return self._backups.is_complete
 
-    def get_status(self, is_confirmed: bool) -> Status:
-        return self._backups.extend_status(self.leader.get_status(is_confirmed))
+    def get_status(self, is_confirmed: bool, answers_stop: bool = False) -> Status:
+        return self._backups.extend_status(self.leader.get_status(is_confirmed), answers_stop)
 
     def dispatch(self, event: events.Event) -> None:
         if self.has_ended:
             return
-        self._backups.is_stop_requested |= isinstance(event, events.StopRequested)
+        if isinstance(event, events.StopRequested):
+            self._backups.is_stop_requested = True
+            self._backups.request_comparison()
         try:
             frames: dict[int, bytes] = {}
             actions = self.leader.handle(event, time.monotonic())

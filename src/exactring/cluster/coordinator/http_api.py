@@ -168,8 +168,8 @@ class HttpApi:
         # The workers and this process may be exiting, so a read could no longer be confirmed.
         # A record that all voters stored after the request arrived is a confirmation too.
         if leader.is_done and leader.published and leader.published.record.sequence > sequence:
-            return _respond_with_json(driver.get_status(True))
-        return _respond_with_json(await _read_status(driver))
+            return _respond_with_json(driver.get_status(True, answers_stop=True))
+        return _respond_with_json(await _read_status(driver, answers_stop=True))
 
     async def _post_retire(self, request: web.Request, driver: LeaderDriver) -> web.Response:
         try:
@@ -284,8 +284,8 @@ async def _post_exported(request: web.Request, driver: LeaderDriver) -> web.Resp
     return web.Response()
 
 
-async def _read_status(driver: LeaderDriver) -> Status:
-    return await driver.read(lambda _, is_confirmed: driver.get_status(is_confirmed))
+async def _read_status(driver: LeaderDriver, answers_stop: bool = False) -> Status:
+    return await driver.read(lambda _, is_confirmed: driver.get_status(is_confirmed, answers_stop))
 
 
 async def _read_history(driver: LeaderDriver, from_step: int = 0) -> History:
