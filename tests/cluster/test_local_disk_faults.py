@@ -55,7 +55,6 @@ def test_a_disk_fault_at_a_workers_start_is_no_usage_error(
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="the other worker waits for history.lock without a timeout")
 def test_a_machine_continues_beside_a_worker_that_is_paused_in_a_write(tmp_path, monkeypatch):
     monkeypatch.setenv("EXACTRING_FAILPOINTS", str(tmp_path))
     job = write_job_file(tmp_path / "job.toml", ENDLESS_STEP_COUNT)
@@ -72,8 +71,9 @@ def test_a_machine_continues_beside_a_worker_that_is_paused_in_a_write(tmp_path,
                 return worker
             return worker.resume()
 
-        stack.callback(wait_until(pause_history_write).kill)
+        paused = wait_until(pause_history_write)
         mirror = HistoryStore(tmp_path / "run")
         for _ in range(2):  # the first publication may have been under way
             step = mirror.read_published_record().step
             wait_until(lambda step=step: mirror.read_published_record().step > step, 10)
+        assert not paused.is_running()

@@ -21,6 +21,8 @@ HANDED_OVER_EXIT_CODE = 7  # and if one has
 STABLE_UPTIME_S = 1.0  # a child that lived this long is not in a crash loop
 MIN_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 10.0
+POLL_INTERVAL_S = 1.0
+MIN_BLOCKING_CHECK_INTERVAL_S = 0.2
 MAX_FORKS_PER_POLL = 64  # so that signals and exits are handled during a large start
 _PR_SET_PDEATHSIG = 1
 _HANDLED_SIGNALS = STOP_SIGNALS | {signal.SIGCHLD}
@@ -32,6 +34,8 @@ class Child:
     name: str
     run: Callable[[], int]  # runs in the child and returns its exit code
     prepare: Callable[[], None] = lambda: None  # runs in the parent before each fork
+    # Given its pid and whether it has been sent SIGTERM, whether others wait for it without end.
+    is_blocking: Callable[[int, bool], bool] = lambda *_: False
     pid: int | None = None
     start_time_s: float | None = 0.0  # of the running or next process; None: not scheduled
     crash_count: int = 0  # consecutive failures without a stable uptime
@@ -45,6 +49,8 @@ class ProcessGroup:
         self.children = list(children)
         self.stop_signals: list[int] = []
         self._running: dict[int, Child] = {}
+        self._is_terminating = False
+        self._checked_at_s = 0.0
         # Blocked signals are received by sigtimedwait, so none is lost around a fork.
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_BLOCK, _HANDLED_SIGNALS)
@@ -64,7 +70,7 @@ class ProcessGroup:
                 self.schedule_restart(child, FAILURE_EXIT_CODE)
         return bool(due)
 
-    def wait_for_exits(self, timeout_s: float = 1.0) -> list[tuple[Child, int]]:
+    def wait_for_exits(self, timeout_s: float = POLL_INTERVAL_S) -> list[tuple[Child, int]]:
         """Wait for an exit, a stop signal or a start time; return children and exit codes.
 
         The exit code of a child that a signal killed is the negative signal number.
@@ -86,6 +92,7 @@ class ProcessGroup:
                 child.start_time_s = None
                 child.exit_code = os.waitstatus_to_exitcode(wait_status)
                 exits.append((child, child.exit_code))
+        self._kill_blocking_children()
         return exits
 
     def schedule_restart(self, child: Child, exit_code: int) -> None:
@@ -99,6 +106,7 @@ class ProcessGroup:
         for child in self.children:
             if child.pid is None:
                 child.start_time_s = None
+        self._is_terminating = True
         self._signal_children(signal.SIGTERM)
         deadline_s, signal_count = time.monotonic() + timeout_s, len(self.stop_signals)
         while self._running:
@@ -106,7 +114,16 @@ class ProcessGroup:
                 self._signal_children(signal.SIGKILL)
                 self.wait_for_exits()
             else:
-                self.wait_for_exits(deadline_s - time.monotonic())
+                self.wait_for_exits(min(POLL_INTERVAL_S, deadline_s - time.monotonic()))
+
+    def _kill_blocking_children(self) -> None:
+        if time.monotonic() < self._checked_at_s + MIN_BLOCKING_CHECK_INTERVAL_S:
+            return
+        for pid, child in self._running.items():
+            if child.is_blocking(pid, self._is_terminating):
+                _logger.warning("killing %s, which is paused and blocks its machine", child.name)
+                os.kill(pid, signal.SIGKILL)
+        self._checked_at_s = time.monotonic()
 
     def _signal_children(self, signal_number: int) -> None:
         for pid in self._running:

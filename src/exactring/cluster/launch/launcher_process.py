@@ -32,6 +32,7 @@ from exactring.cluster.launch.local_cluster import (
     plan_machines,
 )
 from exactring.cluster.launch.logs import configure_logging
+from exactring.cluster.launch.paused_workers import PauseMonitor
 from exactring.cluster.launch.supervisor import (
     format_worker_name,
     list_worker_settings,
@@ -59,6 +60,7 @@ _logger = logging.getLogger("exactring.launcher")
 class Launcher:
     def __init__(self, settings: LocalClusterSettings, previous_url: str) -> None:
         self._settings = settings
+        self._timeout_s = choose_failure_timeout_s(settings, count_available_cores())
         # Held here, so that the URL stays valid and requests queue while the coordinator restarts.
         self._listener = _open_listener(previous_url)
         port = self._listener.getsockname()[1]
@@ -75,7 +77,10 @@ class Launcher:
             self._locks.append(lock)
             for item in list_worker_settings(machine):
                 child = Child(
-                    format_worker_name(item), partial(self._run_worker, item), lock.refresh
+                    format_worker_name(item),
+                    partial(self._run_worker, item),
+                    lock.refresh,
+                    PauseMonitor(item.data_directory, lambda: self._timeout_s).is_blocking,
                 )
                 self._descriptions[child] = item.machine, item.data_directory
         DirectoryLock(self._coordinator_directory, PREDECESSOR_TIMEOUT_S).close()
@@ -130,8 +135,7 @@ class Launcher:
         self._close_locks()
         configure_logging("coordinator")
         machine_names = tuple(machine.machine for machine in self._machines)
-        timeout_s = choose_failure_timeout_s(self._settings, count_available_cores())
-        options = replace(self._settings.run.options, failure_timeout_s=timeout_s)
+        options = replace(self._settings.run.options, failure_timeout_s=self._timeout_s)
         settings = CoordinatorSettings(
             run=replace(self._settings.run, options=options, expected_machines=machine_names),
             run_directory=self._coordinator_directory,

@@ -14,9 +14,10 @@ from pathlib import Path
 from typing import NoReturn
 
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.handover.final_attempts import finish_handover
+from exactring.cluster.handover.final_attempts import finish_handover, read_peers
 from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
 from exactring.cluster.launch.logs import configure_logging
+from exactring.cluster.launch.paused_workers import PauseMonitor
 from exactring.cluster.network.addresses import open_listener, split_url
 from exactring.cluster.network.credentials import (
     check_listen_host,
@@ -64,9 +65,17 @@ def run_supervisor(settings: WorkerSettings) -> None:
             lock.close()
             return run_named_worker(run_worker, worker_settings, _print_error)
 
+        def read_timeout_s() -> float:
+            return read_peers(settings.data_directory).failure_timeout_s
+
         while True:
             group = ProcessGroup(
-                Child(format_worker_name(item), partial(run_child, item), lock.refresh)
+                Child(
+                    format_worker_name(item),
+                    partial(run_child, item),
+                    lock.refresh,
+                    PauseMonitor(item.data_directory, read_timeout_s).is_blocking,
+                )
                 for item in list_worker_settings(settings)
             )
             try:
