@@ -159,10 +159,11 @@ def test_other_machines_take_what_two_cannot_store(cluster):
     cluster.remove_machines("abc")
 
 
-def test_sigterm_during_the_imports_ends_a_worker_with_code_0(cluster):
+@pytest.mark.parametrize("module", ["signal", "typer"])
+def test_sigterm_during_the_imports_ends_a_worker_with_code_0(cluster, module):
     script = (
-        "import runpy, signal, sys;"
-        "sys.addaudithook(lambda event, values: (event, *values[:1]) == ('import', 'typer')"
+        "import runpy, _signal as signal, sys;"
+        f"sys.addaudithook(lambda event, values: (event, *values[:1]) == ('import', '{module}')"
         " and signal.raise_signal(signal.SIGTERM));"
         "runpy.run_module('exactring', run_name='__main__')"
     )

@@ -116,9 +116,9 @@ def finish_with_export(cluster):
     cluster.check_promises()
 
 
-@pytest.mark.parametrize("numerics_version", [1, 2])
-def test_three_zones_through_every_fault_and_a_total_loss(create_scenario, numerics_version):
-    generator = random.Random(numerics_version)
+@pytest.mark.parametrize(("numerics_version", "seed"), [(1, 1), (2, 2), (2, 1210)])
+def test_three_zones_through_every_fault_and_a_total_loss(create_scenario, numerics_version, seed):
+    generator = random.Random(seed)
     workload = Workload(numerics_version=numerics_version, batch_size=1100)
     cluster = create_scenario(Cluster, workload, machine_count=9, zones=ZONES, is_isolated=True)
     backup = cluster.directory / "backup"
@@ -221,7 +221,7 @@ def test_faults_while_the_next_forward_pass_overlaps_the_collective(start_cluste
     }
 
 
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", [0, 1, 1209])
 def test_other_faults_interrupt_handovers(create_scenario, seed):
     """A machine that has exited after SIGTERM loses its disk, so every archive must have moved."""
     generator = random.Random(seed)

@@ -7,7 +7,7 @@ from typing import Annotated
 
 from typer import Argument, Option
 
-from exactring.cli import STARTED_AT_UNIX_S, options, run_options
+from exactring.cli import IMPORTED_AT_UNIX_S, STARTED_AT_UNIX_S, options, run_options
 from exactring.cli.audit_commands import print_replay_result
 from exactring.cli.output import print_final_status
 from exactring.cluster.launch.local_cluster import LocalClusterSettings
@@ -186,7 +186,8 @@ def run_coordinator(
         store_url=store_url,
         credentials=credentials,
         exit_when_done=exit_when_done,
-        started_at_unix_s=STARTED_AT_UNIX_S,
+        # Without a shared store there is no standby, and every start is meant to resume.
+        started_at_unix_s=STARTED_AT_UNIX_S if store_url else IMPORTED_AT_UNIX_S,
     )
     if is_replay:
         settings = plan_cluster_intervals(settings, parallel_interval_count)
