@@ -111,3 +111,29 @@ def test_job_refuses_a_date_that_the_date_format_reads_as_another_day(preparer):
     assert list_job_excluded(preparer.output, section.format("2020-01-02")) == [0]
     with pytest.raises(InputError, match="ISO date"):
         list_job_excluded(preparer.output, section.format("01.02.2020"))
+
+
+def test_job_on_a_copy_without_the_notation_file_selects_no_other_day(preparer):
+    cells, section = ["01.02.2020", "02.01.2020"], 'column = "id"\nvalues = ["{}"]'
+    select_rows(preparer, cells, keys=["id"], date_format="%m.%d.%Y")
+    (preparer.output / "notation.json").unlink()
+    assert list_job_excluded(preparer.output, section.format("2020-01-02")) == [0]
+    with pytest.raises(InputError, match=r"notation\.json, a missing file"):
+        list_job_excluded(preparer.output, section.format("01.02.2020"))
+
+
+@pytest.mark.parametrize(
+    ("date_format", "count", "first", "last"),
+    [("%Y-%W", 40, 5, 8), ("%Y-%W", 40, 5, 20), ("%G-%V", 40, 5, 8), ("%Y-0%q", 4, 2, 3)],
+)
+def test_range_of_weeks_or_quarters_selects_no_months(preparer, date_format, count, first, last):
+    cells, expected = [f"2023-{n + 1:02}" for n in range(count)], list(range(first - 1, last))
+    options = {"keys": ["id"], "date_format": f"id={date_format}"}
+    bounds = cells[first - 1], cells[last - 1]
+    assert select_rows(preparer, cells, exclude_range("id", *bounds), **options) == expected
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == expected
+    lifted = [f"id={'..'.join(bounds)}"]
+    assert not select_rows(preparer, cells, preprocessing=preparer.output, lifted_exclusions=lifted)
+    for selection in (f'minimum = "{bounds[0]}"', f'values = ["{cells[0]}"]'):
+        with pytest.raises(InputError, match="another date with the dataset's --date-format"):
+            list_job_excluded(preparer.output, f'column = "id"\n{selection}')

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from exactring.datasets.manifest import OTHER_CATEGORY
 from tests.support.exclusions import (
     exclude_range,
     exclude_values,
@@ -197,3 +198,75 @@ def test_changing_an_excluded_row_changes_nothing(preparer, seed):
             for name in sorted(columns.keys() - {selecting_name}):
                 columns[name][row] = generator.choice(cells)
     assert outcomes[1:] == outcomes[:2]
+
+
+# The cells of one pool are distinct keys under either decimal mark, and no variants of each other.
+CELL_POOLS = (
+    [f"{index // 9 + 1},{index % 9 + 1}" for index in range(20)],
+    [f"{index + 1}.{index * 125 % 1000:03}" for index in range(20)],
+    [f"{index + 1},{index * 125 % 1000:03}" for index in range(20)],
+    [f"{index + 1}.200.300" for index in range(20)],
+    [f"{index + 1},0" for index in range(20)],
+    [f"${index + 1}.50" for index in range(20)],
+    [f"{index + 1},50 €" for index in range(20)],
+    [f"{index + 1}.50" for index in range(20)],
+    [("{},5", "{}.500", "{},0", "{}.100,5")[index % 4].format(index + 1) for index in range(20)],
+)
+WORDS = [f"{letter}{suffix}" for letter in "abcdefghij" for suffix in ("xx", "yy", "zz")]
+ROLES = ["categorical"], ["keys"], ["ignore"], ["keys", "categorical"]
+
+
+def write_unchanged_cells(preparer, generator, cells):
+    """Write cells as one file of any type, whose other column has either decimal mark."""
+    age_format, separator = generator.choice(["{},5", "{}.5"]), generator.choice(";,\t ")
+    columns = {
+        "id": cells,
+        "age": [age_format.format(generator.randrange(20, 90)) for _ in cells],
+        "default": [index % 2 for index in range(len(cells))],
+    }
+    if separator != " ":
+        return preparer.write_file(format_csv(columns, separator))
+    pq.write_table(pa.table(columns), path := preparer.write_file("", "loans.parquet"))
+    return path
+
+
+def check_unchanged_cells(preparer, seed):
+    generator = random.Random(seed)
+    pool, roles = CELL_POOLS[seed % len(CELL_POOLS)], ROLES[seed % len(ROLES)]
+    options, erased = {role: ["id"] for role in roles}, set()
+    for _ in range(3):
+        distinct = generator.sample(pool, generator.choice([0, 1, 12, 20]))
+        distinct += generator.sample(WORDS, generator.choice([0, 30]) if len(distinct) > 1 else 30)
+        cells = generator.sample(distinct * 2, 2 * len(distinct))
+        split = generator.choice([len(cells), len(cells) // 2])
+        parts = filter(None, (cells[:split], cells[split:]))
+        paths = [write_unchanged_cells(preparer, generator, part) for part in parts]
+        # A value like 5.500 is refused if the files differ and no cell has its shape.
+        values = generator.sample(pool, 2) if len(paths) == 1 else []
+        filters = [exclude_values("id", value) for value in values]
+        result = preparer.prepare_inputs(paths, excluded_filters=filters, **options)
+        erased.update(values)
+        assert list_excluded(result) == [i for i, cell in enumerate(cells) if cell in erased]
+
+        included = {cell: index for index, cell in enumerate(cells) if cell not in erased}
+        if "categorical" in roles:
+            expected = preparer.read_records().categories[list(included.values()), 0].tolist()
+            assert len({*expected} - {OTHER_CATEGORY}) == len(included)
+            path = write_unchanged_cells(preparer, generator, list(included))
+            actual = preparer.encode_inputs(path, allow_unknown=None).categories[:, 0].tolist()
+            assert actual == expected
+        sections = []
+        if "keys" in roles:
+            erased.add(cell := generator.choice([x for x in included if x in pool] or [*included]))
+            key = (preparer.output / "keys-0.txt").read_text().split("\n")[included[cell]]
+            value = key if key.replace(".", "", 1).isdecimal() else json.dumps(key)
+            sections = [f'column = "id"\nvalues = [{value}]']
+            expected = [index for index, item in enumerate(cells) if item == cell]
+            assert list_job_excluded(preparer.output, *sections) == expected
+        options = {"preprocessing": write_bundle_preprocessing(preparer.output, *sections)}
+        options["allow_unknown"] = ["age", "id"][: 1 + ("categorical" in roles)]
+
+
+@pytest.mark.parametrize("seed", range(36))
+def test_unchanged_cell_keeps_its_key_and_exclusion_beside_any_other_cells(preparer, seed):
+    check_unchanged_cells(preparer, seed)

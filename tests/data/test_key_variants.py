@@ -127,3 +127,46 @@ def test_job_is_refused_if_its_value_occurs_only_in_another_spelling(preparer):
 def test_key_that_is_its_folded_form_has_one_digest(preparer):
     list_excluded(preparer, build_table(["L7", "L8"]), ["L7"])
     assert [item.kind for item in read_dataset_exclusions(preparer.output).items] == ["text"]
+
+
+@pytest.mark.parametrize(
+    ("keys", "value", "expected"),
+    [
+        (["x", "Ab7", "ab7", "y"], "Ab7", [1]),
+        (["6", "7", "8", "007"], "7", [1]),
+        (["006", "007", "008", "7"], "7", [3]),
+        (["7", "008", "9", "007"], "7", [0]),
+        (["7", "12", "00007", "00012"], "7", [0, 2]),
+        (["ab1", "cd2", "AB1", "EF3"], "AB1", [0, 2]),
+        (["yes", "no", "true", "false"], "yes", [0, 2]),
+    ],
+)
+def test_split_between_a_key_and_its_variant_keeps_the_hash(preparer, keys, value, expected):
+    table, hashes = build_table(keys)[: len(keys)], set()
+    for inputs in (table, *([table[:row], table[row:]] for row in range(1, len(keys)))):
+        assert list_excluded(preparer, inputs, [value]) == expected
+        hashes.add(preparer.result.dataset_hash)
+    assert len(hashes) == 1
+
+
+def test_files_that_alternate_between_two_spellings_are_refused(preparer):
+    tables = list(map(build_table, (["7", "8"], ["007", "008"], ["5", "6"])))
+    with pytest.raises(InputError, match="excluded key '7' and also '007'"):
+        list_excluded(preparer, tables, ["7"])
+    assert list_excluded(preparer, tables, ["7", "007"]) == [0, 2, 4, 6]
+
+
+@pytest.mark.parametrize("flags", [("true", "false"), ("1", "0"), ("Y", "N")])
+@pytest.mark.parametrize("letters", ["tf", "TF"])
+def test_excluded_flag_carries_over_to_and_from_t_and_f(preparer, flags, letters):
+    for first, second in ((flags, letters), (letters, flags)):
+        assert list_excluded(preparer, build_table(second), [first[0]]) == [0, 2]
+        assert not any("matches no record" in text for text in preparer.result.warnings)
+        list_excluded(preparer, build_table(first), [first[0]])
+        assert list_excluded(preparer, build_table(second), preprocessing=preparer.output) == [0, 2]
+
+
+@pytest.mark.parametrize(("value", "letters"), [("N", "FM"), ("N", "F"), ("F", "MN"), ("0", "AF")])
+def test_letter_code_is_no_flag(preparer, value, letters):
+    list_excluded(preparer, build_table([value, "X"]), [value])
+    assert not list_excluded(preparer, build_table(letters), preprocessing=preparer.output)

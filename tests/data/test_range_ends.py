@@ -54,7 +54,6 @@ def test_range_includes_the_float32_values_at_its_ends(preparer, start, format_e
     assert count_excluded(preparer, LARGE_FLOATS, preprocessing=preparer.output) == 3
 
 
-@pytest.mark.xfail(strict=True, reason="a key file has the float32 100000016 as 100000020")
 def test_range_of_a_job_includes_the_float32_key_at_its_end(preparer):
     preparer.prepare_inputs(build_table(LARGE_FLOATS), keys=["k"])
     bounds = build_range(100_000_000, 100_000_016)

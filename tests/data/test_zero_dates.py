@@ -7,9 +7,8 @@ from exactring.ingest.options import ColumnFilter
 from tests.support.tables import format_csv
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="it is refused as an invalid date")
 @pytest.mark.parametrize("zero_date", ["0000-00-00", "0000-00-00 00:00:00"])
-@pytest.mark.parametrize("other_values", [[], ["unknown"]])
+@pytest.mark.parametrize("other_values", [[], ["unknown"], ["2021-05-05"]])
 def test_zero_date_is_excluded_and_carries_over(preparer, zero_date, other_values):
     dates = [f"2020-01-{n % 28 + 1:02}" if n % 10 else zero_date for n in range(100)]
     text = format_csv({"opened": dates, "x": range(100), "default": [0, 1] * 50})

@@ -16,6 +16,16 @@ from exactring.job.spec import Spec
 
 NOTATION_NAME = "notation.json"
 
+ShapeMarks = dict[str, dict[str, str]]  # decimal marks by column name and shape of key_shapes.py
+
+
+class CellReading(Spec, frozen=True, kw_only=True, omit_defaults=True):
+    """How cells of one shape became keys. The empty shape stands for all other cells."""
+
+    kind: ColumnKind | None = None
+    shape: str = ""
+    decimal_mark: str | None = None
+
 
 class ExclusionReading(Spec, frozen=True, kw_only=True):
     """How the exclusions read a column, and so how --lift-exclusion reads a value of it."""
@@ -41,10 +51,18 @@ class StoredNotation(Spec, frozen=True, kw_only=True):
     follows_date_formats: Literal[True] | msgspec.UnsetType = msgspec.UNSET
     # The decimal mark of a missing value like 9,999, which later files do not change.
     missing_value_mark: Literal[".", ","] | msgspec.UnsetType = msgspec.UNSET
-    # The text columns in which training kept a key like 1,6 as written, with the decimal mark that
-    # it used, or None if that was unknown. Later files do not change it.
-    text_marks: dict[str, Literal["."] | None] | msgspec.UnsetType = msgspec.UNSET
+    # The marks of categories and labels like 1,6, and of key files. Later files do not change them.
+    text_marks: ShapeMarks | msgspec.UnsetType = msgspec.UNSET
+    key_marks: ShapeMarks | msgspec.UnsetType = msgspec.UNSET
+    # The readings in which later exclusions compare a column's cells too.
+    cell_readings: dict[str, tuple[CellReading, ...]] | msgspec.UnsetType = msgspec.UNSET
     exclusion_readings: dict[str, ExclusionReading] | msgspec.UnsetType = msgspec.UNSET
+
+    def __post_init__(self) -> None:
+        tables = [*(self.text_marks or {}).values(), *(self.key_marks or {}).values()]
+        marks = {x.decimal_mark for items in (self.cell_readings or {}).values() for x in items}
+        for mark in marks.union(*(table.values() for table in tables)) - {".", ",", None}:
+            raise ValueError(f"decimal mark {mark!r} must be '.' or ','")
 
     def get_missing_value_mark(self, column_name: str) -> str:
         column_mark = (self.column_decimal_marks or {}).get(column_name)

@@ -44,6 +44,7 @@ from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Inputs, Warn, list_sources
 from exactring.ingest.tables.targets import parse_labels, parse_weights
 from exactring.ingest.tables.values.dates import STRPTIME_EARLIEST_YEAR
+from exactring.ingest.tables.values.key_shapes import UNAMBIGUOUS_SHAPES
 from exactring.ingest.tables.values.text import (
     DEFAULT_MISSING_VALUES,
     build_text_array,
@@ -152,6 +153,15 @@ def get_reading_rules(
     return msgspec.structs.replace(preprocessing.rules, earliest_year=STRPTIME_EARLIEST_YEAR)
 
 
+def _fix_text_marks(notation: StoredNotation, preprocessing: Preprocessing) -> StoredNotation:
+    """If training had no category of the shape of 2,5, only the number 2.5 can be a known one."""
+    text_marks = dict(notation.text_marks or {})
+    for name in (column.name for column in preprocessing.categorical_columns):
+        if name not in (notation.column_decimal_marks or {}):
+            text_marks[name] = dict.fromkeys(UNAMBIGUOUS_SHAPES, ",") | text_marks.get(name, {})
+    return msgspec.structs.replace(notation, text_marks=text_marks)
+
+
 class EncodedRows(NamedTuple):
     batch: Batch
     copied_columns: list[Column]  # as in the input
@@ -166,7 +176,7 @@ class InputEncoder:
     def __init__(self, directory: Path, dataset_hash: str | None, pool: OrderedPool) -> None:
         manifest = read_manifest(directory, dataset_hash)
         preprocessing = self._preprocessing = manifest.preprocessing
-        self._pool, self._notation = pool, read_notation(directory)
+        self._pool, self._notation = pool, _fix_text_marks(read_notation(directory), preprocessing)
         self._rules = get_reading_rules(preprocessing, manifest.format_version, self._notation)
         self.profile = TrainingProfile(manifest, read_histograms(directory, manifest))
         self._encoder = load_encoder(

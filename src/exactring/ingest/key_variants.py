@@ -1,13 +1,16 @@
 """Variants of excluded keys: other spellings with the same folded form (journal/weekly.md).
 
-A variant is excluded too, unless it is a distinct key: one file had both spellings when the
+A variant is excluded too, unless it is a distinct key: one export had both spellings when the
 exclusion was given, or --lift-exclusion named it.
 """
 
 import functools
 import heapq
+import itertools
+import operator
 import threading
-from collections.abc import Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -16,6 +19,7 @@ import pyarrow.compute as pc
 
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT
 from exactring.datasets.stored_exclusions import StoredExclusion
+from exactring.errors import InputError
 from exactring.ingest.exclusions.carried_exclusions import (
     StoredMatcher,
     hash_column_keys,
@@ -23,16 +27,19 @@ from exactring.ingest.exclusions.carried_exclusions import (
 )
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.key_folding import list_folded_forms
+from exactring.ingest.key_styles import StyleSpans, compute_styles
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
-from exactring.ingest.tables.values.keys import encode_keys
+from exactring.ingest.tables.values.keys import CellKeys, encode_keys, encode_named_keys
 from exactring.ingest.tables.values.text import build_text_array
-from exactring.job.arrays import Int32Array
+from exactring.job.arrays import Int32Array, Int64Array
 
 _MAX_LISTED_COUNT = 5
+_FLAG_FORMS = build_text_array("TF01")  # reversed, it has the other form of each
+_FLAG_WORDS = frozenset({*"01tfyn", "true", "false", "yes", "no"})
 
 
 class VariantSearch:
-    """Finds the variants of the keys of index among the canonical keys of one file. Thread-safe."""
+    """Finds the variants of the keys of index among canonical keys. Thread-safe."""
 
     def __init__(self, index: "FoldedIndex") -> None:
         self._index, self._has_second_forms = index, index.has_second_forms
@@ -49,17 +56,17 @@ class VariantSearch:
             variants = keys.filter(~is_exact).to_pylist()
             self._variants.update(zip(variants, groups[~is_exact].tolist(), strict=True))
 
-    def add_cells(self, column: Column) -> Mask:
-        """Add the keys of column, and return which rows have one."""
-        texts, numbers, codes = encode_keys(column)
-        self.add_keys(pa.concat_arrays([texts.drop_null(), numbers.drop_null()]))
-        return convert_to_mask(texts.is_valid())[codes]
-
     def list_variants(self, is_distinct: bool) -> list[str]:
         """Return those beside their excluded key if is_distinct is true, and else the others."""
         has_key = self._has_exact_key
         distinct = {key for key, group in self._variants if has_key[group]}
         return sorted(distinct if is_distinct else {key for key, _ in self._variants} - distinct)
+
+    def list_pairs(self) -> list[tuple[str, str]]:
+        """Return each variant that occurs beside an excluded key, with each key of its group."""
+        groups = [group for _, group in self._variants if self._has_exact_key[group]]
+        keys = self._index.list_keys(groups)
+        return sorted({(text, key) for text, group in self._variants for key in keys[group]})
 
 
 class FoldedIndex:
@@ -77,6 +84,15 @@ class FoldedIndex:
     def find_groups(self, folded_keys: pa.Array) -> Int32Array:
         """Return the index of each one's group, or a negative number."""
         return self._groups.find_categories(folded_keys) - RESERVED_CATEGORY_COUNT
+
+    def list_keys(self, groups: Sequence[int]) -> defaultdict[int, list[str]]:
+        """Return the keys of each of groups."""
+        folded, rows = list_folded_forms(self._keys, self.has_second_forms)
+        is_listed = np.isin(all_groups := self.find_groups(folded), groups)
+        keys, texts = defaultdict(list), self._keys.take(rows[is_listed]).to_pylist()
+        for group, text in zip(all_groups[is_listed].tolist(), texts, strict=True):
+            keys[group].append(text)
+        return keys
 
     def match_keys(self, keys: pa.Array) -> Mask:
         return self._key_table.find_categories(keys) >= RESERVED_CATEGORY_COUNT
@@ -102,16 +118,23 @@ class VariantMatcher:
         self._examples: list[str] = []
         self.distinct_keys: set[str] = set()  # that were found beside one of keys
         self._search_result: pa.Array | None = None
+        self._has_only_flags: bool | None = None
         self._lock = threading.Lock()
 
     def match_rows(self, column: Column) -> Mask:
         """column must lack the rows that have an excluded key itself."""
-        encoded = encode_keys(column)
+        encoded = encode_named_keys(column)
         keys, texts = encoded.get_keys().fill_null(""), encoded.texts.fill_null("")
         # +7 is a variant of 007 by its number, and of +007 by its text.
         respelled = np.flatnonzero(convert_to_mask(pc.not_equal(keys, texts)))
         spellings = pa.concat_arrays([keys, texts.take(respelled)])
         folded, sources = list_folded_forms(spellings, self._index.has_second_forms)
+        if self._index.has_second_forms:
+            flags, flag_rows = self._list_flag_forms(column, folded)
+            folded, sources = (
+                pa.concat_arrays([folded, flags]),
+                np.append(sources, sources[flag_rows]),
+            )
         owners = np.append(np.arange(len(keys)), respelled)[sources]
         groups = self._index.find_groups(folded)
         is_carried = np.zeros(len(keys), np.bool_)
@@ -163,15 +186,85 @@ class VariantMatcher:
         """Read the column of the whole input, at the first variant and only once."""
         with self._lock:
             if self._search_result is None:
-                keys = []
-                for parts in column.notation.read_files(self.name):
-                    search = VariantSearch(self._index)
-                    for cells in parts:
-                        part = replace(column, cells=column.notation.normalize_cells(cells))
-                        match_valid_cells(part, search.add_cells)
-                    keys += search.list_variants(is_distinct=True)
+                is_exact = self._index.has_second_forms
+                keys = self._search_exports(column) if is_exact else self._search_files(column)
                 self._search_result = build_text_array(keys)
             return self._search_result
+
+    def _search_files(self, column: Column) -> list[str]:
+        """Reader version 3 took each file for one export."""
+        keys = []
+        for _, parts in itertools.groupby(_read_keys(column), operator.itemgetter(0)):
+            search = VariantSearch(self._index)
+            for _, encoded in parts:
+                search.add_keys(encoded.texts.drop_null())
+            keys += search.list_variants(is_distinct=True)
+        return keys
+
+    def _search_exports(self, column: Column) -> list[str]:
+        search, spans = VariantSearch(self._index), StyleSpans()
+        for file_index, encoded in _read_keys(column):
+            search.add_keys(encoded.get_keys().drop_null())
+            spans.add_rows(encoded.get_keys(), encoded.codes, file_index)
+        pairs, keys = search.list_pairs(), []
+        styles = compute_styles(build_text_array(itertools.chain(*pairs))).reshape(-1, 2).tolist()
+        for (variant, key), pair in zip(pairs, styles, strict=True):
+            if not spans.has_style(pair[1]) or spans.are_two_exports(*pair):
+                continue
+            if spans.are_in_separate_files(*pair):
+                raise InputError(
+                    f"column {self.name!r} has the excluded key {key!r} and also {variant!r}, and "
+                    "the files alternate between those spellings. If they are one key, exclude "
+                    "both, or pass the files of one spelling first; if not, join the files"
+                )
+            keys.append(variant)
+        return keys
+
+    def _list_flag_forms(self, column: Column, folded: pa.Array) -> tuple[pa.Array, Int64Array]:
+        """Return 1 for each T among folded and T for each 1, likewise F and 0, and their indices.
+
+        T and F are also grades and sexes, so that needs a column with nothing but flags.
+        """
+        positions = pc.index_in(folded, _FLAG_FORMS)
+        rows = np.flatnonzero(convert_to_mask(positions.is_valid()))
+        forms = _FLAG_FORMS[::-1].take(positions.drop_null())
+        if len(rows) == 0:
+            return forms, rows
+        is_match = (self._index.find_groups(forms) >= 0) | self._match_digests(self._carried, forms)
+        with self._lock:
+            if is_match.any() and self._has_only_flags is None:
+                self._has_only_flags = _has_only_flags(column)
+        is_match &= bool(self._has_only_flags)
+        return forms.filter(is_match), rows[is_match]
+
+
+def _has_only_flags(column: Column) -> bool:
+    """Return whether the column of the whole input is one of flags, and not of letter codes."""
+    keys: set[str] = set()
+    for _, encoded in _read_keys(column, encode_keys):
+        keys.update(encoded.texts.drop_null().to_pylist())
+        if not _FLAG_WORDS.issuperset(map(str.lower, keys)):
+            return False
+    letters = {key.lower() for key in keys if len(key) == 1 and key.isalpha()}
+    is_single_code = len(keys) == 1 == len(letters) and min(keys).isupper()
+    return not is_single_code and (letters <= {"t", "f"} or letters <= {"y", "n"})
+
+
+def _read_keys(
+    column: Column, encode_cells: Callable[[Column], CellKeys] = encode_named_keys
+) -> Iterator[tuple[int, CellKeys]]:
+    """Yield the valid cells of the column in the whole input, in parts with their file's index."""
+    results: list[CellKeys] = []
+
+    def add_cells(part: Column) -> Mask:
+        results.append(encode_cells(part))
+        return np.zeros(len(part.cells), np.bool_)
+
+    for file_index, parts in enumerate(column.notation.read_files(column.name)):
+        for cells in map(column.notation.normalize_cells, parts):
+            match_valid_cells(replace(column, cells=cells), add_cells)
+            if results:
+                yield file_index, results.pop()
 
 
 def _build_matcher(name: str, digests: bytes) -> StoredMatcher | None:

@@ -135,6 +135,14 @@ def prepare_dataset(
         # Unlike keys, dates need not be read as the parent's were. Format 1 stores no notation.
         if notation is not None and format_version > 1:
             notation = replace(notation, follows_date_formats=dialect.reader_version > 3 or UNSET)
+        if notation is not None and original is None:  # the readings end with their exclusions
+            columns, readings = (
+                {item.column for item in carried.items},
+                notation.cell_readings or {},
+            )
+            notation = replace(
+                notation, cell_readings={n: readings[n] for n in columns & {*readings}}
+            )
         data = PrepareInput(
             sources,
             options,

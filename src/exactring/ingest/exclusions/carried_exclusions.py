@@ -40,7 +40,7 @@ from exactring.ingest.tables.values.dates import (
     match_date_formats,
     parse_dates,
 )
-from exactring.ingest.tables.values.keys import encode_keys, parse_second_fractions
+from exactring.ingest.tables.values.keys import encode_named_keys, parse_second_fractions
 from exactring.ingest.tables.values.notation import FixedNotation, NumberFormat
 from exactring.ingest.tables.values.numbers import FloatArray, match_pattern, parse_numbers
 from exactring.ingest.tables.values.text import (
@@ -165,7 +165,7 @@ class StoredMatcher:
                 return build_range_matcher(bounds)(column)
             mark = "."
             if has_ambiguous_comma(bounds):  # of an earlier release's dataset without a stored mark
-                mark = column.notation.find_key_format(column.name).decimal_mark
+                mark = column.notation.find_key_format(column.name, "1,234").decimal_mark
             return _read_range(bounds, column.rules, mark).match_rows(column)
         if item.kind == "number":
             return self._match_floats(column)
@@ -176,7 +176,7 @@ class StoredMatcher:
             return is_match
         if item.kind == "missing":
             return match_missing(column)
-        texts, numbers, codes = encode_keys(column)
+        texts, numbers, codes = encode_named_keys(column)
         is_match = self.match_hashes(hash_column_keys(item.column, texts.fill_null("")))
         if numbers.null_count < len(numbers):
             is_match |= self.match_hashes(hash_column_keys(item.column, numbers.fill_null("")))

@@ -3,7 +3,6 @@
 import contextlib
 import hashlib
 import logging
-import math
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from pathlib import Path
@@ -27,16 +26,16 @@ from exactring.datasets.stored_exclusions import (
     StoredExclusion,
     read_dataset_exclusions,
 )
-from exactring.datasets.stored_notation import read_notation
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.exclusions.carried_exclusions import StoredMatcher, digest_tokens
+from exactring.ingest.exclusions.cell_readings import list_readings
 from exactring.ingest.exclusions.filters import is_compared_inexactly
-from exactring.ingest.exclusions.matchers import FilterMatcher, build_matcher
-from exactring.ingest.exclusions.option_values import (
-    list_ambiguous_numbers,
-    list_filter_texts,
-    read_date,
+from exactring.ingest.exclusions.job_values import (
+    JobValueCheck,
+    check_date_values,
+    check_number_strings,
 )
+from exactring.ingest.exclusions.matchers import FilterMatcher, build_matcher
 from exactring.ingest.exclusions.selected_records import SelectedRecords
 from exactring.ingest.key_variants import (
     FoldedIndex,
@@ -49,7 +48,12 @@ from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import Column, Mask
 from exactring.ingest.tables.lines import split_lines
 from exactring.ingest.tables.values.dates import parse_dates
-from exactring.ingest.tables.values.keys import encode_keys, parse_second_fractions
+from exactring.ingest.tables.values.keys import (
+    encode_keys,
+    find_hidden_keys,
+    list_global_codes,
+    parse_second_fractions,
+)
 from exactring.ingest.tables.values.notation import FixedNotation, Notation
 from exactring.ingest.tables.values.numbers import match_pattern, parse_numbers
 from exactring.ingest.tables.values.text import (
@@ -83,7 +87,10 @@ def format_keys(column: Column, kind: ColumnKind, is_exact: bool) -> pa.Array:
             return pc.coalesce(pc.binary_join_element_wise(times, fractions, point), whole)
         return parse_texts(Column(column.name, column.spelling, stamps))
     if is_exact:
-        return _format_exact_keys(column, kind)
+        keys = _format_exact_keys(column, kind)
+        column.notation.record_keys(column.name, list_readings(column))
+        global_codes = list_global_codes(column.rules, column.name)
+        return pc.coalesce(keys, find_hidden_keys(column, global_codes)) if global_codes else keys
     texts = parse_texts(column)
     if kind == "text":
         return texts
@@ -112,34 +119,9 @@ def build_job_matcher(manifest: Manifest, column_filter: ColumnFilter) -> Filter
     notation = _get_stored_notation(manifest, normalize_name(column_filter.column))
     if not isinstance(notation, FixedNotation):
         return build_matcher(column_filter, _get_stored_rules(manifest), None)
-    for text in list_ambiguous_numbers(list_filter_texts(column_filter)):
-        if column_filter.values is None or "," in text or ".000" in text:
-            raise _build_ambiguity_error(column_filter, text)
+    check_number_strings(column_filter)
     rules = manifest.preprocessing.rules
     return build_matcher(column_filter, rules, notation)
-
-
-def _build_ambiguity_error(column_filter: ColumnFilter, text: str) -> InputError:
-    return InputError(
-        f"the exclusion on column {column_filter.column!r} has the string {text!r}, whose mark "
-        "could be decimal or group thousands; write it as a number without quotes, like 1500 or 1.5"
-    )
-
-
-def _check_date_values(directory: Path, column_filter: ColumnFilter, rules: ValueRules) -> None:
-    """Refuse a value that --date-format, which no hash covers, makes another date than rules do."""
-    if not (date_rules := read_notation(directory).date_rules):
-        return
-    for text in map(str.strip, column_filter.values or ()):
-        seconds = read_date(column_filter.column, text, rules, None)
-        if math.isnan(seconds) or seconds == read_date(
-            column_filter.column, text, date_rules, None
-        ):
-            continue
-        raise InputError(
-            f"the exclusion on column {column_filter.column!r} has {text!r}, which is another "
-            "date with the dataset's --date-format; write it as an ISO date, like 2020-01-31"
-        )
 
 
 def _get_stored_rules(manifest: Manifest) -> ValueRules:
@@ -183,7 +165,7 @@ def find_matching_records(
         reporter = build_job_matcher(manifest, remaining)
     notation = _get_stored_notation(manifest, name)
     if notation.get_kind(name) == "date":
-        _check_date_values(directory, column_filter, manifest.preprocessing.rules)
+        check_date_values(directory, column_filter, manifest.preprocessing.rules)
     if is_exact := isinstance(notation, FixedNotation):
         rules = msgspec.structs.replace(rules, percent=manifest.preprocessing.rules.percent)
     elif is_compared_inexactly(column_filter):
@@ -191,17 +173,15 @@ def find_matching_records(
             f"{directory} is of an earlier release, so the exclusion on column {name!r} is still "
             "compared as floats or as text; run `prepare` again for the exact comparison"
         )
-    ambiguous = list_ambiguous_numbers(column_filter.values or ()) if is_exact else []
-    grouped = {text.replace(".", "").strip("+ "): text for text in ambiguous}
-    grouped_keys = build_text_array(grouped)
+    value_check = JobValueCheck(column_filter, notation) if is_exact else None
     search = VariantSearch(FoldedIndex(reporter.text_keys, is_exact))
 
     def match_block(block: tuple[int, bytes]) -> tuple[int, Mask]:
         first_index, content = block
         column = _build_stored_column(path, name, content, rules, first_index)
         column = replace(column, notation=notation.copy_without_history())
-        if grouped and len(found := column.cells.filter(pc.is_in(column.cells, grouped_keys))):
-            raise _build_ambiguity_error(column_filter, grouped[found[0].as_py()])
+        if value_check is not None:
+            value_check.check_keys(column)
         if len(reporter.text_keys) > 0:
             search.add_keys(column.cells)
         if reporter is not matcher:
@@ -212,6 +192,8 @@ def find_matching_records(
     with OrderedPool(min(count_available_cores(), _MAX_THREAD_COUNT)) as pool:
         for first_index, is_match in pool.map_items(match_block, blocks):
             records.add_mask(first_index, is_match)
+    if value_check is not None:
+        value_check.finish_checks()
     if remaining is None:
         return records
     if variants := search.list_variants(is_distinct=False):

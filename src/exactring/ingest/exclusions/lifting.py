@@ -1,6 +1,7 @@
 """The exclusions of --preprocessing that --lift-exclusion leaves."""
 
 import contextlib
+import itertools
 from collections.abc import Collection, Sequence
 
 import numpy as np
@@ -23,12 +24,14 @@ from exactring.ingest.exclusions.carried_exclusions import (
     digest_values,
     list_number_spellings,
 )
+from exactring.ingest.exclusions.cell_readings import build_notation
 from exactring.ingest.exclusions.filters import classify_values
 from exactring.ingest.exclusions.matchers import build_matcher
-from exactring.ingest.exclusions.option_values import list_ambiguous_numbers
+from exactring.ingest.exclusions.option_values import list_ambiguous_numbers, list_filter_texts
 from exactring.ingest.exclusions.released_items import upgrade_items
 from exactring.ingest.key_folding import list_folded_forms
 from exactring.ingest.options import ColumnFilter, PrepareOptions, normalize_name
+from exactring.ingest.tables.values.key_shapes import split_by_shape
 from exactring.ingest.tables.values.notation import FixedNotation, NumberFormat
 from exactring.ingest.tables.values.text import build_text_array, get_canonicalizer
 
@@ -96,11 +99,8 @@ def _lift_value(
     minimum, dots, maximum = value.partition("..")
     if dots and (minimum or maximum):
         filters.append(ColumnFilter(column=name, minimum=minimum or None, maximum=maximum or None))
-    reading = (stored.exclusion_readings or {}).get(name)
-    mark = (stored.column_decimal_marks or {}).get(name) or stored.decimal_mark or "."
-    number_format = NumberFormat((reading and reading.decimal_mark) or mark)
-    kind = reading.kind if reading else "text"
-    notation = FixedNotation(kind, number_format, stored.date_orders.get(name))
+    notations = _list_notations(name, list_filter_texts(filters[-1]), stored)
+    number_format = notations[0].number_format
     # Reader version 3 stored the text, or a float if another value of the list had a fraction.
     lifted = digest_filters(filters, rules)
     if classify_values([value, "0.5"]) == "number":
@@ -109,7 +109,7 @@ def _lift_value(
         lifted, keys = [item for item in lifted if item.kind != "text"], []
     else:
         keys = [get_canonicalizer(rules)(value)]
-    for column_filter in filters:
+    for column_filter, notation in itertools.product(filters, notations):
         with contextlib.suppress(InputError):  # a value with two points may be no range
             matcher = build_matcher(column_filter, rules, notation)
             lifted += matcher.list_items()
@@ -135,6 +135,24 @@ def _lift_value(
             distinct = digest_tokens(name, "distinct", build_text_array([key]))
             kept = merge_exclusions([*kept, distinct])
     return kept
+
+
+def _list_notations(name: str, texts: list[str], stored: StoredNotation) -> list[FixedNotation]:
+    """Return each notation in which the exclusions of stored may have read texts."""
+    reading = (stored.exclusion_readings or {}).get(name)
+    kind = reading.kind if reading else "text"
+    shape = next(iter(split_by_shape(build_text_array(texts))), "")
+    earlier = [x for x in (stored.cell_readings or {}).get(name, ()) if x.shape == shape]
+    if shape and earlier:
+        return list(map(build_notation, earlier))
+    mark = (
+        (stored.text_marks or {}).get(name, {}).get(shape)
+        or (reading and reading.decimal_mark)
+        or (stored.column_decimal_marks or {}).get(name)
+        or stored.decimal_mark
+    )
+    latest = FixedNotation(kind, NumberFormat(mark or "."), stored.date_orders.get(name))
+    return [latest, *map(build_notation, earlier)]
 
 
 def _release_folded_form(items: _Items, folded: StoredExclusion, key: StoredExclusion) -> _Items:

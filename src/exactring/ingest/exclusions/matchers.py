@@ -20,6 +20,7 @@ from exactring.ingest.exclusions.carried_exclusions import (
     encode_date_tokens,
     format_date_tokens,
     match_missing,
+    match_valid_cells,
     subtract_exclusions,
 )
 from exactring.ingest.exclusions.filters import (
@@ -43,11 +44,14 @@ from exactring.ingest.tables.values.dates import count_period_days, list_date_fo
 from exactring.ingest.tables.values.keys import (
     FRACTION_PATTERN,
     encode_keys,
+    encode_named_keys,
     parse_second_fractions,
 )
 from exactring.ingest.tables.values.notation import FixedNotation
 from exactring.ingest.tables.values.numbers import match_pattern
 from exactring.ingest.tables.values.text import build_text_array
+
+_ZERO_DATE = "^0000-00-00"  # a database's placeholder, which is compared as text
 
 
 class FilterMatcher(Protocol):
@@ -113,6 +117,7 @@ class _ValueMatcher:
         encoded = encode_keys(column)
         keys, spellings = (a.take(encoded.codes) for a in (encoded.get_keys(), encoded.texts))
         is_iso_date = match_pattern(column.cells, r"^\d{4}-\d\d-\d\d(?:[ T].+)?$")
+        is_iso_date = is_iso_date & ~match_pattern(column.cells, _ZERO_DATE)
         self._read_dates(column, is_iso_date, notation)
         self._date_table = Vocabularies([pc.unique(self._dates)])
         # 01/02/2020 is another day in a file with the other order, so its text is no key.
@@ -133,14 +138,14 @@ class _ValueMatcher:
         is_match = np.zeros(len(column.cells), np.bool_)
         if self._matches_missing:
             is_match |= match_missing(column)
-        if len(self._dates) > 0:
-            is_match |= self._match_dates(column)
         if self._key_count > 0:
-            *spellings, codes = encode_keys(column)
+            *spellings, codes = encode_named_keys(column)
             for keys in (item for item in spellings if item.null_count < len(item)):
                 indices = self._table.find_categories(keys.fill_null("")) - RESERVED_CATEGORY_COUNT
                 self._is_matched[indices[indices >= 0]] = True
                 is_match |= (indices >= 0)[codes]
+        if len(self._dates) > 0:
+            is_match |= self._match_dates(column, is_match)
         if is_match.any():
             self._has_matched = True
         return is_match
@@ -208,7 +213,15 @@ class _ValueMatcher:
         instants = append_fractions(tokens, parse_second_fractions(dates))
         self._dates = pc.if_else(match_pattern(dates.cells, FRACTION_PATTERN), instants, tokens)
 
-    def _match_dates(self, column: Column) -> Mask:
+    def _match_dates(self, column: Column, is_selected: Mask) -> Mask:
+        """A cell that another value selects, as is_selected says, need not be a date."""
+        is_match, is_invalid = match_valid_cells(column, self._match_date_tokens)
+        if (is_invalid & ~is_selected).any():
+            cells = pc.if_else(is_invalid & is_selected, None, column.cells)
+            return self._match_date_tokens(replace(column, cells=cells))  # raises CellError
+        return is_match
+
+    def _match_date_tokens(self, column: Column) -> Mask:
         is_match = np.zeros(len(column.cells), np.bool_)
         for tokens, codes in encode_date_tokens(column):
             is_found = self._date_table.find_categories(tokens) >= RESERVED_CATEGORY_COUNT

@@ -11,6 +11,7 @@ from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.tables.chunk import Column
 from exactring.ingest.tables.values.dates import DateRules, list_date_formats, parse_date
+from exactring.ingest.tables.values.key_shapes import FRACTION_SHAPE, split_by_shape
 from exactring.ingest.tables.values.notation import (
     FixedNotation,
     Notation,
@@ -70,15 +71,19 @@ class FilterNotation:
         cells = build_text_array(texts)
         self.needs_mark = bool(match_pattern(cells, r"\d[.,]\d").any())
         self._ambiguous_numbers = list_ambiguous_numbers(texts)[:1]
+        self._shapes = [*split_by_shape(remove_text_guards(cells))]
         dates = cells.filter(match_pattern(cells, _DAY_OR_MONTH_FIRST))
         self._ambiguous_dates = dates[:1].to_pylist()
 
     def find_notation(self, notation: Notation, name: str) -> FixedNotation:
         kind = notation.get_kind(name)
+        shapes = self._shapes or [FRACTION_SHAPE] * self.needs_mark
+        formats = {shape: notation.find_key_format(name, shape) for shape in shapes}
         return FixedNotation(
             kind,
-            notation.find_key_format(name) if self.needs_mark else NumberFormat(),
+            formats[shapes[0]] if shapes else NumberFormat(),  # an ambiguous shape comes first
             notation.find_date_order(name) if kind == "date" and self._ambiguous_dates else None,
+            text_marks={shape: item.decimal_mark for shape, item in formats.items()},
         )
 
     def check_notation(

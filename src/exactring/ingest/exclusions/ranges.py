@@ -17,12 +17,20 @@ from exactring.ingest.exclusions.option_values import (
     list_filter_texts,
     read_date,
 )
-from exactring.ingest.options import ColumnFilter
+from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
-from exactring.ingest.tables.values.dates import build_date_like_pattern
+from exactring.ingest.tables.values.dates import (
+    build_date_like_pattern,
+    count_period_days,
+    has_date_format,
+    is_period_format,
+    list_date_formats,
+)
 from exactring.ingest.tables.values.keys import (
     FRACTION_PATTERN,
     encode_keys,
+    find_hidden_keys,
+    list_global_codes,
     parse_exact_numbers,
     parse_second_fractions,
 )
@@ -52,15 +60,30 @@ class ValueRange:
         texts = list_filter_texts(column_filter)
         self._start = f"the exclusion on column {column_filter.column!r} has the ends {texts}"
         self.kind: ColumnKind = "date"
+        name = normalize_name(column_filter.column)
+        if column_filter.minimum is not None:
+            texts[0] = _convert_period(texts[0], rules, name)[0]
+        if column_filter.maximum is not None:
+            texts[-1] = _convert_period(texts[-1], rules, name)[1]
         if not all(map(is_date_bound, texts)):
             self.kind, texts = self._read_ends(column_filter.column, texts, rules, notation)
         self.minimum = None if column_filter.minimum is None else texts[0]
         self.maximum = None if column_filter.maximum is None else texts[-1]
+        self._global_codes = [
+            code
+            for code in (list_global_codes(rules, name) if self.kind == "number" else ())
+            if Decimal(self.minimum or "-inf") <= Decimal(code) <= Decimal(self.maximum or "inf")
+        ]
 
     def match_rows(self, column: Column) -> Mask:
         bounds = zip(_OPERATORS, (self.minimum, self.maximum), strict=True)
         ends = {name: end for name, end in bounds if end is not None}
         if self.kind == "number":
+            column.refuse_rows(
+                convert_to_mask(find_hidden_keys(column, self._global_codes).is_valid()),
+                f"which is a --missing-value of all columns, but may be a key, and {self._start}. "
+                "Split the range at that value, and if it is a key, exclude it as a value",
+            )
             return _compare_numbers(column, ends)
         if self.kind == "text":
             self._refuse_ordered_cells(column, list(ends.values()))
@@ -102,6 +125,17 @@ class ValueRange:
                 is_ordered[keys.codes],
                 f"a number or date, but {self._start}; write both as plain numbers or ISO dates",
             )
+
+
+def _convert_period(text: str, rules: ValueRules, name: str) -> tuple[str, str]:
+    """Return the first and last ISO day of a week or quarter of --date-format, else text twice."""
+    formats = tuple(filter(is_period_format, list_date_formats(rules, name)))
+    if not has_date_format(text, formats) or math.isnan(
+        start := read_date(name, text, rules, None)
+    ):
+        return text, text
+    first = np.datetime64(int(start), "s").astype("datetime64[D]")
+    return str(first), str(first + np.timedelta64(count_period_days(text, start, formats) - 1, "D"))
 
 
 def _build_code_pattern(ends: list[str]) -> str | None:

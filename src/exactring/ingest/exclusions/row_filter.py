@@ -1,6 +1,7 @@
 """Which rows of a chunk the exclusions by value of one `prepare` select together."""
 
 import functools
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 
@@ -9,12 +10,19 @@ import pyarrow as pa
 
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import VARIANT_KINDS, StoredExclusion, extend_exclusions
+from exactring.datasets.stored_notation import CellReading
 from exactring.ingest.exclusions.carried_exclusions import (
     StoredMatcher,
     digest_tokens,
     match_valid_cells,
 )
-from exactring.ingest.exclusions.matchers import FilterMatcher, build_matcher
+from exactring.ingest.exclusions.cell_readings import (
+    ReadingMatcher,
+    list_value_readings,
+    record_selection,
+)
+from exactring.ingest.exclusions.matchers import build_matcher
+from exactring.ingest.exclusions.option_values import build_value_column, list_filter_texts
 from exactring.ingest.key_variants import VariantMatcher
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.tables.chunk import Chunk, Column, Mask
@@ -42,15 +50,27 @@ class RowFilter:
         pairs = zip(filters, notations, strict=True)
         self._filter_matchers = [build_matcher(item, rules, notation) for item, notation in pairs]
         self._filter_names = [normalize_name(item.column) for item in filters]
-        # With its column's name, and whether it is a range.
-        self._matchers: list[tuple[str, FilterMatcher | StoredMatcher, bool]] = [
-            (normalize_name(item.column), matcher, item.values is None)
-            for item, matcher in zip(filters, self._filter_matchers, strict=True)
+        # By column name and by whether they are of the ends of ranges.
+        self._given_readings = readings = defaultdict[tuple[str, bool], set[CellReading]](set)
+        for name, item, notation in zip(self._filter_names, filters, notations, strict=True):
+            if notation is not None:
+                values = build_value_column(item.column, list_filter_texts(item), rules, notation)
+                readings[name, item.values is None] |= list_value_readings(values)
+        functions = [
+            (name, matcher.match_rows, item.values is None, False)
+            for name, item, matcher in zip(
+                self._filter_names, filters, self._filter_matchers, strict=True
+            )
         ]
-        self._matchers += [
-            (item.column, StoredMatcher(item), item.kind == "range")
+        functions += [
+            (item.column, StoredMatcher(item).match_rows, item.kind == "range", item.kind == "text")
             for item in carried
             if item.kind not in VARIANT_KINDS
+        ]
+        # With its column's name, and whether it is a range.
+        self._matchers = [
+            (name, ReadingMatcher(match, readings[name, is_range], is_range, has_digests), is_range)
+            for name, match, is_range, has_digests in functions
         ]
         names = {item.column for item in carried if item.kind == "text"}
         names |= {name for name in {*self._filter_names} if len(self.list_keys(name)) > 0}
@@ -58,6 +78,11 @@ class RowFilter:
             VariantMatcher(name, self.list_keys(name), carried, reader_version > 3)
             for name in sorted(names)
         ]
+
+    def record_readings(self, notation: Notation) -> None:
+        """Record how the values of filters were read, also of those that select no cell."""
+        for (name, is_range), readings in self._given_readings.items():
+            record_selection(notation, name, readings, is_range)
 
     def list_keys(self, name: str) -> pa.Array:
         """Return the keys that filters name in this column."""

@@ -107,6 +107,7 @@ class RowSelector:
         if reading != (self._notations, self._reader_version):
             self.row_filter = self._build_filter(notation)
             self._notations, self._reader_version = reading
+        self.row_filter.record_readings(notation)
 
     def describe_readings(self, notation: Notation) -> dict[str, ExclusionReading]:
         """Return how the exclusions read their columns in the first file."""

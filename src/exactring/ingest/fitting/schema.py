@@ -199,7 +199,7 @@ class Schema:
         """Return whether most first keys are dates, or all with --categorical. 20-45-77 is none."""
         formats, texts = list_date_formats(self._rules, name), self._samples[name].texts
         rules = [
-            DateRules(formats, STRPTIME_EARLIEST_YEAR, order)
+            DateRules(formats, STRPTIME_EARLIEST_YEAR, order, reads_weeks=True)
             for order in ("day-first", "month-first")
         ]
         count = sum(not np.isnan([parse_date(text, r) for r in rules]).all() for text in texts)

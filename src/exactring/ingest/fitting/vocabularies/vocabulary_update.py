@@ -5,6 +5,7 @@ A stored key that the input does not mention stays, because the input may hold o
 
 import hashlib
 from collections import defaultdict
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -89,6 +90,7 @@ class VocabularyUpdater:
             )
 
     def add_excluded(self, chunk: Chunk) -> None:
+        chunk = replace(chunk, notation=chunk.notation.copy_without_history())
         for index, column in enumerate(self._columns):
             keys = _list_valid_keys(chunk.get_column(column.name, self._data.rules))
             self._mark_keys(keys, np.full(len(keys), index, np.int32), self._is_excluded)

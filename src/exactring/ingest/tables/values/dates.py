@@ -229,11 +229,19 @@ def match_date_formats(column: Column) -> Mask:
     if not (formats := list_date_formats(column.rules, column.name)):
         return np.zeros(len(column.cells), np.bool_)
     texts, codes = encode_texts(replace(column, rules=get_text_rules(column.rules)))
-    has_format = [
-        any(_apply_format(text or "", item, None) is not None for item in formats)
-        for text in texts.to_pylist()
-    ]
+    has_format = [has_date_format(text or "", formats) for text in texts.to_pylist()]
     return np.array(has_format, np.bool_)[codes]
+
+
+def has_date_format(text: str, formats: tuple[str, ...]) -> bool:
+    return any(
+        _apply_format(text, item, None, reads_weeks="%V" in item) is not None for item in formats
+    )
+
+
+def is_period_format(date_format: str) -> bool:
+    """Return whether date_format names a week or quarter, whose text may resemble a month's."""
+    return _is_week_format(date_format) or "%q" in date_format
 
 
 def _find_order(column: Column, formats: tuple[str, ...]) -> str | None:
@@ -324,6 +332,8 @@ def count_period_days(text: str, start_seconds: float, formats: tuple[str, ...])
             return weeks.count(weeks[0])  # a new year ends a week of %U or %W
     match = next(filter(None, (pattern.fullmatch(text) for pattern in _PATTERNS)), None)
     fields = {name for name, value in match.groupdict().items() if value} if match else {"day"}
+    if has_date_format(text, tuple(item for item in formats if "%q" in item)):
+        fields = {"quarter"}
     start = np.datetime64(int(start_seconds), "s").astype("datetime64[D]")
     if len(days := re.findall(_ISO_DAY, text)) == 2:
         last_seconds = parse_date(days[1], DateRules())

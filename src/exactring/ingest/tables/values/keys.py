@@ -4,16 +4,20 @@ A cell has its canonical text. If it is a number, it also has that number's exac
 +7, 7.0 and 7 are one key. No float takes part, so keys of any length stay distinct.
 """
 
+from collections.abc import Sequence
 from dataclasses import replace
 from decimal import Decimal
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from exactring.datasets.manifest import ValueRules
 from exactring.ingest.tables.arrow_types import TICKS_PER_SECOND, has_text_type
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask, convert_to_numpy
+from exactring.ingest.tables.values.key_shapes import split_by_shape
 from exactring.ingest.tables.values.notation import (
     AFFIX,
     GROUP_SPACES,
@@ -60,6 +64,8 @@ def encode_keys(column: Column) -> CellKeys:
     numbers = pa.nulls(len(texts), pa.large_string())
     if column.notation.reader_version < 4:
         return CellKeys(texts, numbers, codes)
+    if column.cells.type == pa.float32():
+        return CellKeys(texts, _format_large_floats(column.cells, codes, len(texts)), codes)
     cells = texts
     if has_text_type(column.cells):
         rows = np.empty(len(texts), np.int64)
@@ -80,11 +86,35 @@ def encode_keys(column: Column) -> CellKeys:
     return CellKeys(pc.if_else(is_misleading, numbers, texts), numbers, codes)
 
 
+def encode_named_keys(column: Column) -> CellKeys:
+    """Like encode_keys, but a --missing-value keeps its key, so that an exclusion can name it."""
+    if column.rules.missing_values and column.notation.reader_version > 3:
+        column = replace(column, rules=msgspec.structs.replace(column.rules, missing_values=()))
+    return encode_keys(column)
+
+
+def list_global_codes(rules: ValueRules, column_name: str) -> list[str]:
+    """Return the missing values like 999 that no option gives to this column by its name."""
+    codes = (item for item in rules.missing_values if item.isascii() and item.isdecimal())
+    return [code for code in codes if f"{column_name}={code}" not in rules.missing_values]
+
+
+def find_hidden_keys(column: Column, global_codes: Sequence[str]) -> pa.Array:
+    """Return each row's key if it is one of global_codes and may be an identifier, else null."""
+    notation, name = column.notation, column.name
+    if not global_codes or notation.get_feature_kind(name) or notation.get_kind(name) == "date":
+        return pa.nulls(len(column.cells), pa.large_string())
+    keys = (encoded := encode_named_keys(column)).get_keys()
+    is_hidden = pc.is_in(keys, build_text_array(global_codes))
+    return pc.if_else(is_hidden, keys, None).take(encoded.codes)
+
+
 def parse_exact_numbers(column: Column) -> tuple[list[Decimal], Int32Array]:
     """Return (numbers, codes) for a column of any kind in which parse_numbers finds no NaN."""
     if not has_text_type(column.cells):
         keys = encode_keys(replace(column, notation=FixedNotation("number")))
-        return list(map(Decimal, keys.get_keys().to_pylist())), keys.codes
+        digits = keys.texts if pa.types.is_floating(column.cells.type) else keys.get_keys()
+        return list(map(Decimal, digits.to_pylist())), keys.codes
     encoded = pc.dictionary_encode(pc.utf8_trim(column.cells, SPACES))
     bare, mark = remove_decorations(encoded.dictionary), "."
     if match_pattern(bare, "[.,]").any():
@@ -110,6 +140,15 @@ def parse_second_fractions(column: Column) -> pa.Array:
     return pc.struct_field(matches, "digits").cast(pa.large_string())
 
 
+def _format_large_floats(cells: pa.Array, codes: Int32Array, distinct_count: int) -> pa.Array:
+    """Return the integers of the distinct float32 cells whose shortest digits are another one."""
+    values = np.empty(distinct_count, np.float32)
+    values[codes] = convert_to_numpy(cells)
+    is_large = (abs(values) > 2**24) & (abs(values) < 1e16)
+    integers = np.where(is_large, values, 0).astype(np.int64)
+    return pa.array(integers, mask=~is_large).cast(pa.large_string())
+
+
 def _convert_numbers(
     column: Column, cells: pa.Array, codes: Int32Array, is_text: bool
 ) -> tuple[pa.Array, Mask]:
@@ -125,14 +164,17 @@ def _convert_numbers(
     needs_mark = has_comma & ~has_point & is_text & ~match_pattern(bare, _SEVERAL_GROUPS)
     needs_mark |= is_ambiguous
     has_comma &= ~has_point & ~needs_mark
-    if needs_mark.any() and has_text_type(column.cells):
-        mark, ambiguous_marks = column.notation.find_key_format(column.name)
+    are_written = needs_mark.any() and has_text_type(column.cells)
+    masks = split_by_shape(pc.if_else(needs_mark, bare, None)) if are_written else {}
+    for shape, mask in masks.items():
+        mark, ambiguous_marks = column.notation.find_key_format(column.name, shape)
         if "." in ambiguous_marks:
-            refuse_ambiguous_marks(column, (is_ambiguous & match_pattern(bare, r"\."))[codes])
+            is_refused = mask & is_ambiguous & match_pattern(bare, r"\.")
+            refuse_ambiguous_marks(column, is_refused[codes])
         if mark == ",":
-            has_comma |= needs_mark
+            has_comma |= mask
         elif ambiguous_marks:  # 1,234 stays the key that it is written as
-            has_point &= ~(is_ambiguous & match_pattern(bare, ","))
+            has_point &= ~(mask & is_ambiguous & match_pattern(bare, ","))
     with_point = pc.if_else(has_point, remove_grouping(bare, "."), None)
     with_comma = pc.replace_substring(remove_grouping(bare, ","), ",", ".")
     numbers = pc.if_else(has_comma, with_comma, with_point)

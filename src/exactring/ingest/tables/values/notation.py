@@ -18,10 +18,16 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ColumnKind
-from exactring.datasets.stored_notation import StoredNotation
+from exactring.datasets.stored_notation import CellReading, StoredNotation
 from exactring.ingest.options import DEFAULT_READER_VERSION, Dialect, normalize_name
 from exactring.ingest.tables.arrow_types import has_text_type, may_hold_text, simplify_cells
 from exactring.ingest.tables.values import number_shapes
+from exactring.ingest.tables.values.key_decisions import KeyDecisions
+from exactring.ingest.tables.values.key_shapes import (
+    AMBIGUOUS_PATTERNS,
+    ZERO_FRACTION_SHAPE,
+    split_by_shape,
+)
 from exactring.ingest.tables.values.text_guards import remove_text_guards
 
 # Codes are listed, because most other words beside a number make it a category, like "36 months".
@@ -59,6 +65,7 @@ _EVIDENCE_PATTERNS = {
         "day-first": rf"^\s*{_DAY_ABOVE_12}[/-]\d\d?[/-]\d{{4}}",
         "month-first": rf"^\s*\d\d?[/-]{_DAY_ABOVE_12}[/-]\d{{4}}",
     },
+    "shape": AMBIGUOUS_PATTERNS,
 }
 
 
@@ -83,29 +90,41 @@ class Notation:
         cells = simplify_cells(cells)
         return remove_text_guards(cells) if self.removes_text_guards else cells
 
-    def find_number_format(self, name: str) -> NumberFormat:
+    def find_number_format(self, name: str, shape: str | None = None) -> NumberFormat:
+        """shape is that of the cells in question, if they are keys."""
         return NumberFormat()
 
     def get_kind(self, name: str) -> ColumnKind | None:
         """Return the kind of a feature or key column, and None for any other."""
         return None
 
-    def find_text_mark(self, name: str) -> str | None:
-        """Return the decimal mark of the numbers among categories, or None if it is doubtful."""
+    def get_feature_kind(self, name: str) -> ColumnKind | None:
+        """Return the kind of a feature or weight column, and None for any other."""
+        return None
+
+    def find_text_mark(self, name: str, shape: str) -> str:
+        """Return the decimal mark of the categories that have this shape of key_shapes.py."""
         return "."
 
-    def record_text_mark(self, name: str, mark: str | None, has_literal_key: bool) -> None:
-        """Record the result of find_text_mark, and whether it left a key like 1,6 as written."""
-
-    def find_key_format(self, name: str) -> NumberFormat:
-        """Return the format of the numbers in a column of any kind."""
+    def find_key_format(self, name: str, shape: str) -> NumberFormat:
+        """Return the format of the keys that have this shape, in a column of any kind."""
         if self.get_kind(name) == "text":
-            return NumberFormat(self.find_text_mark(name) or ".")
-        return self.find_number_format(name)
+            return NumberFormat(self.find_text_mark(name, shape))
+        return self.find_number_format(name, shape)
+
+    def get_stored_readings(self, name: str) -> Sequence[CellReading]:
+        """Return the readings of earlier datasets in which exclusions compare this column too."""
+        return ()
+
+    def record_keys(self, name: str, readings: Iterable[CellReading]) -> None:
+        """Record how the cells of a key file were read."""
+
+    def record_selection(self, name: str, readings: Iterable[CellReading]) -> None:
+        """Record how the values of an exclusion, or the cells that it selects, were read."""
 
     def find_missing_value_mark(self, name: str) -> str:
         """Return the decimal mark of a missing value like 9,999 in this column."""
-        return self.find_key_format(name).decimal_mark
+        return self.find_number_format(name).decimal_mark
 
     def get_selection_notation(self) -> "Notation":
         """Return the notation in which exclusions compare cells. This one depends on them."""
@@ -143,16 +162,17 @@ class FixedNotation(Notation):
     number_format: NumberFormat = field(default_factory=NumberFormat)
     date_order: str | None = None
     currencies: dict[str, set[str]] = field(default_factory=dict, compare=False)
+    text_marks: dict[str, str] = field(default_factory=dict)  # by shape; overrides number_format
     applies_mark_to_keys = True
 
-    def find_number_format(self, name: str) -> NumberFormat:
-        return self.number_format
+    def find_number_format(self, name: str, shape: str | None = None) -> NumberFormat:
+        return self.number_format._replace(decimal_mark=self.find_text_mark(name, shape or ""))
 
     def get_kind(self, name: str) -> ColumnKind | None:
         return self.kind
 
-    def find_text_mark(self, name: str) -> str | None:
-        return self.number_format.decimal_mark
+    def find_text_mark(self, name: str, shape: str) -> str:
+        return self.text_marks.get(shape, self.number_format.decimal_mark)
 
     def find_date_order(self, name: str) -> str | None:
         return self.date_order
@@ -167,7 +187,7 @@ class NotationFinder:
 
     STATE_FIELDS = (
         *("currencies", "_marks", "_orders", "_shapes", "_missing_value_marks"),
-        *("_text_marks", "_literal_names", "derived"),
+        *("key_decisions", "derived"),
     )
 
     def __init__(
@@ -195,8 +215,9 @@ class NotationFinder:
         self.collect_evidence = functools.cache(self._collect_evidence)
         self.kinds: dict[str, ColumnKind] = {}
         self._missing_value_marks: set[Any] = set()
-        self._text_marks: dict[str, set[str]] = {}  # by column; "" is an unknown mark
-        self._literal_names: set[str] = set()  # the columns with a key like 1,6 kept as written
+        self.feature_kinds: dict[str, ColumnKind] = {}
+        self.key_decisions = KeyDecisions()
+        self.find_first_mark = functools.cache(self._find_first_mark)
         # If set, it reads those rows of a source that count as evidence.
         self.read_evidence_rows: Callable[[int], Iterable[pa.Table]] | None = None
         self.derived: list[NotationFinder] = []  # the first is that of the exclusions
@@ -227,7 +248,8 @@ class NotationFinder:
             own_marks = self.stored_column_marks | self.column_marks
             self.names["number"] = tuple(n for n in self.names["number"] if n not in own_marks)
         self._marks, self._orders, self._shapes = set(), {}, {}
-        self._text_marks, self._literal_names = {}, set()
+        self.feature_kinds, self.key_decisions = kinds, KeyDecisions()
+        self.find_first_mark.cache_clear()
         self.currencies.clear()
         # That also keeps such a column out of the stacks, whose columns share one decimal mark.
         self.currencies.update(
@@ -239,7 +261,7 @@ class NotationFinder:
     ) -> str | None:
         """Return what these columns of a file show. head, its first rows, may save a read."""
         if self._assumptions:
-            return self._assumptions[kind]
+            return self._assumptions.get(kind)
         key, patterns = (source_index, kind, names), _EVIDENCE_PATTERNS[kind]
         with self._locks[source_index]:
             if key not in self._evidence:
@@ -257,12 +279,6 @@ class NotationFinder:
     def record_missing_value_mark(self, mark: str) -> None:
         self._missing_value_marks.add(mark)
 
-    def record_text_mark(self, name: str, mark: str | None, has_literal_key: bool) -> None:
-        self._text_marks.setdefault(name, set()).add(mark or "")
-        is_text = self.kinds.get(name, "text") == "text"
-        if has_literal_key and is_text and self.stored.decimal_mark != ",":
-            self._literal_names.add(name)
-
     def record_order(self, name: str, order: str) -> None:
         self._orders.setdefault(name, set()).add(order)
 
@@ -279,25 +295,14 @@ class NotationFinder:
         orders = {name: {order} for name, order in self.stored.date_orders.items()}
         orders |= selection._orders | self._orders
         missing_value_mark = self.stored.missing_value_mark or _get_only(self._missing_value_marks)
-        return StoredNotation(
+        selected = selection.key_decisions.selected
+        return msgspec.structs.replace(
+            self.key_decisions.extend_notation(self.stored, selected, self.column_marks),
             decimal_mark=_get_only(marks),
             date_orders={name: _get_only(item) for name, item in orders.items() if len(item) == 1},
             column_decimal_marks=self.stored_column_marks | self.column_marks or msgspec.UNSET,
-            converts_periods=self.stored.converts_periods,
-            removes_text_guards=self.stored.removes_text_guards,
-            applies_mark_to_keys=self.stored.applies_mark_to_keys,
-            follows_date_formats=self.stored.follows_date_formats,
             missing_value_mark=missing_value_mark or msgspec.UNSET,
-            text_marks=self._summarize_text_marks(selection) or msgspec.UNSET,
         )
-
-    def _summarize_text_marks(self, selection: "NotationFinder") -> dict[str, Any]:
-        text_marks: dict[str, Any] = dict(self.stored.text_marks or {})
-        for name in self._literal_names | selection._literal_names:
-            marks = self._text_marks.get(name, set()) | selection._text_marks.get(name, set())
-            if len(marks) == 1:
-                text_marks[name] = marks.pop() or None
-        return {name: mark for name, mark in text_marks.items() if name not in self.column_marks}
 
     def read_files(self, name: str) -> Iterator[Iterator[pa.Array]]:
         for index in range(len(self._locks)):
@@ -321,13 +326,25 @@ class NotationFinder:
         return table
 
     def _has_unambiguous_mark(self, name: str, sentinels: tuple[float, ...]) -> bool:
-        read_rows = self.read_evidence_rows or (lambda index: self._read_columns(index, [name]))
         return any(
-            number_shapes.collect_shapes(_join_texts(table, [name]), 1, sentinels)[0]
-            & number_shapes.UNAMBIGUOUS_MARK
+            number_shapes.collect_shapes(texts, 1, sentinels)[0] & number_shapes.UNAMBIGUOUS_MARK
             for index in range(len(self._locks))
-            for table in read_rows(index)
+            for texts in self._read_evidence_texts(index, name)
         )
+
+    def _find_first_mark(self, name: str, shape: str) -> str | None:
+        """Return the decimal mark of the first file that shows one and has a cell of shape."""
+        for index in range(len(self._locks)):
+            mark = self.find_evidence(index, "number", self.names["number"])
+            parts = self._read_evidence_texts(index, name)
+            if mark and any(shape in split_by_shape(texts) for texts in parts):
+                return mark
+        return None
+
+    def _read_evidence_texts(self, source_index: int, name: str) -> Iterator[pa.Array]:
+        read_rows = self.read_evidence_rows or (lambda index: self._read_columns(index, [name]))
+        for table in read_rows(source_index):
+            yield _join_texts(table, [name])
 
     def _collect_evidence(self, kind: str, names: tuple[str, ...]) -> set[str | None]:
         return {self.find_evidence(index, kind, names) for index in range(len(self._locks))}
@@ -366,10 +383,26 @@ class FileNotation(Notation):
     def get_kind(self, name: str) -> ColumnKind | None:
         return self._finder.kinds.get(name)
 
-    def find_text_mark(self, name: str) -> str | None:
+    def get_feature_kind(self, name: str) -> ColumnKind | None:
+        return self._finder.feature_kinds.get(name)
+
+    def find_text_mark(self, name: str, shape: str) -> str:
+        finder = self._finder
+        mark: str = (
+            finder.column_marks.get(name)
+            or (finder.stored.text_marks or {}).get(name, {}).get(shape)
+            or (self._do_files_differ(name) and finder.find_first_mark(name, shape))
+            or self._find_file_mark(name)
+            or ("," if shape == ZERO_FRACTION_SHAPE and self._may_group_with_points else ".")
+        )
+        if self.compares_chunks and self.get_feature_kind(name) in (None, "text"):
+            reading = CellReading(shape=shape, decimal_mark=mark)
+            finder.key_decisions.texts.add_readings(name, [reading])
+        return mark
+
+    def _find_file_mark(self, name: str) -> str | None:
+        """Return the mark that the options or the numeric columns give this text column."""
         finder, names = self._finder, self._finder.names["number"]
-        if name in (text_marks := finder.stored.text_marks or {}):
-            return finder.column_marks.get(name) or text_marks[name]
         given_mark, stored_mark = finder.dialect.decimal_mark, finder.stored_column_marks.get(name)
         mark: str | None = finder.column_marks.get(name) or (None if given_mark else stored_mark)
         if not mark and (mark := given_mark or self._find_evidence("number", names)):
@@ -377,20 +410,39 @@ class FileNotation(Notation):
         if not mark:
             marks = finder.collect_evidence("number", names) - {None}
             mark = _get_only(marks or {finder.stored.decimal_mark})
-        return mark or (None if self._may_group_with_points else ".")
+        return mark
 
-    def record_text_mark(self, name: str, mark: str | None, has_literal_key: bool) -> None:
-        self._finder.record_text_mark(name, mark, has_literal_key)
+    def _do_files_differ(self, name: str) -> bool:
+        """Return whether other columns decide this one's decimal mark, and show both marks."""
+        finder, names = self._finder, self._finder.names["number"]
+        if finder.dialect.decimal_mark or name in finder.stored_column_marks or name in names:
+            return False
+        return len(finder.collect_evidence("number", names) - {None}) > 1
+
+    def get_stored_readings(self, name: str) -> Sequence[CellReading]:
+        finder = self._finder
+        mark = finder.column_marks.get(name) or finder.stored_column_marks.get(name)
+        return [  # the column's own --decimal-mark may say that 5.000 is now another number
+            item
+            for item in (finder.stored.cell_readings or {}).get(name, ())
+            if item.shape not in AMBIGUOUS_PATTERNS or mark in (None, item.decimal_mark or mark)
+        ]
+
+    def record_keys(self, name: str, readings: Iterable[CellReading]) -> None:
+        self._finder.key_decisions.keys.add_readings(name, readings)
+
+    def record_selection(self, name: str, readings: Iterable[CellReading]) -> None:
+        self._finder.key_decisions.selected.add_readings(name, readings)
 
     def find_missing_value_mark(self, name: str) -> str:
         finder = self._finder
         if column_mark := finder.stored_column_marks.get(name) or finder.column_marks.get(name):
             return str(column_mark)
-        mark = finder.stored.missing_value_mark or self.find_text_mark(name) or "."
+        mark = finder.stored.missing_value_mark or self._find_file_mark(name) or "."
         finder.record_missing_value_mark(mark)
         return mark
 
-    def find_number_format(self, name: str) -> NumberFormat:
+    def find_number_format(self, name: str, shape: str | None = None) -> NumberFormat:
         finder, names = self._finder, self._finder.names["number"]
         if name in finder.column_marks:
             return NumberFormat(finder.column_marks[name])
@@ -398,11 +450,13 @@ class FileNotation(Notation):
         if stored_mark and not given_mark:
             return NumberFormat(self._find_evidence("number", (name,)) or stored_mark)
         own_mark = None if name in names else self._find_evidence("number", (name,))
+        is_key = name not in names and self.reader_version > 3
+        if is_key and not own_mark and (mark := self._find_key_mark(name, shape)):
+            return NumberFormat(mark)
         if mark := given_mark or own_mark or self._find_evidence("number", names):
             if name in names:
                 finder.record_mark(mark)
             return NumberFormat(mark)
-        is_key = name not in names and self.reader_version > 3
         if is_key and (mark := _get_only(finder.collect_evidence("number", (name,)) - {None})):
             return NumberFormat(mark)
         marks = finder.collect_evidence("number", names) - {None} or {finder.stored.decimal_mark}
@@ -410,6 +464,21 @@ class FileNotation(Notation):
             # Unless a file needs another separator, 1.234 usually is a fraction.
             return NumberFormat(mark, "" if mark == "." or self._may_group_with_points else ".")
         return NumberFormat(".", ".," if self._may_group_with_points or "," in marks else ",")
+
+    def _find_key_mark(self, name: str, shape: str | None) -> str | None:
+        """Return the mark that keys like 5.500 have in training or in the other files."""
+        finder, stored = self._finder, self._finder.stored
+        if self.get_feature_kind(name) == "number":
+            return None
+        if (shape := shape or self._find_evidence("shape", (name,))) not in AMBIGUOUS_PATTERNS:
+            return None
+        for marks in (stored.key_marks, stored.text_marks):
+            if mark := (marks or {}).get(name, {}).get(shape):
+                return mark
+        if self._do_files_differ(name):
+            return finder.find_first_mark(name, shape)
+        own_mark: str | None = _get_only(finder.collect_evidence("number", (name,)) - {None})
+        return finder.dialect.decimal_mark or own_mark
 
     def find_doubtful_mark(
         self, names: Sequence[str], texts: pa.Array, sentinels: tuple[float, ...]

@@ -19,6 +19,7 @@ from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_notation import StoredNotation
 from exactring.ingest.tables.arrow_types import TICKS_PER_SECOND, has_text_type
 from exactring.ingest.tables.chunk import CellError, Column, convert_to_mask, convert_to_numpy
+from exactring.ingest.tables.values.key_shapes import may_have_marks, split_by_shape
 from exactring.job.arrays import Int32Array
 
 DEFAULT_MISSING_VALUES = (
@@ -39,7 +40,6 @@ _CLOCK = (
 _NEEDS_REWRITING = rf"[^ -~]|^(?:(?i:true|false)|-0|-?\d+\.0+|{_FRACTION}|{_SCIENTIFIC}|{_CLOCK})$"
 # The numbers whose key depends on a decimal comma, like 2,5 and 2.000.
 _COMMA_NUMBER = r"-?(?:(?:0|[1-9]\d*),\d+|\d+,0+|[1-9]\d{0,2}(?:\.\d{3})+(?:,\d+)?)"
-_COMMA_ZEROS = r"-?\d+,00?"
 THOUSANDS_OR_INTEGER = re.compile(r"-?[1-9]\d{0,2}\.000", re.ASCII)
 _MAX_SECONDS = 10**12  # databases write an infinite date as one far beyond the year 9999
 
@@ -189,35 +189,23 @@ def _encode_cells(column: Column) -> tuple[pa.Array, Int32Array]:
 
 
 def _apply_decimal_mark(column: Column, values: pa.Array) -> pa.Array:
-    """Return the distinct cells values with a decimal point, if their file has decimal commas."""
-    content = np.frombuffer(values.buffers()[2] or b"", np.uint8)
-    if not ((content | 2) == ord(".")).any():  # setting bit 1 turns a comma into a point
+    """Return the distinct cells values with a decimal point, where they have a decimal comma."""
+    if not may_have_marks(values):
         return values
     texts = pc.utf8_trim(values, SPACES)
     is_number = pc.match_substring_regex(texts, f"^{_COMMA_NUMBER}$")
     if not is_number.true_count:
         return values
-    names = column.stacked_names or [column.name]
-    mark, *other_marks = set(map(column.notation.find_text_mark, names))
-    has_literal_key = _has_literal_key(texts.filter(is_number), mark)
-    if other_marks or (has_literal_key and len(names) > 1):  # the caller then reads each alone
-        raise CellError(f"columns {names} may have different decimal marks")
-    for name in names:
-        column.notation.record_text_mark(name, mark, has_literal_key)
-    if mark == ".":
-        return values
-    if mark is None:
-        is_number = pc.match_substring_regex(texts, f"^{_COMMA_ZEROS}$")
+    if len(column.stacked_names) > 1:  # the caller then reads each alone
+        raise CellError(f"columns {column.stacked_names} may have different decimal marks")
+    has_comma = np.zeros(len(texts), np.bool_)
+    for shape, mask in split_by_shape(pc.if_else(is_number, texts, None)).items():
+        has_comma |= mask & (column.notation.find_text_mark(column.name, shape) == ",")
+    # Whatever the mark is, these are among the missing keys as they are written.
+    missing = tuple(v for v in list_missing_values(column.rules, column.name) if "," in v)
+    has_comma &= ~convert_to_mask(pc.is_in(texts, _build_value_set(missing, texts.type)))
     numbers = pc.replace_substring(pc.replace_substring(texts, ".", ""), ",", ".")
-    return pc.if_else(is_number, numbers, texts)
-
-
-def _has_literal_key(numbers: pa.Array, mark: str | None) -> bool:
-    """Return whether mark leaves one of numbers, which match _COMMA_NUMBER, uninterpreted."""
-    if mark == ",":
-        return False
-    pattern = _COMMA_ZEROS if mark is None else r"-?[1-9]\d{0,2}[.,]\d{3}"
-    return bool(pc.match_substring_regex(numbers, f"^{pattern}$").false_count)
+    return pc.if_else(has_comma, numbers, texts)
 
 
 def parse_texts(column: Column) -> pa.Array:

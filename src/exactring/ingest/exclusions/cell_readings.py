@@ -1,0 +1,141 @@
+"""A cell that an exclusion selected stays selected, whatever other cells a later input has.
+
+Those other cells decide its column's kind and decimal mark. So an exclusion compares each cell
+both as its file is read, and as cells of that shape were read since the exclusion was given.
+"""
+
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, replace
+
+import numpy as np
+import pyarrow as pa
+
+from exactring.datasets.stored_notation import CellReading
+from exactring.ingest.exclusions.carried_exclusions import match_valid_cells
+from exactring.ingest.tables.arrow_types import has_text_type
+from exactring.ingest.tables.chunk import Column, Mask, convert_to_numpy
+from exactring.ingest.tables.values.key_decisions import ROUNDED_SHAPES
+from exactring.ingest.tables.values.key_shapes import AMBIGUOUS_PATTERNS, split_by_shape
+from exactring.ingest.tables.values.notation import FixedNotation, Notation, NumberFormat
+from exactring.ingest.tables.values.numbers import match_pattern
+from exactring.ingest.tables.values.text import encode_texts
+
+_LONG_INTEGER_PATTERNS = {"2^24": r"^[-+]?(?:\d[ ,']?){8}", "2^53": r"^[-+]?\d+(?:\D?\d{3}){5}$"}
+_ROUNDED_TEXT = r"^-?\d(?:[.,]\d+)?[eE]\+1[6-9]$"  # a 64-bit key, as the text of a float
+
+
+def list_readings(column: Column) -> set[CellReading]:
+    """Return how the cells of column are read as keys."""
+    notation, name = column.notation, column.name
+    if (kind := notation.get_kind(name)) == "date":
+        return set()
+    readings = {CellReading(kind=kind)}
+    for shape in split_by_shape(column.cells) if has_text_type(column.cells) else ():
+        mark, ambiguous_marks = notation.find_key_format(name, shape)
+        is_unknown = shape in AMBIGUOUS_PATTERNS and shape[1] in ambiguous_marks
+        readings.add(CellReading(kind=kind, shape=shape, decimal_mark=None if is_unknown else mark))
+    texts, _ = encode_texts(column)
+    shapes = [s for s, item in _LONG_INTEGER_PATTERNS.items() if match_pattern(texts, item).any()]
+    shapes += _find_rounded_cells(column)
+    return readings | {CellReading(kind=kind, shape=shape) for shape in shapes}
+
+
+def list_value_readings(values: Column) -> set[CellReading]:
+    """Like list_readings for an exclusion's values, which may name the float32 cells themselves."""
+    ignored_shapes = *ROUNDED_SHAPES, ROUNDED_SHAPES["float32"]
+    return {item for item in list_readings(values) if item.shape not in ignored_shapes}
+
+
+def record_selection(
+    notation: Notation, name: str, readings: Collection[CellReading], is_range: bool
+) -> None:
+    """A range needs only the marks of ambiguous cells, and reads a numeric feature as it is."""
+    if not is_range:
+        notation.record_selection(name, readings)
+    elif notation.get_feature_kind(name) != "number":
+        notation.record_selection(name, (x for x in readings if x.shape in AMBIGUOUS_PATTERNS))
+
+
+def refuse_rounded_keys(column: Column, integer_shapes: Collection[str]) -> None:
+    """Raise CellError for a float that may stand for an excluded integer of integer_shapes."""
+    if {*integer_shapes}.isdisjoint(ROUNDED_SHAPES.values()):
+        return
+    for shape, is_rounded in _find_rounded_cells(column).items():
+        column.refuse_rows(
+            is_rounded & (ROUNDED_SHAPES[shape] in integer_shapes),
+            f"a {shape} that stands for several integers, so it may be an excluded key; export the "
+            "column as integers or text. If its exclusions carry over and name only other keys, "
+            f"pass --lift-exclusion {column.name} and give them again",
+        )
+
+
+@dataclass(frozen=True)
+class ReadingMatcher:
+    """Applies match_cells in each reading, and records those of the selected cells. Thread-safe.
+
+    given_readings are those of the values of this command's exclusions on the column.
+    """
+
+    match_cells: Callable[[Column], Mask]
+    given_readings: Collection[CellReading]
+    is_range: bool
+    has_key_digests: bool
+
+    def match_rows(self, column: Column) -> Mask:
+        notation, name = column.notation, column.name
+        is_amount = notation.get_feature_kind(name) == "number"
+        if notation.reader_version < 4 or (is_amount and self.is_range):
+            return self.match_cells(column)
+        readings = {*(stored := notation.get_stored_readings(name)), *self.given_readings}
+        if not self.is_range:
+            # An earlier release did not store whether an excluded key is long.
+            is_unknown = self.has_key_digests and not (stored or is_amount)
+            shapes = [item.shape for item in readings] + [ROUNDED_SHAPES["float64"]] * is_unknown
+            refuse_rounded_keys(column, shapes)
+        is_match = self.match_cells(column).copy()
+        if is_match.any():
+            selected = column.take_rows(np.flatnonzero(is_match))
+            record_selection(notation, name, list_readings(selected), self.is_range)
+        for reading, mask in self._find_differences(column, readings):
+            if len(rows := np.flatnonzero(mask & ~is_match)) > 0:
+                part = replace(column.take_rows(rows), notation=build_notation(reading))
+                is_match[rows] = match_valid_cells(part, self.match_cells)[0]
+        return is_match
+
+    def _find_differences(
+        self, column: Column, readings: Collection[CellReading]
+    ) -> list[tuple[CellReading, Mask]]:
+        """Return the readings that differ from that of column, with the rows of each."""
+        if not has_text_type(column.cells):
+            return []
+        notation, name = column.notation, column.name
+        kind, masks, differences = notation.get_kind(name), split_by_shape(column.cells), []
+        for item in readings:
+            if self.is_range and item.shape not in AMBIGUOUS_PATTERNS:
+                continue
+            if item.shape in masks:
+                mark = notation.find_key_format(name, item.shape).decimal_mark
+                if (item.kind, item.decimal_mark) != (kind, mark):
+                    differences.append((item, masks[item.shape]))
+            elif not item.shape and item.kind not in ("text", kind):  # $7.50 was a number
+                is_unambiguous = np.ones(len(column.cells), np.bool_)
+                for shape in masks.keys() & AMBIGUOUS_PATTERNS.keys():
+                    is_unambiguous &= ~masks[shape]
+                differences.append((item, is_unambiguous))
+        return differences
+
+
+def build_notation(reading: CellReading) -> FixedNotation:
+    mark = reading.decimal_mark
+    return FixedNotation(reading.kind, NumberFormat(mark) if mark else NumberFormat(".", ","))
+
+
+def _find_rounded_cells(column: Column) -> dict[str, Mask]:
+    """Return the rows with a float that several integers round to, by the float's shape."""
+    if pa.types.is_floating(column.cells.type):
+        values = abs(convert_to_numpy(column.cells))
+        is_rounded = (values > 2 << np.finfo(values.dtype).nmant) & np.isfinite(values)
+        return {values.dtype.name: is_rounded} if is_rounded.any() else {}
+    texts, codes = encode_texts(column)
+    is_rounded = match_pattern(texts, _ROUNDED_TEXT)
+    return {"float64": is_rounded[codes]} if is_rounded.any() else {}

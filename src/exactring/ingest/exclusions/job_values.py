@@ -1,0 +1,117 @@
+"""The values that a job refuses, because their meaning depends on the notation of the input.
+
+That notation is outside the dataset hash, so it must not decide which records a job selects.
+"""
+
+import math
+import re
+from pathlib import Path
+
+import pyarrow.compute as pc
+
+from exactring.datasets.manifest import ValueRules
+from exactring.datasets.stored_notation import NOTATION_NAME, StoredNotation, read_notation
+from exactring.errors import InputError
+from exactring.ingest.exclusions.cell_readings import list_value_readings, refuse_rounded_keys
+from exactring.ingest.exclusions.option_values import (
+    build_value_column,
+    list_ambiguous_numbers,
+    list_filter_texts,
+    read_date,
+)
+from exactring.ingest.options import ColumnFilter, normalize_name
+from exactring.ingest.tables.chunk import Column
+from exactring.ingest.tables.values.dates import count_period_days, list_date_formats
+from exactring.ingest.tables.values.notation import FixedNotation, Notation
+from exactring.ingest.tables.values.text import (
+    build_text_array,
+    canonicalize_key,
+    convert_decimal_comma,
+)
+
+# A --date-format may swap the day and the month of these, or make their month a week or quarter.
+_AT_MOST_12 = r"(?:0?[1-9]|1[0-2])"
+_FORMAT_DEPENDENT = re.compile(
+    rf"(?:{_AT_MOST_12}\.{_AT_MOST_12}\.\d{{4}}|\d{{4}}[./]{_AT_MOST_12}[./]{_AT_MOST_12})(?:\D.*)?"
+    rf"|\d{{4}}[-/]{_AT_MOST_12}|{_AT_MOST_12}[-/]\d{{4}}"
+)
+
+
+def check_number_strings(column_filter: ColumnFilter) -> None:
+    """Refuse a string like 1,500. JobValueCheck decides on a value like 1.500."""
+    for text in list_ambiguous_numbers(list_filter_texts(column_filter)):
+        if column_filter.values is None or "," in text or ".000" in text:
+            raise _build_ambiguity_error(column_filter, text)
+
+
+def check_date_values(directory: Path, column_filter: ColumnFilter, rules: ValueRules) -> None:
+    """Refuse a text that --date-format may make another date than rules, which are hashed, do."""
+    notation, spelling = read_notation(directory), column_filter.column
+    for text in list_filter_texts(column_filter):
+        if notation == StoredNotation() and _FORMAT_DEPENDENT.fullmatch(text):
+            problem = f"depends on the --date-format in {directory / NOTATION_NAME}, a missing file"
+        elif notation.date_rules and _read_period(spelling, text, rules) not in (
+            None,
+            _read_period(spelling, text, notation.date_rules),
+        ):
+            problem = "is another date with the dataset's --date-format"
+        else:
+            continue
+        raise InputError(
+            f"the exclusion on column {spelling!r} has {text!r}, which {problem}; write it as an "
+            "ISO date, like 2020-01-31, or a period as a range of those"
+        )
+
+
+def _read_period(spelling: str, text: str, rules: ValueRules) -> tuple[float, int] | None:
+    """Return the first second and the day count of text, or None if it is no date."""
+    if math.isnan(start := read_date(spelling, text, rules, None)):
+        return None
+    formats = list_date_formats(rules, normalize_name(spelling))
+    return start, count_period_days(text, start, formats)
+
+
+class JobValueCheck:
+    """Refuses a value of column_filter that a key file may have in another form. Thread-safe."""
+
+    def __init__(self, column_filter: ColumnFilter, notation: Notation) -> None:
+        self._filter, name = column_filter, normalize_name(column_filter.column)
+        values = [text.strip() for text in column_filter.values or ()]
+        rules, kind = ValueRules(canonical_form=2), notation.get_kind(name)
+        column = build_value_column(name, values, rules, FixedNotation(kind))
+        self._shapes = {item.shape for item in list_value_readings(column)}
+        # Both have each value by the key that it is with a decimal comma.
+        ambiguous = list_ambiguous_numbers(values)
+        self._grouped = {text.replace(".", "").strip("+ "): text for text in ambiguous}
+        self._fractions = {
+            canonicalize_key(convert_decimal_comma(text)): text
+            for text in (values if kind == "text" else ())
+            if "," in text and convert_decimal_comma(text) != text
+        }
+        self._keys = build_text_array([*self._grouped, *self._fractions, *self._fractions.values()])
+        self._found_keys: set[str] = set()
+
+    def check_keys(self, column: Column) -> None:
+        """Check one block of the key file."""
+        refuse_rounded_keys(column, self._shapes)
+        if len(self._keys) > 0:
+            found = pc.unique(column.cells.filter(pc.is_in(column.cells, self._keys)))
+            self._found_keys.update(found.to_pylist())
+
+    def finish_checks(self) -> None:
+        for key in sorted(self._found_keys & self._grouped.keys()):
+            raise _build_ambiguity_error(self._filter, self._grouped[key])
+        for key in sorted(self._found_keys & self._fractions.keys()):
+            if (text := self._fractions[key]) not in self._found_keys:
+                raise InputError(
+                    f"the exclusion on column {self._filter.column!r} has the string {text!r}, "
+                    f"which matches no record, but the dataset has the number {key}; write that "
+                    "number without quotes, or pass the exclusion to `prepare`"
+                )
+
+
+def _build_ambiguity_error(column_filter: ColumnFilter, text: str) -> InputError:
+    return InputError(
+        f"the exclusion on column {column_filter.column!r} has the string {text!r}, whose mark "
+        "could be decimal or group thousands; write it as a number without quotes, like 1500 or 1.5"
+    )
