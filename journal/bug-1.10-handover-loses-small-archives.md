@@ -6,4 +6,5 @@
 
 **Fix.** One listing serves a whole attempt, and the timeout counts from the last progress.
 
-**Test.** `tests/cluster/test_handover_copies.py::test_peers_list_their_disks_once_for_any_number_of_archives`. The script passes: 500 of 500 archives in 18 s on a busy host. The test uses the new modules, so it cannot run on the old code.
+**Test.** `test_both_holders_hand_over_all_of_many_small_archives` fails on e7e2432, where 38 of 500 archives had two copies on an overloaded host, and passes now.
+`test_peers_list_their_disks_once_for_any_number_of_archives` counts the listings. The script passes: 500 of 500 archives in 18 s on a busy host.

@@ -8,6 +8,6 @@
 
 **Fix.** After a failed check without a suspect, the leader restarts all workers of the generation. Their disconnections do not count as flapping.
 
-**Test.** The two-machine case of `test_flipped_sigmoid_entry_publishes_no_wrong_hash_and_stops_nothing`, whose check names no suspect either, fails on e7e2432, and passes now. The script `hardware/checker_flip_fails_job` exits 0.
+**Test.** `test_damaged_row_checker_fails_only_one_check` damages one process's row checker. On e7e2432 the job fails with "1 recomputed rows differ"; now one check fails. The script `hardware/checker_flip_fails_job` exits 0.
 
 **Cost.** A failed check without a suspect restarts every worker. Their state in memory was discarded before too.

@@ -56,6 +56,20 @@ Seeds 10,000 to 10,029 passed in each of 20 scenarios, of which four were new co
 | `test_an_abort_at_every_frame_is_recovered` | The version that failed chose frames by their order; the present one by their keys. It passed on one core. |
 | The bit-flip campaigns | Not examined. The stall and the timeout remain unexplained. |
 
+## The last changes, and the restorations
+
+A third review, which wrote none of these changes, compared each with the test that it replaced.
+
+| Change | Verdict |
+|---|---|
+| `test_worker_fails_at_each_phase_of_a_save[111111]` | As strict: the machine, the six failpoints and the waits are those from before 49dc8bd. It is a `scale` case, so CI runs only the one with three machines. |
+| The capped link, with its disk | As strict: the old ending, after a stricter assertion on the durations. It is a `scale` case too. |
+| 6fee69c, `count >= 6` | Stricter: an added assertion. The other case still requires 7 and 7 voters. |
+| 6fee69c, the late joiners | As strict without late messages: all 20 within 4 s. With them, the few late ones get 30 s, as a join of their own. |
+| d76b007, the simulated operator | Stricter: it passes the flag only if nothing was ever published and the leader would refuse. After a publication, a wrong refusal still fails the history. |
+| `is_table=False` in `bit_flips.py` | As strict: callers without the argument flip writable memory, as at e7e2432. |
+| The start order in `test_follower_takes_over_with_the_values_of_an_edit` | Weaker: the follower no longer ran while the edit was published, which was the bug's trigger. **Restored** as a second case. Its leader has a long failure timeout, so that it does not resign while its machines start. The review wrote this case itself; its assertions are unchanged. |
+
 ## Promises that became weaker
 
 | Promise | Now | Assessment |

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import shutil
-import socket
 
 import pytest
 
@@ -16,6 +15,7 @@ from tests.support.commands import (
     wait_for_status,
     write_job_file,
 )
+from tests.support.ports import find_free_ports
 
 pytestmark = pytest.mark.slow
 EXCLUSION = "[[data.exclusions]]\nstart = 0\nstop = 5000\nfrom_step = 7\n"
@@ -76,24 +76,27 @@ def test_value_without_records_survives_an_edit_and_a_damaged_lineage(tmp_path):
     assert "damaged" in result.stderr
 
 
-def test_follower_takes_over_with_the_values_of_an_edit(tmp_path):
+@pytest.mark.parametrize("starts_before_edit", [True, False])
+def test_follower_takes_over_with_the_values_of_an_edit(tmp_path, starts_before_edit):
     prepare_customers(tmp_path, "dataset", 100)
     original = write_customer_job(tmp_path / "original.toml")
     edited = write_customer_job(tmp_path / "edited.toml", "C7", "C100")
     train_job(original, tmp_path / "run", "--until-step", 4)
     store = "--store", f"sqlite://{tmp_path}/store.sqlite"
     with contextlib.ExitStack() as stack:
-        leader, first = start_coordinator(stack, edited, tmp_path / "a", *store, "--until-step", 8)
-        # The follower starts last, because a leader resigns if its machines start slowly.
-        with socket.socket() as reservation:
-            reservation.bind(("127.0.0.1", 0))
-            address = f"127.0.0.1:{reservation.getsockname()[1]}"
-            for directory in tmp_path.glob("run/machines/*"):
-                start_machine(stack, f"{first},http://{address}", directory, "--threads", 1)
+        # A leader resigns if its machines take several failure timeouts to start.
+        options = *store, "--until-step", 8, "--failure-timeout", 60 if starts_before_edit else 5
+        leader, first = start_coordinator(stack, edited, tmp_path / "a", *options)
+        wait_for_status(first, lambda status: status.total_steps)
+        address = f"127.0.0.1:{find_free_ports(1)[0]}"
+        second, options = f"http://{address}", (*store, "--listen", address)
+        if starts_before_edit:
+            start_coordinator(stack, original, tmp_path / "b", *options)
+        for directory in tmp_path.glob("run/machines/*"):
+            start_machine(stack, f"{first},{second}", directory, "--threads", 1)
+        if not starts_before_edit:
             wait_for_status(first, lambda status: status.saved_step == 8)
-            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            options = *store, "--listen", address
-            _, second = start_coordinator(stack, original, tmp_path / "b", *options)
+            start_coordinator(stack, original, tmp_path / "b", *options)
         wait_for_status(second, lambda status: status.saved_step == 8)
         assert count_next_exclusions(tmp_path, second, "from-follower") == 20
         leader.kill()

@@ -212,6 +212,20 @@ def miscompute_row_once():
     BackwardSampler.run_forward = run_forward
 
 
+def damage_row_checker_once():
+    """From FAULTY_STEP on, the first worker process rejects a right row in every check."""
+    from exactring.numerics.slice_trainer import SliceTrainer
+
+    real_check, call_counts, damaged_pids = SliceTrainer.check_rows, count_across_restarts(), set()
+
+    def check_rows(self, records):
+        if next(call_counts) == FAULTY_STEP:
+            damaged_pids.add(os.getpid())
+        return [0] if os.getpid() in damaged_pids else real_check(self, records)
+
+    SliceTrainer.check_rows = check_rows
+
+
 def miscompute_digest_once():
     """A holder hashes right weights wrongly, as it would with a flipped round constant."""
     from exactring.step.context import RingContext
@@ -312,6 +326,7 @@ BUGS = {
     "faulty-core": miscompute_errors,
     "broken-core": lambda: miscompute_errors(row_share=0.9, correct_pass_count=30),
     "wrong-row-once": miscompute_row_once,
+    "damaged-row-checker-once": damage_row_checker_once,
     "wrong-digest-once": miscompute_digest_once,
     "wrong-count-once": miscount_overflows_once,
     "wrong-loss-once": miscompute_loss_once,
