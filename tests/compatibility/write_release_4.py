@@ -39,11 +39,11 @@ TRAIN_OPTIONS = ["--workers=3", "--machines=3", "--min-workers=3", "--threads=1"
 ARCHIVE_OPTION = "--archive-interval=4"
 
 
-def start_machines(stack):
-    """Return the address at which the workers of machines/ expect a coordinator."""
+def start_machines(stack, directory="machines"):
+    """Return the address at which the workers of directory expect a coordinator."""
     address = f"127.0.0.1:{find_free_ports(1)[0]}"
     for name in "abc":
-        start_machine(stack, f"http://{address}", Path("machines", name), "--threads=1")
+        start_machine(stack, f"http://{address}", Path(directory, name), "--threads=1")
     return address
 
 
@@ -57,6 +57,19 @@ def serve_job(address, job, run_directory, state, *options):
         )
         process.terminate()
         assert process.wait() == 0
+
+
+def kill_process_tree(process):
+    processes = [process, *psutil.Process(process.pid).children(recursive=True)]
+    for child in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            child.kill()
+    wait_until(lambda: not any(is_alive(child.pid) for child in processes))
+
+
+def read_etcd_values(etcd):
+    items = etcd.post(0, "kv/range", {"key": "AA==", "range_end": "AA=="})["kvs"]  # all keys
+    return {item["key"]: item["value"] for item in items}
 
 
 def write_stopped_run():
@@ -85,11 +98,7 @@ def write_killed_run():
     Path("endless.toml").write_text(job + EDIT)
     with start_command(*arguments, "--save-interval=0.01") as process:
         wait_for_status("killed-run", lambda status: (status.saved_step or 0) > 10)
-        processes = [process, *psutil.Process(process.pid).children(recursive=True)]
-        for child in processes:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                child.kill()
-    wait_until(lambda: not any(is_alive(child.pid) for child in processes))
+        kill_process_tree(process)
     killed = run_command("status", "killed-run")
     options = ["--run-dir=uninterrupted", f"--until-step={killed['saved_step'] + 100}"]
     return {"killed": killed, "uninterrupted": run_command("train", "endless.toml", *options)}
@@ -107,8 +116,7 @@ def write_cluster():
         ):
             with serve_job(address, job, run_directory, "stopped", *options):
                 pass
-        items = etcd.post(0, "kv/range", {"key": "AA==", "range_end": "AA=="})["kvs"]  # all keys
-    Path("etcd.json").write_text(json.dumps({item["key"]: item["value"] for item in items}))
+        Path("etcd.json").write_text(json.dumps(read_etcd_values(etcd)))
 
 
 def write_fixtures():
