@@ -7,6 +7,7 @@ from dataclasses import replace
 import pytest
 
 from tests.faults import faults
+from tests.faults.cluster import Cluster
 from tests.faults.processes import TIMEOUT_S
 from tests.faults.test_overflow import OVERFLOWING
 from tests.faults.validate import list_published_reads
@@ -52,8 +53,26 @@ def edit_job(cluster, generator):
     ],
 )
 def test_edits_with_mixed_job_files_give_the_ledger_of_the_last_one(start_cluster, seed):
+    edit_under_random_faults(start_cluster(machine_count=3, coordinator_count=3), seed)
+
+
+@pytest.mark.slow
+def test_edits_of_a_resumed_bundle_give_the_ledger_of_the_last_job_file(create_scenario):
+    cluster = create_scenario(Cluster, None, machine_count=3, coordinator_count=3)
+    run, bundle = cluster.directory / "origin-run", cluster.directory / "origin"
+    cluster.run_product("train", cluster.job_path, "--run-dir", run, "--until-step", 30)
+    cluster.run_product("export", run, "--output", bundle)
+    cluster.start_readers(cluster.urls)
+    cluster.start_hosts(*cluster.etcd_members, *cluster.machines)
+    job_path, cluster.job_path = cluster.job_path, bundle
+    cluster.start_hosts(*cluster.coordinators, options=["--resume"])
+    cluster.job_path = job_path
+    cluster.wait_for_all_machines()
+    edit_under_random_faults(cluster, seed=6)
+
+
+def edit_under_random_faults(cluster, seed):
     generator = random.Random(seed)
-    cluster = start_cluster(machine_count=3, coordinator_count=3)
     cluster.start_command_readers(cluster.urls, *map(cluster.get_directory, cluster.coordinators))
     for _ in range(EDIT_COUNT):
         with faults.crash_hosts(cluster, edit_job(cluster, generator)):
