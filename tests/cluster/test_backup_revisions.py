@@ -64,6 +64,43 @@ def test_one_damaged_manifest_drops_no_edit(tmp_path):
         flip_bit(path)
 
 
+def test_a_skipped_step_drops_no_excluded_value_without_a_record(original, tmp_path):
+    backup, job = tmp_path / "backup", original / "edited.toml"
+    options = "--backup", backup, "--until-step"
+    train_job(write_customer_job(job, "C7"), tmp_path / "run", *options, 4)
+    train_job(job, tmp_path / "run", "--until-step", 8)
+    train_job(write_customer_job(job, "C7", "C100"), tmp_path / "run", *options, 8)
+    flip_bit(max(backup.glob("checkpoints/*/*.shard")), -1)
+    assert open_run(backup).read_status().backup_step == 4
+    assert count_next_exclusions(tmp_path, backup, "next") == 20
+
+
+@pytest.mark.parametrize("case", ["complete", "outdated", "damaged"])
+def test_a_stop_without_the_machines_succeeds_only_with_a_complete_backup(tmp_path, case):
+    job, backup = write_revision(tmp_path / "job.toml"), tmp_path / "backup"
+    train_job(job, tmp_path / "run", "--backup", backup, "--until-step", 10)
+    if case == "outdated":
+        train_job(job, tmp_path / "run", "--until-step", 20)
+    elif case == "damaged":
+        flip_bit(max(backup.glob("checkpoints/*/*.shard")), -1)
+    with ExitStack() as stack:
+        options = "--backup", backup, "--failure-timeout", 1
+        coordinator, url = start_coordinator(
+            stack,
+            job,
+            shutil.copytree(
+                tmp_path / "run/coordinator",
+                tmp_path / "copy",
+                ignore=shutil.ignore_patterns("cluster.json"),
+            ),
+            *options,
+        )
+        wait_for_status(url, lambda status: status.missing_machines)
+        exit_code = 0 if case == "complete" else 5
+        run_command("stop", url, exit_code=exit_code)
+        assert terminate_processes([coordinator]) == {exit_code}
+
+
 def finish_job(stack, directory, *options):
     """Return the coordinator, its URL and the workers of a finished job with a backup."""
     job, options = (

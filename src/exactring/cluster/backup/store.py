@@ -371,9 +371,10 @@ def _hash_record(record: CommitRecord) -> str:
 
 
 def _adopt_revision(intact: BackupManifest, newest: BackupManifest) -> BackupManifest:
-    """Return intact with the job of newest, so that skipping a step drops no later exclusion."""
+    """Return intact with the revision of newest, so that skipping a step drops no exclusion."""
     record = intact.record
-    if newest.job == intact.job or find_revision_problem(intact.job, newest.job, record.step):
+    is_same = newest.job == intact.job and newest.record.file_hashes == record.file_hashes
+    if is_same or find_revision_problem(intact.job, newest.job, record.step):
         return intact
     names = "step", "data_cursor", "chain_hash", "recent_saves", "archives"
     fields = {name: getattr(record, name) for name in names}

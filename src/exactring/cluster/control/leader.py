@@ -27,7 +27,7 @@ from exactring.cluster.control.membership.recovery import Recovery
 from exactring.cluster.control.memory_checks import check_entry
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.control.term_state import TermState
-from exactring.cluster.record import History, MachineId, find_first_missing_step
+from exactring.cluster.record import CommitRecord, History, MachineId, find_first_missing_step
 from exactring.cluster.run_checks import find_foreign_run_problem
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, State, Status
@@ -76,6 +76,11 @@ class Leader:
     @property
     def published(self) -> History | None:
         return self._state.published
+
+    @property
+    def discovered_record(self) -> CommitRecord | None:
+        """The newest record of earlier terms that is known so far."""
+        return self._discovery.newest
 
     @property
     def publisher(self) -> Publisher | None:

@@ -110,6 +110,23 @@ class BackupWriter:
             self._event_log.append("backup_completed", dict(fields))
         return record
 
+    async def check_backup(self, record: CommitRecord) -> None:
+        """Raise ExactringError unless an earlier term has backed up record, and that is intact."""
+        store = self._store
+        newest = await _call_in_thread(lambda: next(store.read_manifests(), None))
+        if newest and _includes_record(newest.record, record):
+            stored, job = newest.record, newest.job
+            if (
+                await _call_in_thread(lambda: store.is_intact(newest))
+                and all([await self._has_checkpoint(item) for item in record.archives])
+                and not await _call_in_thread(lambda: store.find_missing_preprocessing(stored, job))
+            ):
+                return
+        raise ExactringError(
+            f"{store.directory} has no complete backup of step {record.head_step}, and too few "
+            "machines are connected to write one"
+        )
+
     async def _write_metadata(self, history: History, archives: Collection[CheckpointId]) -> bool:
         """Write all but the checkpoints, read it back, and return whether a manifest was added."""
         store, preprocessing = self._store, self._settings.run_directory / PREPROCESSING_DIRECTORY
@@ -213,6 +230,14 @@ def _list_checkpoints(
         for item in {item for record in records for item in record.checkpoints}
         if (manifest := known.get(item) or shards.read_manifest(item))
     ]
+
+
+def _includes_record(stored: CommitRecord, record: CommitRecord) -> bool:
+    return (
+        stored.step >= record.head_step
+        and stored.job_hashes[-1] == record.job_hashes[-1]
+        and stored.file_hashes == record.file_hashes
+    )
 
 
 def _check_head(history: History, newest: CommitRecord | None) -> None:

@@ -161,10 +161,14 @@ class BackupScheduler:
             )
 
     def _covers_published(self, content: object) -> bool:
-        published = self._leader.published
-        if self._writer is None or published is None:
-            return True
-        return describe_content(published.record) == content
+        record = self._get_record()
+        return self._writer is None or record is None or describe_content(record) == content
+
+    def _get_record(self) -> CommitRecord | None:
+        """Return what the backup must have. A stop may come before the term has published."""
+        if published := self._leader.published:
+            return published.record
+        return self._leader.discovered_record if self.is_stop_requested else None
 
     async def _list_backups(self, writer: BackupWriter) -> None:
         """List the backup at the start of the term, and after each attempt to write it."""
@@ -198,39 +202,41 @@ class BackupScheduler:
         seen_step, seen_at_s = -1, time.monotonic()
         while True:
             await asyncio.sleep(TICK_INTERVAL_S)
-            published, start_s = self._leader.published, time.monotonic()
-            if published is None:
+            record, start_s = self._get_record(), time.monotonic()
+            if record is None or not (self._leader.published or self._leader.is_done):
                 continue
-            content = describe_content(published.record)
+            content = describe_content(record)
             is_idle = self._leader.is_done or self._leader.has_paused_for_shutdown
             is_final = is_idle and not self.has_final_backup_ended
             is_due = start_s >= due_at_s
-            if published.record.step != seen_step and self._problem is None:
+            if record.step != seen_step and self._problem is None:
                 # At the due time the saved step may be old, so the last save before it is taken.
                 is_due |= start_s + SAVE_GAP_MARGIN * (start_s - seen_at_s) >= due_at_s
-                seen_step, seen_at_s = published.record.step, start_s
+                seen_step, seen_at_s = record.step, start_s
             if content == self._stored_content:
                 is_due = start_s >= due_at_s + MIN_RECHECK_INTERVAL_S
             if is_final and self._final_deadline_s == math.inf:
                 is_due, retry_delay_s = True, FIRST_RETRY_DELAY_S
             if not is_due:
                 continue
-            if await self._try_backup(writer):
+            if await self._try_backup(writer, record):
                 due_at_s = start_s + self._options.backup_interval_s
                 retry_delay_s = FIRST_RETRY_DELAY_S
-                seen_step = (self._leader.published or published).record.step
+                seen_step = (self._get_record() or record).step
                 seen_at_s = time.monotonic()
             else:
                 due_at_s = time.monotonic() + retry_delay_s
                 retry_delay_s = min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
             if is_final:
-                self._record_final_attempt(content, writer.has_workers)
+                self._record_final_attempt(
+                    content, writer.has_workers and self._leader.published is not None
+                )
                 due_at_s = min(due_at_s, self._final_deadline_s)
 
-    def _record_final_attempt(self, content: object, has_workers: bool) -> None:
+    def _record_final_attempt(self, content: object, can_upload: bool) -> None:
         """End the wait for the last backup after its success or its timeout; retries continue."""
         now_s = time.monotonic()
-        timeout_factor = FINAL_RETRY_TIMEOUT_FACTOR if has_workers else 1
+        timeout_factor = FINAL_RETRY_TIMEOUT_FACTOR if can_upload else 1
         deadline_s = now_s + timeout_factor * self._options.failure_timeout_s
         self._final_deadline_s = min(self._final_deadline_s, deadline_s)
         if self._problem is None or now_s >= self._final_deadline_s:
@@ -238,9 +244,12 @@ class BackupScheduler:
             self._is_comparison_due = False
             self._send_deferred_messages()
 
-    async def _try_backup(self, writer: BackupWriter) -> bool:
+    async def _try_backup(self, writer: BackupWriter, record: CommitRecord) -> bool:
         try:
-            record = await writer.write_backup()
+            if self._leader.published:
+                record = await writer.write_backup()
+            else:
+                await writer.check_backup(record)
         except Exception as error:
             if not isinstance(error, OSError | ExactringError):
                 _logger.exception("the backup failed")
