@@ -19,8 +19,9 @@ from exactring.datasets.source import RecordSource
 from exactring.errors import ExactringError, InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.kernels.threads import ThreadPool
-from exactring.object_store import StoreUnavailableError, parse_path
+from exactring.object_store import parse_path
 from exactring.step.local_trainer import LocalTrainer
+from exactring.transient_errors import is_transient_error
 
 LOAD_THREAD_COUNT = 4
 RETRY_INTERVAL_S = 1.0
@@ -31,11 +32,13 @@ _logger = logging.getLogger(__name__)
 
 
 def retry_while_unavailable(request: Callable[[], Result]) -> Result:
-    """Wait through an outage of the coordinator or the object store."""
+    """Wait through an outage of the coordinator, the object store or a mount."""
     while True:
         try:
             return request()
-        except (UnavailableError, StoreUnavailableError) as error:
+        except (ExactringError, OSError) as error:
+            if not (isinstance(error, UnavailableError) or is_transient_error(error)):
+                raise
             _logger.warning("waiting: %s", error)
             time.sleep(RETRY_INTERVAL_S)
 
