@@ -17,6 +17,7 @@ from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.backups import read_backup_record
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.driver import LeaderDriver, compute_disk_timeout_s
+from exactring.cluster.coordinator.internal_errors import InternalErrors
 from exactring.cluster.coordinator.job_guard import JobGuard
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.waiting_workers import WaitingWorkers
@@ -28,7 +29,6 @@ from exactring.errors import ExactringError
 from exactring.job.spec import Job
 
 HAND_OVER_DELAY_S = 3 * POLL_INTERVAL_S  # after resigning, so that another candidate wins
-MAX_CONSECUTIVE_CRASHES = 10
 _DirectoryContent = tuple[History | None, dict[str, bytes], bytes]
 _logger = logging.getLogger(__name__)
 
@@ -51,6 +51,8 @@ class Candidate:
         self.command_log = CommandLog(settings, storage)
         self._may_lead_at_s = 0.0
         self._crash_count = 0
+        self._highest_step = -1  # that an ended term has published
+        self.internal_errors = InternalErrors()
         self.guard = guard
         self._has_published = False  # in any term of this process
         self._job_content = msgspec.json.encode(settings.run.job)
@@ -96,6 +98,7 @@ class Candidate:
             self._write_problem = self.write_problem
             self._count_crashes(self._driver)
             await self._resign()
+        self.internal_errors.check_counts()
         try:
             may_lead = time.monotonic() >= self._may_lead_at_s
             # It must lead to resume the job, so that its job file and options apply.
@@ -185,7 +188,10 @@ class Candidate:
             self._may_lead_at_s = time.monotonic() + HAND_OVER_DELAY_S
 
     def _count_crashes(self, driver: LeaderDriver) -> None:
-        """Fail a batch run that would otherwise repeat the same exception forever."""
-        self._crash_count = (0 if driver.record_count else self._crash_count) + driver.has_crashed
-        if self._crash_count >= MAX_CONSECUTIVE_CRASHES and self._settings.exit_when_done:
-            raise ExactringError(f"the leader failed {self._crash_count} times in a row")
+        """A term's first record is no progress: it may precede the same exception every time."""
+        step = driver.leader.published.record.step if driver.leader.published else -1
+        if step > self._highest_step or (driver.record_count and not driver.has_crashed):
+            self._crash_count = 0
+        self._highest_step = max(self._highest_step, step)
+        self._crash_count += driver.has_crashed
+        self.internal_errors.counts["the leader"] = self._crash_count

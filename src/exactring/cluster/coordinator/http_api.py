@@ -69,10 +69,10 @@ class HttpApi:
 
     def build_application(self) -> web.Application:
         application = web.Application(middlewares=[build_access_middleware(self._settings)])
-        route = self._route_to_leader
+        route, count_errors = self._route_to_leader, self._candidate.internal_errors.wrap_handler
         application.add_routes(
             [
-                web.get("/v1/status", route(self._get_status, _respond_with_json)),
+                web.get("/v1/status", count_errors(route(self._get_status, _respond_with_json))),
                 web.get("/healthz", get_health),
                 web.get("/metrics", route(self._get_metrics, self._respond_with_metrics)),
                 web.get("/v1/ledger", route(_get_ledger), allow_head=False),
@@ -88,7 +88,7 @@ class HttpApi:
                 web.post("/v1/retire", route(self._post_retire)),
                 web.post("/v1/pin", route(_post_pin)),
                 web.post("/v1/exported", route(_post_exported)),
-                web.get(WORKER_PATH, self._serve_worker),
+                web.get(WORKER_PATH, count_errors(self._serve_worker)),
             ]
         )
         return application

@@ -44,6 +44,7 @@ from exactring.errors import InputError
 from exactring.locks import DirectoryLock, compute_directory_id
 
 SHUTDOWN_TIMEOUT_S = 1.0
+ERROR_EXIT_TIMEOUT_S = 30  # with damaged memory, the event loop may never finish its tasks
 ACCEPT_BATCH_SIZE = 16  # TLS handshakes that start between two turns of the connected workers
 _logger = logging.getLogger(__name__)
 
@@ -66,9 +67,12 @@ def run_coordinator(
             return refusal
         settings = replace(settings, unhashed_files=read_unhashed_files(lock.directory))
         store = ControlStore(backend, url, settings.store_url is None, owner_id=owner_id)
-        return asyncio.run(
-            _serve_requests(settings, listener, CoordinatorStorage(store, lock), event_log)
-        )
+        try:
+            return asyncio.run(
+                _serve_requests(settings, listener, CoordinatorStorage(store, lock), event_log)
+            )
+        finally:
+            signal.alarm(0)
 
 
 @contextmanager
@@ -147,7 +151,10 @@ async def _serve_requests(
         for task in tasks:
             stack.callback(task.cancel)
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        status = done.pop().result()
+        error = (ended := done.pop()).exception()
+        if error and not isinstance(error, InputError):
+            signal.alarm(ERROR_EXIT_TIMEOUT_S)
+        status = ended.result()
         published = candidate.driver.leader.published if candidate.driver else None
         if not settings.run.expected_machines:  # `train` terminates its own workers
             await _deliver_done(candidate, status, stop_signals)

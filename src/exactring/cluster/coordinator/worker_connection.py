@@ -57,6 +57,8 @@ class WorkerConnection:
         try:
             await self._is_closing.wait()
             await asyncio.wait([writer], timeout=self._timeout_s)
+            for task in filter(asyncio.Task.done, (reader, writer)):
+                task.result()  # cancel would hide an unexpected exception
         finally:
             if not writer.done() and request.transport is not None:
                 request.transport.abort()

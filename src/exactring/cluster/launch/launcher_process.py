@@ -16,6 +16,7 @@ from pathlib import Path
 
 import msgspec
 
+from exactring.cluster.coordinator.internal_errors import DamagedProcessError
 from exactring.cluster.coordinator.server import run_coordinator
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.run_directory import (
@@ -51,6 +52,7 @@ from exactring.resources import count_available_cores
 HOST = "127.0.0.1"
 PREDECESSOR_TIMEOUT_S = 30.0  # for a killed cluster of 1,000 processes to release its locks
 MAX_CRASH_COUNT = 8  # exceptions in a row right after a start, about 3 s of restarts
+MAX_ERROR_COUNT = 8  # coordinators that exit after internal errors; more point to a bug
 # Beside many workers on each core, a coordinator of equal priority gets too little processor time.
 CROWDED_WORKERS_PER_CORE = 4
 CROWDED_NICENESS = 10
@@ -68,6 +70,7 @@ class Launcher:
         self._machines = plan_machines(settings, self._url)
         self._locks: list[DirectoryLock] = []
         self._coordinator = Child("coordinator", self._run_coordinator)
+        self._error_count = 0
         self._coordinator_directory = settings.run_directory / COORDINATOR_DIRECTORY
         self._descriptions: dict[Child, tuple[str | None, Path]] = {
             self._coordinator: (None, self._coordinator_directory)
@@ -109,6 +112,7 @@ class Launcher:
             for child, exit_code in exits:
                 if child is self._coordinator and (exit_code == 0 or is_stopping):
                     return
+                self._error_count += child is self._coordinator and exit_code > 0
                 if exit_code == InputError.exit_code:
                     raise InputError(f"{child.name} cannot take part; see the log")
                 if exit_code > 0 and child.crash_count >= MAX_CRASH_COUNT:
@@ -148,6 +152,9 @@ class Launcher:
             run = run_interval_coordinator if settings.run.intervals else run_coordinator
             _report_status(run(settings, listener=self._listener))
         except ExactringError as error:
+            if isinstance(error, DamagedProcessError) and self._error_count < MAX_ERROR_COUNT:
+                _logger.error("%s", error)
+                return error.exit_code
             _report_error(error)
         return 0
 

@@ -1,0 +1,46 @@
+"""Ending a coordinator whose errors repeat (journal/bit-flip-campaign.md).
+
+A new term rebuilds the leader's state, but only a new process repairs a flipped bit in a module.
+"""
+
+from collections import Counter
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from exactring.errors import ExactringError
+
+MAX_CONSECUTIVE_ERROR_COUNT = 10
+
+
+class DamagedProcessError(ExactringError):
+    """A new coordinator process may succeed."""
+
+
+class InternalErrors:
+    """Counts consecutive unexpected exceptions by their source."""
+
+    def __init__(self) -> None:
+        self.counts: Counter[str] = Counter()
+
+    def wrap_handler(self, handle: Handler) -> Handler:
+        """handle must be one that no request can make fail."""
+
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            source = f"the route {request.path}"
+            try:
+                response = await handle(request)
+            except Exception as error:
+                self.counts[source] += not isinstance(error, web.HTTPException | OSError)
+                raise
+            del self.counts[source]
+            return response
+
+        return handle_request
+
+    def check_counts(self) -> None:
+        for source, count in self.counts.items():
+            if count >= MAX_CONSECUTIVE_ERROR_COUNT:
+                raise DamagedProcessError(
+                    f"{source} failed {count} times in a row; restart the coordinator"
+                )

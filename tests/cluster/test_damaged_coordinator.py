@@ -1,0 +1,80 @@
+"""A coordinator whose errors outlive its terms exits, so that a new process can replace it."""
+
+import signal
+import subprocess
+import sys
+from contextlib import ExitStack, suppress
+
+import httpx
+import pytest
+
+from exactring.cluster.disk.run_directory import read_cluster_info
+from tests.support.commands import (
+    COMMAND_TIMEOUT_S,
+    run_json_command,
+    start_machine,
+    write_job_file,
+)
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
+
+IMPORTS = """
+import time
+from exactring.cluster.control.commit import saves
+from exactring.cluster.coordinator import candidate, http_api, server, storage, worker_connection
+"""
+# Each stands for a flipped bit in a class, and comes with the expected exit code.
+DEFECTS = {
+    "leader": (
+        "saves.SaveCollector.receive_entries = lambda self, worker, f=saves.SaveCollector"
+        ".receive_entries: f(self, None if self._publisher.published else worker)",
+        1,
+    ),
+    "status": ("http_api.HttpApi._add_write_problem = None", 1),
+    "workers": ("worker_connection.decode_worker_message = None", 1),
+    "exit": (
+        "server.ERROR_EXIT_TIMEOUT_S = 1; candidate.Candidate._poll = None;"
+        "storage.CoordinatorStorage.close = lambda _: time.sleep(3600)",
+        -signal.SIGALRM,
+    ),
+}
+
+
+@pytest.mark.parametrize("name", DEFECTS)
+def test_a_coordinator_with_a_lasting_defect_exits(tmp_path, name):
+    defect, exit_code = DEFECTS[name]
+    code = f"{IMPORTS}{defect}\nimport exactring.__main__"
+    job, directory = write_job_file(tmp_path / "job.toml"), tmp_path / "run"
+    arguments = "coordinator", job, "--run-dir", directory, "--listen", "127.0.0.1:0"
+    with ExitStack() as stack:
+        process = stack.enter_context(subprocess.Popen([sys.executable, "-c", code, *arguments]))
+        stack.callback(process.kill)
+        url = wait_until(lambda: read_cluster_info(directory), COMMAND_TIMEOUT_S).url
+        for machine in "ab" if name in ("leader", "workers") else "":
+            start_machine(stack, url, tmp_path / machine, "--threads", 1)
+
+        def has_exited():
+            with suppress(httpx.HTTPError):
+                httpx.get(f"{url}/v1/status", trust_env=False)
+            return process.poll() is not None
+
+        wait_until(has_exited, 120, 0.1)
+        assert process.returncode == exit_code
+
+
+def test_train_replaces_a_coordinator_with_a_lasting_defect(tmp_path, monkeypatch):
+    marker = tmp_path / "damaged"
+    (tmp_path / "sitecustomize.py").write_text(
+        f"{IMPORTS}import os\n"
+        "def open_backend(settings, real=server._open_backend):\n"
+        f"    if not os.path.exists({str(marker)!r}):\n"
+        f"        os.mkdir({str(marker)!r})\n"
+        f"        {DEFECTS['workers'][0]}\n"
+        "    return real(settings)\n"
+        "server._open_backend = open_backend\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    job, options = write_job_file(tmp_path / "job.toml"), ("--run-dir", tmp_path / "run")
+    assert run_json_command("train", job, *options, "--threads", 1)["state"] == "finished"
+    assert marker.exists()
