@@ -10,5 +10,5 @@
 
 **Test.** `test_range_includes_the_float32_values_at_its_ends` in `tests/data/test_range_ends.py`.
 
-**Open.** A job's range on such a `--key` still loses that end, because the key file has only the shortest digits; a test in the same file is expected to fail.
-Storing exact digits instead would lose the end 1000000000000, whose float32 is 999999995904.
+**In a job.** The key file had only the shortest digits. Storing the exact ones alone, the first attempt, loses the end 1000000000000, whose float32 is 999999995904.
+So such a line ends with `.0`, and a job compares it as a float32: `test_job_selects_a_float32_key_by_its_exact_or_shortest_digits`.

@@ -6,6 +6,6 @@
 
 **Cause.** Each value is now read alone, and `_ValueMatcher._read_dates` refuses any invalid ISO date.
 
-**Open.** There was no time to test a fix, which would compare the zero date as a text key. `--missing-value 0000-00-00 --exclude-value k=` excludes these rows.
+**Fix.** The zero date is a text key, and a cell that one value of a list selects need not be a date for the others.
 
-**Test.** `tests/data/test_zero_dates.py`, expected to fail.
+**Test.** `tests/data/test_zero_dates.py`.

@@ -18,10 +18,12 @@ from tests.support.commands import run_command, run_json_command
 RELEASE = "release-1"
 # From that commit's README, docs/audit.md and docs/data.md, with the names of the archive's files.
 # --missing-value is the upgrade step of CHANGELOG.md for a sentinel, which used to be a warning.
+# So is --lift-exclusion for a bundle that lacks the values of its exclusions.
 DOCUMENTED_COMMANDS = """
 prepare loans.csv --label status --positive-label default --key loan_id --categorical zip \
     --missing-value score=-999 --output a
-prepare week-2.parquet --label status --positive-label default --preprocessing bundle --output b
+prepare week-2.parquet --label status --positive-label default --preprocessing bundle --output b \
+    --lift-exclusion *
 samples job.toml --step 3
 samples job.toml --record 47
 train job.toml --run-dir run --workers 2 --validate week-2.parquet
@@ -42,7 +44,8 @@ def test_format_version_1_reproduces_a_csv_dataset(expected):
 
 
 def test_stored_preprocessing_reproduces_a_parquet_dataset(expected):
-    run_command("prepare", "week-2.parquet", *expected["warm_options"], "--output", "rebuilt")
+    options = [*expected["warm_options"], "--reader-version", 1]
+    run_command("prepare", "week-2.parquet", *options, "--output", "rebuilt")
     assert read_files("rebuilt") == read_files("week-2.dataset")
 
 

@@ -12,6 +12,7 @@ from exactring.errors import InputError
 from exactring.ingest.tables.csv import fields as csv_fields
 from exactring.ingest.tables.csv.blocks import Block
 from exactring.ingest.tables.csv.fields import FRACTION, INTEGER, SKIPPED, TEXT
+from tests.support.tables import format_csv
 
 ODD_CELLS = [
     *("-", "007", "1.", ".5", "-.5", "1e5", " 1", "NA", "+1", "1.2.3", "1234567890123456", "é"),
@@ -78,3 +79,16 @@ def test_dataset_or_error_is_that_of_the_text_path(preparer, use_small_buffers, 
     assert csv_fields.split_fields.call_count > 3
     monkeypatch.setattr(csv_fields, "choose_modes", lambda *_: None)
     assert actual == run_prepare()
+
+
+@pytest.mark.usefixtures("use_small_buffers")
+@pytest.mark.parametrize("options", [{"missing_values": ["-999.9"]}, {"excluded_rows": [(1, 2)]}])
+def test_unread_cell_with_a_decimal_point_makes_no_later_cell_a_fraction(preparer, options):
+    generator = random.Random(0)
+    columns = {n: [f"{generator.randrange(10**6, 10**7)},5" for _ in range(400)] for n in "abcd"}
+    incomes, hashes = [generator.randrange(1000, 90_000) for _ in range(400)], set()
+    for template in ("{}", "{:,}"):
+        cells = [template.format(income).replace(",", ".") for income in incomes]
+        columns |= {"income": [cells[0], "-999.9", *cells[2:]], "default": [0, 1] * 200}
+        hashes.add(preparer.prepare_text(format_csv(columns, ";"), **options).dataset_hash)
+    assert len(hashes) == 1

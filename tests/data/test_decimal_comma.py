@@ -108,3 +108,20 @@ def test_missing_date_with_a_month_name_matches_in_any_spelling(preparer):
         format_csv({"late": days, "default": [0, 1] * 2}), missing_values=days[:1]
     )
     assert (preparer.read_records().levels[:, 0] == MISSING_LEVEL).tolist() == [1, 1, 1, 0]
+
+
+@pytest.mark.parametrize(
+    ("cells", "spelling"),
+    [
+        (["12/31/9999", "02/11/2023", "25/06/2023", "13/01/2023"], "12/31/9999 23:59:59"),
+        (["9999-12-31", "02/11/2023", "25/06/2023", "13/01/2023"], "12/31/9999"),
+        (["-999", "123.456", "1.500,5", "200,5"], "-999.00"),
+        (["-999", "123.456", "1.500,5", "200,5"], "(999.0)"),
+    ],
+)
+def test_missing_value_in_another_spelling_decides_no_notation(preparer, cells, spelling):
+    training = format_csv({"x": cells, "default": [0, 1] * 2}, ";")
+    preparer.prepare_text(training, missing_values=cells[:1])
+    rows = preparer.write_file(format_csv({"x": [spelling, cells[1]], "default": [0, 1]}, ";"))
+    expected = preparer.read_records().levels[:2].tolist()
+    assert preparer.encode_inputs(rows).levels.tolist() == expected

@@ -392,3 +392,14 @@ def test_exclusion_of_a_job_is_lifted_in_any_spelling(preparer, cells, value, li
     assert select_rows(
         preparer, cells, preprocessing=bundle, lifted_exclusions=[f"id={lifted}"]
     ) == [0]
+
+
+@pytest.mark.parametrize(("lifted", "value"), [("id", "L9"), ("id=L5", "L5")])
+def test_lifting_does_not_permit_dropping_a_later_exclusion(preparer, lifted, value):
+    select_rows(preparer, cells := ["L5", "L9", "L3"], exclude_values("id", "L5"), keys=["id"])
+    select_rows(preparer, cells, preprocessing=preparer.output, lifted_exclusions=[lifted])
+    bundle = write_bundle_preprocessing(preparer.output, f'column = "id"\nvalues = ["{value}"]')
+    parent = read_bundle_exclusions(bundle)
+    assert find_dropped_column(parent, read_dataset_exclusions(preparer.output)) == "id"
+    select_rows(preparer, cells, preprocessing=bundle, lifted_exclusions=[lifted])
+    assert find_dropped_column(parent, read_dataset_exclusions(preparer.output)) is None

@@ -137,3 +137,41 @@ def test_range_of_weeks_or_quarters_selects_no_months(preparer, date_format, cou
     for selection in (f'minimum = "{bounds[0]}"', f'values = ["{cells[0]}"]'):
         with pytest.raises(InputError, match="another date with the dataset's --date-format"):
             list_job_excluded(preparer.output, f'column = "id"\n{selection}')
+
+
+@pytest.mark.parametrize("zero", [" $ -   ", ' "0"'])
+def test_excluded_zero_matches_each_spelling_of_a_number(preparer, zero):
+    for column_filter in (exclude_values("id", "0"), exclude_range("id", "0", "0")):
+        assert select_rows(preparer, cells := ["$5", zero, "$7"], column_filter) == [1]
+        assert select_rows(preparer, cells, preprocessing=preparer.output) == [1]
+
+
+def test_instant_in_a_date_format_does_not_cover_its_second(preparer):
+    cells = [f"31-JAN-2024 10.15.02.{digits}" for digits in ("000000", "498650", "498651")]
+    options = {"keys": ["id"], "date_format": "id=%d-%b-%Y %H.%M.%S.%f"}
+    for index, cell in enumerate(cells):
+        assert select_rows(preparer, cells, exclude_values("id", cell), **options) == [index]
+    section = 'column = "id"\nvalues = ["2024-01-31 10:15:02.49865"]'
+    assert list_job_excluded(preparer.output, section) == [1]
+
+
+@pytest.mark.parametrize(
+    ("date_format", "cells", "expected"),
+    [
+        ("%Y%m", ["202006", "202107"], [1]),
+        ("%q/%Y", ["II/2020", "III/2021"], [0, 1]),
+        ("FY%Y", ["FY2020", "FY2021"], [0, 1, 2]),
+    ],
+)
+def test_period_in_a_date_format_covers_each_of_its_days(preparer, date_format, cells, expected):
+    options = {"keys": ["id"], "date_format": f"id={date_format}"}
+    assert select_rows(preparer, cells, exclude_values("id", cells[0]), **options) == [0]
+    days = ["2020-05-31", "2020-06-30", "2020-12-31", "2021-01-01"]
+    assert select_rows(preparer, days, preprocessing=preparer.output) == expected
+
+
+def test_preprocessing_refuses_a_copy_without_the_notation_file(preparer):
+    select_rows(preparer, cells := ["1,4", "1,6"], categorical=["id"])
+    (preparer.output / "notation.json").unlink()
+    with pytest.raises(InputError, match=r"has no notation\.json"):
+        select_rows(preparer, cells, preprocessing=preparer.output)

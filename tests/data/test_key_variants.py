@@ -170,3 +170,9 @@ def test_excluded_flag_carries_over_to_and_from_t_and_f(preparer, flags, letters
 def test_letter_code_is_no_flag(preparer, value, letters):
     list_excluded(preparer, build_table([value, "X"]), [value])
     assert not list_excluded(preparer, build_table(letters), preprocessing=preparer.output)
+
+
+def test_distinct_key_stays_although_another_exclusion_selected_its_rows(preparer):
+    table = build_table(["7", "007", "8"])
+    assert list_excluded(preparer, table, ["7"], excluded_rows=[(1, 2), (4, 5)]) == [0, 1, 3, 4]
+    assert list_excluded(preparer, table, preprocessing=preparer.output) == [0, 3]

@@ -9,13 +9,10 @@ import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from exactring.saved_state.checksums import write_checksums
 from tests.data.test_exact_exclusions import LONG_KEYS, format_table, select_rows
 from tests.data.test_training_rows import assert_accepted, build_table
 from tests.support.exclusions import (
-    exclude_values,
     list_job_excluded,
-    write_bundle_preprocessing,
 )
 from tests.support.tables import assert_batches_equal, format_csv
 
@@ -45,32 +42,6 @@ def test_released_model_applies_a_decimal_comma_to_categories(preparer):
     source = preparer.write_file(format_table(["2,0", "3,0"] * 2, ";"))
     actual = preparer.encode_inputs(source, dialect=Dialect(decimal_mark=","))
     assert_batches_equal(actual, preparer.read_records())
-
-
-@expect_failure("an earlier release did not store that two excluded keys share their variants")
-def test_lifting_one_released_key_keeps_the_variants_of_another(preparer):
-    select_rows(
-        preparer,
-        ["Ab7", "ab7", "x", "y"],
-        exclude_values("id", "Ab7", "ab7"),
-        keys=["id"],
-        dialect=RELEASED,
-    )
-    path = (parent := preparer.output) / "exclusions.json"
-    items = [item for item in json.loads(path.read_text())["items"] if item["kind"] != "shared"]
-    path.write_text(json.dumps({"items": items}))
-    options = {"preprocessing": parent, "lifted_exclusions": ["id=Ab7"]}
-    assert select_rows(preparer, ["ab007", "x", "y"], **options) == [0]
-
-
-@expect_failure("a released format 1 bundle has no values of its job's exclusions")
-def test_job_exclusion_of_a_released_format_1_bundle_carries_over_or_is_refused(preparer):
-    select_rows(preparer, cells := ["L7", "L8", "L9"], keys=["id"], format_version=1)
-    bundle = write_bundle_preprocessing(preparer.output, 'column = "id"\nvalues = ["L7"]')
-    (bundle / "lineage.json").unlink()
-    write_checksums(bundle)
-    with contextlib.suppress(InputError):
-        assert select_rows(preparer, cells, preprocessing=bundle) == [0]
 
 
 @expect_failure("a Parquet copy of a CSV file is not recognized as a copy")

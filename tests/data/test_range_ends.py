@@ -54,7 +54,12 @@ def test_range_includes_the_float32_values_at_its_ends(preparer, start, format_e
     assert count_excluded(preparer, LARGE_FLOATS, preprocessing=preparer.output) == 3
 
 
-def test_range_of_a_job_includes_the_float32_key_at_its_end(preparer):
-    preparer.prepare_inputs(build_table(LARGE_FLOATS), keys=["k"])
-    bounds = build_range(100_000_000, 100_000_016)
-    assert find_matching_records(preparer.output, bounds, print).count == 3
+@pytest.mark.parametrize("format_end", [int, np.format_float_positional])
+@pytest.mark.parametrize("ends", [(100_000_016, 100_000_032), (1e12, 3e12)])
+def test_job_selects_a_float32_key_by_its_exact_or_shortest_digits(preparer, ends, format_end):
+    keys = np.float32([100_000_008, *ends, 4e12])
+    preparer.prepare_inputs(build_table(keys), keys=["k"])
+    texts = [str(format_end(key)) for key in keys[1:3]]
+    for column_filter in (build_range(*texts), ColumnFilter(column="k", values=texts)):
+        selected = find_matching_records(preparer.output, column_filter, print)
+        assert selected.list_ranges().tolist() == [[1, 3]]

@@ -1,5 +1,7 @@
 """What reader version 3 stored of an exclusion keeps its meaning in later weeks."""
 
+import json
+
 import pytest
 
 from exactring.datasets.stored_exclusions import (
@@ -10,6 +12,7 @@ from exactring.datasets.stored_exclusions import (
 from exactring.errors import InputError
 from exactring.ingest.job_loading import collect_value_exclusions
 from exactring.ingest.options import Dialect
+from exactring.saved_state.checksums import write_checksums
 from tests.data.test_exact_exclusions import select_rows
 from tests.support.exclusions import (
     exclude_range,
@@ -73,3 +76,30 @@ def test_released_grouped_key_carries_over(preparer, role):
         options["dialect"] = Dialect(decimal_mark=",")
         assert select_rows(preparer, cells, *filters, **options) == [1, 3, 4, 6]
     assert select_rows(preparer, cells, lifted_exclusions=["id=2.000"], **options) == [3, 4, 6]
+
+
+def test_lifting_one_released_key_keeps_the_variants_of_another(preparer):
+    erased = exclude_values("id", "Ab7", "ab7")
+    select_rows(preparer, ["Ab7", "ab7", "x", "y"], erased, keys=["id"], dialect=RELEASED_COMMA)
+    path = (parent := preparer.output) / "exclusions.json"
+    items = [item for item in json.loads(path.read_text())["items"] if item["kind"] != "shared"]
+    path.write_text(json.dumps({"items": items}))
+    options = {"preprocessing": parent, "lifted_exclusions": ["id=Ab7"]}
+    assert select_rows(preparer, ["ab007", "Ab7", "y"], **options) == [0]
+
+
+@pytest.mark.parametrize("is_of_job", [False, True])
+def test_format_1_exclusions_without_values_need_one_confirmation(preparer, is_of_job):
+    cells, erased = ["L7", "L8", "L9"], exclude_values("id", "L7")
+    select_rows(preparer, cells, *[erased] * (not is_of_job), keys=["id"], format_version=1)
+    sections = ['column = "id"\nvalues = ["L7"]'] * is_of_job
+    bundle = write_bundle_preprocessing(preparer.output, *sections)
+    (bundle / "lineage.json").unlink()
+    write_checksums(bundle)
+    with pytest.raises(InputError, match=r"did not store them.* --lift-exclusion '\*'"):
+        select_rows(preparer, cells, preprocessing=bundle)
+    options = {"preprocessing": bundle, "lifted_exclusions": ["*"]}
+    assert select_rows(preparer, cells, erased, **options) == [0]
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
+    assert select_rows(preparer, cells, excluded_rows=[(1, 2)], **options) == [1]
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == []

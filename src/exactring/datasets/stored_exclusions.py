@@ -63,6 +63,8 @@ class StoredExclusions(Spec, frozen=True, kw_only=True):
     # What this dataset's --lift-exclusion removed: whole columns, and single values or ranges.
     lifted_columns: tuple[str, ...] = ()
     lifted_items: tuple[StoredExclusion, ...] | msgspec.UnsetType = msgspec.UNSET
+    # How many datasets of the chain that ends with this one had --lift-exclusion.
+    lift_count: int | msgspec.UnsetType = msgspec.UNSET
     # In a bundle: the part of items that the job has and its dataset does not.
     job_items: tuple[StoredExclusion, ...] | msgspec.UnsetType = msgspec.UNSET
 
@@ -151,6 +153,8 @@ def list_dataset_items(bundle: StoredExclusions) -> tuple[StoredExclusion, ...]:
 
 def find_dropped_column(parent: StoredExclusions, child: StoredExclusions) -> str | None:
     """Return a column with an exclusion in parent that child neither has nor lifts."""
+    if child.lift_count and child.lift_count <= (parent.lift_count or 0):
+        child = StoredExclusions(items=child.items)  # the parent's are newer than the lift
     for item in subtract_items(parent.items, [*child.items, *(child.lifted_items or ())]):
         is_lifted = item.column in child.lifted_columns
         if item.kind not in ("unrecorded", *VARIANT_KINDS) and not is_lifted:

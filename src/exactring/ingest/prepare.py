@@ -136,13 +136,9 @@ def prepare_dataset(
         if notation is not None and format_version > 1:
             notation = replace(notation, follows_date_formats=dialect.reader_version > 3 or UNSET)
         if notation is not None and original is None:  # the readings end with their exclusions
-            columns, readings = (
-                {item.column for item in carried.items},
-                notation.cell_readings or {},
-            )
-            notation = replace(
-                notation, cell_readings={n: readings[n] for n in columns & {*readings}}
-            )
+            columns = {item.column for item in carried.items}
+            readings = {n: x for n, x in (notation.cell_readings or {}).items() if n in columns}
+            notation = replace(notation, cell_readings=readings)
         data = PrepareInput(
             sources,
             options,
@@ -238,6 +234,8 @@ def _write_dataset(
             date_rules=date_rules,
             exclusion_readings=data.selector.describe_readings(schema.notation) or UNSET,
         )
+        if readings := data.selector.get_original_readings():
+            notation = replace(notation, cell_readings=readings)
         write_durably(directory / NOTATION_NAME, encode_notation(notation))
         distributions = statistics.build_distributions(hash_manifest(manifest), sample)
         write_durably(directory / DISTRIBUTIONS_NAME, encode_distributions(distributions))

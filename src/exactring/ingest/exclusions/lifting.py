@@ -2,8 +2,11 @@
 
 import contextlib
 import itertools
+import shlex
+from collections import Counter
 from collections.abc import Collection, Sequence
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 
@@ -35,6 +38,8 @@ from exactring.ingest.tables.values.key_shapes import split_by_shape
 from exactring.ingest.tables.values.notation import FixedNotation, NumberFormat
 from exactring.ingest.tables.values.text import build_text_array, get_canonicalizer
 
+ANY_COLUMN = "*"  # of an unrecorded exclusion of format 1, which has no lineage
+
 _Items = tuple[StoredExclusion, ...]
 
 
@@ -44,14 +49,16 @@ def carry_exclusions(
     rules: ValueRules,
     notation: StoredNotation,
     repeated_columns: Collection[str],
-    needs_upgrade: bool = False,
+    is_released: bool,
+    reader_version: int,
 ) -> StoredExclusions:
     """Return the items of stored that options do not lift, and what they lift.
 
     notation is that of the dataset of stored, in which a lifted value is written. For
-    repeated_columns, options provably has the exclusions that stored lacks. needs_upgrade says
-    that a reader version before 4 wrote stored, and a later one applies it.
+    repeated_columns, options provably has the exclusions that stored lacks. is_released says
+    that a reader version before 4 wrote stored.
     """
+    needs_upgrade = is_released and reader_version > 3
     items = upgrade_items(stored.items, rules, notation) if needs_upgrade else stored.items
     lifted_columns = set()
     for text in options.lifted_exclusions:  # COLUMN, COLUMN=VALUE or COLUMN=MIN..MAX
@@ -75,20 +82,23 @@ def carry_exclusions(
                 f"must be stored as {normalize_name(item.column)!r}"
             )
         if item.kind == "unrecorded" and normalize_name(item.column) not in repeated_columns:
+            column = "any column" if item.column == ANY_COLUMN else f"column {item.column!r}"
             raise InputError(
-                f"{options.preprocessing} may exclude values of column {item.column!r}, but is of "
-                "an earlier release, which did not store them; pass all of those exclusions once "
-                f"more, and --lift-exclusion {item.column} to confirm that no other is needed"
+                f"{options.preprocessing} may exclude values of {column}, but is of an earlier "
+                "release, which did not store them; pass all of those exclusions once more, and "
+                f"--lift-exclusion {shlex.quote(item.column)} to confirm that no other is needed"
             )
     lifted_items = tuple(
         item
         for item in (subtract_items(stored.items, items) if items != stored.items else ())
         if item.kind not in VARIANT_KINDS and normalize_name(item.column) not in lifted_columns
     )
+    is_counted = bool(options.lifted_exclusions) and reader_version > 3
     return StoredExclusions(
         items=merge_exclusions(item for item in items if item.kind != "unrecorded"),
         lifted_columns=tuple(sorted(lifted_columns)),
-        lifted_items=lifted_items or StoredExclusions().lifted_items,
+        lifted_items=lifted_items or msgspec.UNSET,
+        lift_count=(stored.lift_count or 0) + is_counted or msgspec.UNSET,
     )
 
 
@@ -124,7 +134,7 @@ def _lift_value(
     if not any((item.column, item.kind) == (name, "text") for item in kept):
         return tuple(i for i in kept if i.column != name or i.kind not in VARIANT_KINDS)
     # An excluded key takes its variants with it, but a variant is lifted alone.
-    for key in keys:
+    for key in keys if stored.applies_mark_to_keys or not _may_share_forms(items, name) else ():
         if _has_digest(items, digest := _digest_key(name, key), "text"):
             spellings = list_number_spellings(build_text_array(keys))
             for folded in {*list_folded_forms(spellings)[0].to_pylist()} - {key}:
@@ -153,6 +163,12 @@ def _list_notations(name: str, texts: list[str], stored: StoredNotation) -> list
     )
     latest = FixedNotation(kind, NumberFormat(mark or "."), stored.date_orders.get(name))
     return [latest, *map(build_notation, earlier)]
+
+
+def _may_share_forms(items: _Items, name: str) -> bool:
+    """Reader version 3 stored no "shared" item, so only the counts show that each form is one's."""
+    counts = Counter({item.kind: len(item.digest_array) for item in items if item.column == name})
+    return counts["text"] > counts["folded"] + counts["shared"]
 
 
 def _release_folded_form(items: _Items, folded: StoredExclusion, key: StoredExclusion) -> _Items:

@@ -45,6 +45,7 @@ from exactring.ingest.tables.values.keys import (
     FRACTION_PATTERN,
     encode_keys,
     encode_named_keys,
+    parse_format_fractions,
     parse_second_fractions,
 )
 from exactring.ingest.tables.values.notation import FixedNotation
@@ -211,7 +212,9 @@ class _ValueMatcher:
         tokens = format_date_tokens(seconds, is_day.astype(np.bool_))
         dates = replace(column, cells=column.cells.take(self._date_indices))
         instants = append_fractions(tokens, parse_second_fractions(dates))
-        self._dates = pc.if_else(match_pattern(dates.cells, FRACTION_PATTERN), instants, tokens)
+        has_fraction = match_pattern(dates.cells, FRACTION_PATTERN)
+        has_fraction = has_fraction | convert_to_mask(parse_format_fractions(dates).is_valid())
+        self._dates = pc.if_else(has_fraction, instants, tokens)
 
     def _match_dates(self, column: Column, is_selected: Mask) -> Mask:
         """A cell that another value selects, as is_selected says, need not be a date."""

@@ -107,16 +107,18 @@ class RowFilter:
         another exclusion selects its row.
         """
         get_column = _cache_columns(chunk, self._rules, chunk.notation.get_selection_notation())
-        match_counts, has_value = is_excluded.astype(np.int32), is_excluded.copy()
+        match_counts, is_exact = is_excluded.astype(np.int32), chunk.notation.reader_version > 3
+        # The rows in which no variant is sought, by column. Reader version 3 had one mask for all.
+        has_value = defaultdict[str, Mask]((is_excluded & (not is_exact)).copy)
         unchecked: list[tuple[str, Callable[[Column], Mask], Mask]] = []
         for name, matcher, is_range in self._matchers:
             is_match, is_invalid = match_valid_cells(get_column(name), matcher.match_rows)
             match_counts += is_match
-            has_value |= is_match & (not is_range)
+            has_value[name if is_exact else ""] |= is_match & (not is_range)
             if is_range or is_invalid.any():
                 unchecked.append((name, matcher.match_rows, is_match))
-        rows = np.flatnonzero(~has_value)
         for variants in self._variant_matchers if chunk.notation.reader_version > 2 else ():
+            rows = np.flatnonzero(~has_value[variants.name if is_exact else ""])
             column = get_column(variants.name).take_rows(rows)
             match_counts[rows] += match_valid_cells(column, variants.match_rows)[0]
         is_excluded = match_counts > 0

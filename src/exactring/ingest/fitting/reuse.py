@@ -40,7 +40,7 @@ from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.distributions.histograms import read_histograms
 from exactring.ingest.encoding import get_feature_kinds
-from exactring.ingest.exclusions.lifting import carry_exclusions
+from exactring.ingest.exclusions.lifting import ANY_COLUMN, carry_exclusions
 from exactring.ingest.fitting.fit import FittedColumns
 from exactring.ingest.fitting.passes import Passes
 from exactring.ingest.fitting.prepare_input import PrepareInput
@@ -91,6 +91,11 @@ class StoredFeatures:
             )
         self.preprocessing: Preprocessing = self._manifest.preprocessing
         self.notation = read_notation(self._directory)
+        if self._manifest.format_version > 2 and not (self._directory / NOTATION_NAME).exists():
+            raise InputError(
+                f"--preprocessing {directory} has no {NOTATION_NAME}, which says how its keys and "
+                "exclusions are read; pass a complete dataset or bundle"
+            )
         histograms = read_histograms(self._directory, self._manifest)
         self.profile = TrainingProfile(self._manifest, histograms)
 
@@ -133,6 +138,9 @@ class StoredFeatures:
         else:
             stored = read_dataset_exclusions(self._directory)
             repeated = self._list_repeated_columns(options, stored)
+        if reader_version > 3 and self._has_unrecorded_format_1_exclusions(stored):
+            unrecorded = StoredExclusion(column=ANY_COLUMN, kind="unrecorded")
+            stored = StoredExclusions(items=(unrecorded,))
         readings = self.notation.exclusion_readings or {}
         for name in sorted(
             readings.keys() - {normalize_name(item.column) for item in stored.items}
@@ -147,8 +155,9 @@ class StoredFeatures:
         lineage = self._read_lineage()
         stored_version = lineage.dialect.get("reader_version", 1) if lineage else 1
         is_released = stored_version in (1, 2, 3) and self._manifest.format_version < 3
-        needs_upgrade = is_released and reader_version > 3
-        return carry_exclusions(stored, options, rules, notation, repeated, needs_upgrade)
+        return carry_exclusions(
+            stored, options, rules, notation, repeated, is_released, reader_version
+        )
 
     def build_schema(self, data: PrepareInput) -> Schema:
         """If the input lacks a column that only the stored options name, say how to drop it."""
@@ -170,12 +179,13 @@ class StoredFeatures:
         """Write the vocabularies to directory, and count the records of passes."""
         data, stored, manifest = passes.data, self.preprocessing, self._manifest
         excluded_count = manifest.record_count - manifest.included_count
-        if manifest.format_version == 1 and excluded_count and not data.selector.column_names:
+        is_unchecked = manifest.format_version == 1 and data.reader_version < 4
+        if is_unchecked and excluded_count and not data.selector.column_names:
             data.warn(
                 f"{self._directory} excludes {excluded_count} records, but format 1 does not say "
                 "by which options; pass any exclusions by value once more"
             )
-        if manifest.format_version == 1 and self._has_unrecorded_job_exclusions():
+        if is_unchecked and self._has_unrecorded_job_exclusions():
             data.warn(
                 f"the job of {self._directory.parent} has exclusions, but its release did not "
                 "store their values; pass any exclusions by value once more"
@@ -193,12 +203,18 @@ class StoredFeatures:
         return FittedColumns(record_count, stored.numeric_columns, columns)
 
     def _read_bundle_exclusions(self) -> StoredExclusions:
-        """Format 1 gets only a warning, since `prepare` is how its datasets are rebuilt."""
         stored = read_bundle_exclusions(self._directory.parent)
         if self._manifest.format_version == 1 or not self._has_unrecorded_job_exclusions():
             return stored
         added = (StoredExclusion(column=name, kind="unrecorded") for name in self._list_key_names())
         return StoredExclusions(items=merge_exclusions([*stored.items, *added]))
+
+    def _has_unrecorded_format_1_exclusions(self, stored: StoredExclusions) -> bool:
+        manifest = self._manifest
+        if manifest.format_version > 1 or stored != StoredExclusions():
+            return False
+        has_excluded_records = manifest.included_count < manifest.record_count
+        return has_excluded_records or self._has_unrecorded_job_exclusions()
 
     def _has_unrecorded_job_exclusions(self) -> bool:
         """The releases without reader versions kept only the indices of a job's exclusions."""

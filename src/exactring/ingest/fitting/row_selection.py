@@ -15,7 +15,7 @@ from exactring.datasets.stored_exclusions import (
     StoredExclusions,
     encode_exclusions,
 )
-from exactring.datasets.stored_notation import ExclusionReading, StoredNotation
+from exactring.datasets.stored_notation import CellReading, ExclusionReading, StoredNotation
 from exactring.errors import InputError, MismatchError
 from exactring.files import write_durably
 from exactring.ingest.exclusions.option_values import FilterNotation
@@ -57,6 +57,7 @@ class OriginalDataset(NamedTuple):
     checker: RowChecker
     row_form: ExcludedRowForm = "unchanged"
     notation: StoredNotation | None = None  # decides what only erased records showed
+    cell_readings: dict[str, tuple[CellReading, ...]] | None = None  # of its exclusions
 
 
 class RowSelector:
@@ -124,6 +125,9 @@ class RowSelector:
             name: ExclusionReading(kind=notation.get_kind(name), decimal_mark=marks.get(name))
             for name in (names if notation.reader_version > 3 else ())
         }
+
+    def get_original_readings(self) -> dict[str, tuple[CellReading, ...]] | None:
+        return None if self._original is None else self._original.cell_readings
 
     def select_rows(self, chunk: Chunk) -> IncludedRows:
         rows = self._find_included_rows(chunk)

@@ -21,6 +21,7 @@ from exactring.ingest.tables.csv.reader import split_csv_source
 from exactring.ingest.tables.csv.summary_rows import SummaryFinder
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Source
+from exactring.ingest.tables.values.missing_evidence import remove_missing_evidence
 from exactring.ingest.tables.values.notation import FileNotation, Notation, NotationFinder
 
 _ASSUMPTIONS = {"number": ".", "date": "month-first"}, {"number": ",", "date": "day-first"}
@@ -61,7 +62,11 @@ class TableReader:
         request = replace(request, converts_periods=bool(stored_notation.converts_periods))
         self._sources, self._request, self._pool = sources, request, pool
         self.notations = NotationFinder(
-            len(sources), self._read_columns, request.dialect, stored_notation
+            len(sources),
+            self._read_columns,
+            request.dialect,
+            stored_notation,
+            remove_missing_evidence,
         )
         self._first_indices = {0: 0}  # the global index at which each source starts, if known
 
@@ -156,12 +161,19 @@ class TableReader:
         first_source, block_count, first_row = (0, 0, 0) if start is None else start[:3]
         for source_index in range(first_source, len(self._sources)):
             source = self._sources[source_index]
+            has_point = functools.partial(self._has_decimal_point, source_index)
+            request = replace(request, has_decimal_point=has_point)
             loaders = _split_source(source, request, self._pool.worker_count > 1, first_row)
             if source.format == "csv":  # a compressed or transcoded stream has no offsets
                 loaders = itertools.islice(loaders, block_count, None)
             for count, load_chunk in enumerate(loaders, block_count + 1):
                 yield source_index, count, load_chunk
             block_count = first_row = 0
+
+    def _has_decimal_point(self, source_index: int, name: str, separator: str) -> bool:
+        notation = FileNotation(self.notations, source_index, None, separator)
+        decimal_mark, ambiguous_marks = notation.find_number_format(name)
+        return decimal_mark == "." and "." not in ambiguous_marks
 
     def _warn_of_empty(self, sources: Sequence[Source]) -> None:
         for source in sources:

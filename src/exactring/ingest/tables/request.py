@@ -26,6 +26,8 @@ class ReadRequest:
     optional_columns: frozenset[str] = frozenset()  # normalized; read if the file has them
     # Normalized. Their text is not needed, so a CSV block may give their plain numbers as floats.
     number_columns: frozenset[str] = frozenset()
+    # Called with one of number_columns and the file's separator: whether 1.234 is a fraction.
+    has_decimal_point: Callable[[str, str], bool] = lambda _name, _separator: False
     converts_periods: bool = True  # else a pandas Period is its ordinal number
     keeps_invalid_bytes: bool = False  # until Chunk.refuse_footer, since the row may be excluded
     keeps_blank_rows: bool = False  # else a CSV row of bare separators is no record

@@ -179,6 +179,15 @@ class _BlockParser:
                     is_number &= str(position) not in self._probes
                     modes[position] = csv_fields.FRACTION if is_number else csv_fields.TEXT
                 self._modes = csv_fields.choose_modes(sample, self._header.separator, modes)
+                if self._modes is not None and self._version > 3:
+                    self._check_fraction_modes(self._modes)
+
+    def _check_fraction_modes(self, modes: Int64Array) -> None:
+        """The cell like 12.5 that chose a mode may be a missing value, or of an excluded row."""
+        for name, position in self._selection.positions.items():
+            is_fraction = modes[position] == csv_fields.FRACTION
+            if is_fraction and not self._request.has_decimal_point(name, self._header.separator):
+                modes[position] = csv_fields.TEXT
 
     def _read_table(self, records: BlockRecords, has_blank_lines: bool) -> pa.Table:
         block = records.block

@@ -16,7 +16,7 @@ from exactring.datasets.manifest import ValueRules
 from exactring.ingest.options import DEFAULT_READER_VERSION
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_numpy
-from exactring.ingest.tables.values.numbers import FloatArray
+from exactring.ingest.tables.values.numbers import FloatArray, match_pattern
 from exactring.ingest.tables.values.text import (
     convert_typed_dates,
     encode_texts,
@@ -154,6 +154,8 @@ RARE_DATE_PATTERN, SHORT_PERIOD_PATTERN = (
 )
 # 3122023 for 03122023, as a number has it
 PACKED_DATE_PATTERN = rf"(?:[1-9]|{_DAY_DIGITS}){_DAY_DIGITS}(?:19[3-9]|20[0-6])\d"
+# The shortest period that a strptime pattern has a code of.
+_PERIOD_CODES = {"day": "%[aAcdHIjuwx]", "quarter": "%q", "month": "%[bBm]"}
 _PACKED_LENGTHS = {"%d%m%Y": 8, "%m%d%Y": 8, "%m%Y": 6}
 
 
@@ -196,6 +198,7 @@ def parse_dates(column: Column) -> FloatArray:
         follows_format_order=column.notation.follows_date_formats,
         reads_weeks=column.notation.follows_date_formats,
     )
+    missing_values = list_missing_values(column.rules, column.name)
     if has_date_type(column.cells):
         seconds: FloatArray = convert_typed_dates(column.cells)
     else:
@@ -210,18 +213,40 @@ def parse_dates(column: Column) -> FloatArray:
                 [parse_date(text or "", rules) for text in texts.to_pylist()]
             )
         seconds = distinct_seconds[codes]
+        is_invalid = np.isnan(distinct_seconds) & convert_to_numpy(texts.is_valid())
+        if is_invalid.any() and column.notation.reader_version > 3:
+            is_invalid &= ~match_missing_dates(texts, missing_values, rules)
         column.refuse_rows(
-            np.isnan(seconds) & convert_to_numpy(texts.is_valid())[codes],
+            is_invalid[codes],
             "which is not a date, or is ambiguous about day, month or century. Pass "
             "--date-format [COLUMN=]PATTERN to `prepare`, such as '%d/%m/%Y', and for two-digit "
             "years also --earliest-year YEAR; if it means a missing value, --missing-value VALUE; "
             "if the column has no dates, --categorical COLUMN",
             "date",
         )
-    missing_values = list_missing_values(column.rules, column.name)
     for first, last in list_date_sentinels(missing_values, rules, column.notation.reader_version):
         seconds[(first <= seconds) & (seconds <= last)] = np.nan
     return seconds
+
+
+def match_missing_dates(texts: pa.Array, missing_values: tuple[str, ...], rules: DateRules) -> Mask:
+    """Return which texts have only one order of day and month, and then are missing."""
+    is_missing = np.zeros(len(texts), np.bool_)
+    orders = [rules._replace(order=order) for order in ("day-first", "month-first")]
+    for first, last in list_date_sentinels(missing_values, rules):
+        for index in np.flatnonzero(match_pattern(texts, f"^{_DAY_OR_MONTH_FIRST}")):
+            readings = (parse_date(texts[index].as_py(), item) for item in orders)
+            valid = list(filter(math.isfinite, readings))
+            is_missing[index] |= len(valid) == 1 and first <= valid[0] <= last
+    return is_missing
+
+
+def parse_format_fraction(text: str, formats: tuple[str, ...]) -> str | None:
+    """Return the six digits that %f of one of formats finds in text, or None."""
+    for date_format in (item for item in formats if "%f" in item):
+        with contextlib.suppress(ValueError, re.error):
+            return f"{datetime.strptime(text.strip(), date_format).microsecond:06}"
+    return None
 
 
 def match_date_formats(column: Column) -> Mask:
@@ -332,8 +357,8 @@ def count_period_days(text: str, start_seconds: float, formats: tuple[str, ...])
             return weeks.count(weeks[0])  # a new year ends a week of %U or %W
     match = next(filter(None, (pattern.fullmatch(text) for pattern in _PATTERNS)), None)
     fields = {name for name, value in match.groupdict().items() if value} if match else {"day"}
-    if has_date_format(text, tuple(item for item in formats if "%q" in item)):
-        fields = {"quarter"}
+    for item in (item for item in formats if has_date_format(text, (item,))):
+        fields = {next((k for k, code in _PERIOD_CODES.items() if re.search(code, item)), "year")}
     start = np.datetime64(int(start_seconds), "s").astype("datetime64[D]")
     if len(days := re.findall(_ISO_DAY, text)) == 2:
         last_seconds = parse_date(days[1], DateRules())
@@ -343,6 +368,7 @@ def count_period_days(text: str, start_seconds: float, formats: tuple[str, ...])
     if "week" in fields:
         return 7
     month_count = 3 if "quarter" in fields else 6 if "half" in fields else 1
+    month_count = 12 if fields == {"year"} else month_count
     words = re.findall("[a-z]+", text.lower())
     if len(months := [int(_MONTHS[word]) for word in words if word in _MONTHS]) == 2:  # Jan-Mar
         month_count = (months[1] - months[0]) % 12 + 1

@@ -17,8 +17,10 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import ValueRules
 from exactring.ingest.tables.arrow_types import TICKS_PER_SECOND, has_text_type
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask, convert_to_numpy
+from exactring.ingest.tables.values.dates import list_date_formats, parse_format_fraction
 from exactring.ingest.tables.values.key_shapes import split_by_shape
 from exactring.ingest.tables.values.notation import (
+    ACCOUNTING_ZERO,
     AFFIX,
     GROUP_SPACES,
     FixedNotation,
@@ -41,6 +43,7 @@ from exactring.job.arrays import Int32Array
 
 FRACTION_PATTERN = r"\d:\d\d:\d\d[.,](\d+)"  # of a second
 _DIGITS = rf"[.,]?\d[\d.,_{GROUP_SPACES}]*(?:[eE][-+]?\d{{1,3}})?"
+_AMOUNT = rf'^"?(?:{AFFIX}{_DIGITS}{AFFIX}|{ACCOUNTING_ZERO}|(?i:true|false))"?$'
 _CODE = r"^(?:-?\d+|[A-Za-z]+\d+|\d+[A-Za-z]+\d*)$"  # its own key, like 007, CAD12 and 1E5
 _PADDED = r"^[-+]?0\d"
 _SEVERAL_GROUPS = r"^[-+]?\d{1,3}(?:(?:\.\d{3}){2,}|(?:,\d{3}){2,})$"
@@ -73,7 +76,7 @@ def encode_keys(column: Column) -> CellKeys:
         cells = pc.utf8_trim(column.cells.take(rows), SPACES).cast(pa.large_string())
     # Among categories, $5 and 5% are different keys, and neither is 5.
     is_text = column.notation.get_kind(column.name) == "text"
-    pattern = rf"^[-+]?{_DIGITS}$" if is_text else rf"^(?:{AFFIX}{_DIGITS}{AFFIX}|(?i:true|false))$"
+    pattern = rf"^[-+]?{_DIGITS}$" if is_text else _AMOUNT
     is_candidate = convert_to_mask(texts.is_valid()) & match_pattern(cells, pattern)
     if is_candidate.any():
         is_candidate &= ~match_pattern(cells, _CODE)
@@ -137,7 +140,18 @@ def parse_second_fractions(column: Column) -> pa.Array:
     if not has_text_type(cells):
         return pa.nulls(len(cells), pa.large_string())
     matches = pc.extract_regex(cells, r"\d:\d\d:\d\d[.,](?P<digits>\d*[1-9])")
-    return pc.struct_field(matches, "digits").cast(pa.large_string())
+    digits = pc.struct_field(matches, "digits").cast(pa.large_string())
+    others = pc.utf8_rtrim(parse_format_fractions(column), "0")
+    return pc.coalesce(digits, pc.if_else(pc.equal(others, ""), None, others))
+
+
+def parse_format_fractions(column: Column) -> pa.Array:
+    """Return the digits that %f of a --date-format finds in each cell of a text column, or null."""
+    formats = list_date_formats(column.rules, column.name)
+    if not any("%f" in item for item in formats):
+        return pa.nulls(len(column.cells), pa.large_string())
+    texts = column.cells.fill_null("").to_pylist()
+    return build_text_array(parse_format_fraction(text, formats) for text in texts)
 
 
 def _format_large_floats(cells: pa.Array, codes: Int32Array, distinct_count: int) -> pa.Array:

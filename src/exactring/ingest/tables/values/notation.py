@@ -183,6 +183,7 @@ class NotationFinder:
 
     read_columns(source_index, names) reads those of names that the file has, from its start.
     dialect overrides what the files show, and stored decides what none shows.
+    remove_missing(texts, name, missing_values) drops the declared missing values of a column.
     """
 
     STATE_FIELDS = (
@@ -196,7 +197,9 @@ class NotationFinder:
         read_columns: Callable[[int, Sequence[str]], Iterable[pa.Table]],
         dialect: Dialect,
         stored: StoredNotation,
+        remove_missing: Callable[[pa.Array, str, Sequence[str]], pa.Array],
     ) -> None:
+        self._remove_missing = remove_missing
         self.dialect, self.stored = dialect, stored
         self.column_marks: dict[str, Any] = {
             normalize_name(name): mark for name, mark in dialect.column_decimal_marks.items()
@@ -226,7 +229,9 @@ class NotationFinder:
 
     def derive_finder(self, assumptions: dict[str, str]) -> "NotationFinder":
         """Return a finder with the same kinds. assumptions has evidence by kind, if any."""
-        finder = NotationFinder(len(self._locks), self._read_columns, self.dialect, self.stored)
+        finder = NotationFinder(
+            len(self._locks), self._read_columns, self.dialect, self.stored, self._remove_missing
+        )
         finder._assumptions = assumptions
         self.derived.append(finder)
         return finder
@@ -266,10 +271,10 @@ class NotationFinder:
         with self._locks[source_index]:
             if key not in self._evidence:
                 tables = self._iterate_tables(source_index, names, head) if names else ()
-                choice = _search_tables(map(self._remove_missing, tables), names, patterns)
+                choice = self._search_tables(tables, names, patterns)
                 if choice and self.read_evidence_rows is not None:  # which reads all columns
-                    rows = map(self._remove_missing, self.read_evidence_rows(source_index))
-                    choice = _search_tables(rows, names, patterns)
+                    rows = self.read_evidence_rows(source_index)
+                    choice = self._search_tables(rows, names, patterns)
                 self._evidence[key] = choice
             return self._evidence[key]
 
@@ -309,21 +314,26 @@ class NotationFinder:
             tables = self._read_columns(index, [name])
             yield (part for table in tables for part in table[name].chunks)
 
-    def _remove_missing(self, table: pa.Table) -> pa.Table:
-        """A code like 12/31/9999 may have the notation of another system."""
-        for item in self.missing_values if self.dialect.reader_version > 3 else ():
-            column_name, equals_sign, value = item.rpartition("=")
-            if not _is_evidence(value):
-                continue
-            for index, (name, cells) in enumerate(
-                zip(table.column_names, table.columns, strict=True)
-            ):
-                if (name == column_name or not equals_sign) and may_hold_text(cells.type):
-                    texts = _join_texts(table, [name])
-                    if len(texts) == len(cells):
-                        is_missing = pc.equal(pc.utf8_trim_whitespace(texts), value)
-                        table = table.set_column(index, name, pc.if_else(is_missing, None, texts))
-        return table
+    def _search_tables(
+        self, tables: Iterable[pa.Table], names: Sequence[str], patterns: dict[str, str]
+    ) -> str | None:
+        for table in tables:
+            texts = _join_texts(table, names)
+            for choice, pattern in patterns.items():
+                if _has_match(texts, pattern) and self._has_present_match(table, names, pattern):
+                    return choice
+        return None
+
+    def _has_present_match(self, table: pa.Table, names: Sequence[str], pattern: str) -> bool:
+        """Return False if each cell that matches pattern is a declared missing value."""
+        if not self.missing_values or self.dialect.reader_version < 4:
+            return True
+        for name in names:
+            texts = _join_texts(table, [name])
+            texts = texts.filter(pc.match_substring_regex(texts, pattern))
+            if len(texts) > 0 and len(self._remove_missing(texts, name, self.missing_values)) > 0:
+                return True
+        return False
 
     def _has_unambiguous_mark(self, name: str, sentinels: tuple[float, ...]) -> bool:
         return any(
@@ -363,7 +373,11 @@ class FileNotation(Notation):
     """The notation of one file, whose first rows are head. separator is None unless it is CSV."""
 
     def __init__(
-        self, finder: NotationFinder, source_index: int, head: pa.Table, separator: str | None
+        self,
+        finder: NotationFinder,
+        source_index: int,
+        head: pa.Table | None,
+        separator: str | None,
     ) -> None:
         self.currencies = finder.currencies
         self._finder, self._source_index, self._head = finder, source_index, head
@@ -538,25 +552,8 @@ class FileNotation(Notation):
         return self._finder.find_evidence(self._source_index, kind, names, self._head)
 
 
-@functools.lru_cache(maxsize=1 << 10)
-def _is_evidence(text: str) -> bool:
-    patterns = (pattern for group in _EVIDENCE_PATTERNS.values() for pattern in group.values())
-    return any(_has_match(pa.array([text]), pattern) for pattern in patterns)
-
-
 def _get_only(choices: set[Any]) -> Any:
     return next(iter(choices)) if len(choices) == 1 else None
-
-
-def _search_tables(
-    tables: Iterable[pa.Table], names: Sequence[str], patterns: dict[str, str]
-) -> str | None:
-    for table in tables:
-        texts = _join_texts(table, names)
-        for choice, pattern in patterns.items():
-            if _has_match(texts, pattern):
-                return choice
-    return None
 
 
 def _join_texts(table: pa.Table, names: Sequence[str]) -> pa.Array:

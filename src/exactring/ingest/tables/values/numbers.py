@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import re
+from collections.abc import Collection
 
 import numpy as np
 import pyarrow as pa
@@ -113,12 +114,27 @@ def _find_sentinels(column: Column) -> tuple[float, ...]:
 def _remove_sentinels(column: Column, values: FloatArray) -> FloatArray:
     is_version_1 = column.notation.reader_version == 1
     for sentinel in _find_sentinels(column):
-        with np.errstate(over="ignore"):
-            is_sentinel = values == sentinel
-            if not is_version_1 and is_compared_as_float32(sentinel):
-                is_sentinel = values.astype(np.float32) == np.float32(sentinel)
-            values = np.where(is_sentinel, np.nan, values)
+        values = np.where(_match_sentinel(values, sentinel, is_version_1), np.nan, values)
     return values
+
+
+def _match_sentinel(values: FloatArray, sentinel: float, is_exact: bool = False) -> Mask:
+    with np.errstate(over="ignore"):
+        is_sentinel: Mask = values == sentinel
+        if not is_exact and is_compared_as_float32(sentinel):
+            is_sentinel = values.astype(np.float32) == np.float32(sentinel)
+    return is_sentinel
+
+
+def match_missing_numbers(texts: pa.Array, sentinels: Collection[float]) -> Mask:
+    """Return which undecorated texts have only one decimal mark, and then are among sentinels."""
+    is_missing = np.zeros(len(texts), np.bool_)
+    has_point, has_comma = (match_pattern(texts, build_number_pattern(mark)) for mark in ".,")
+    for mark, mask in (".", has_point & ~has_comma), (",", has_comma & ~has_point):
+        values = _cast_grouped(texts.filter(mask), mark)
+        for sentinel in sentinels:
+            is_missing[mask] |= _match_sentinel(values, sentinel)
+    return is_missing
 
 
 def list_stored_sentinels(
@@ -198,6 +214,8 @@ def _parse_decorated(column: Column) -> FloatArray:
     decimal_mark, ambiguous_marks = _find_number_format(column)
     if column.notation.reader_version > 3:
         column.refuse_rows(match_pattern(cells, _MISPLACED_CURRENCY), _NOT_A_NUMBER, "number")
+        if sentinels := _find_sentinels(column):  # -999.00 may be beside decimal commas
+            texts = pc.if_else(match_missing_numbers(texts, sentinels), None, texts)
     _check_syntax(column, texts, decimal_mark)
     if ambiguous_marks:
         is_ambiguous = match_pattern(texts, build_ambiguous_pattern(ambiguous_marks))

@@ -1,0 +1,13 @@
+# A global missing value hid a key from its exclusion
+
+**Found by.** A lead of the independent tests of input files.
+
+**Symptom.** With `--missing-value 999`, loan 999 escaped the value `999` and the range `998..1000`.
+
+**Cause.** A missing cell had no key.
+
+**Fix.** Values are compared before declared missing values are removed, and a key file keeps such a code. A range over it is refused, because the column may be a score in which 999 does mean missing.
+
+**Test.** The two tests of a global missing value in `tests/data/test_key_readings.py`.
+
+**Cost.** That range needs `--missing-value COLUMN=999`, or a split.
