@@ -1,6 +1,7 @@
 """A command that is given the wrong directory or URL changes nothing in it."""
 
 import os
+from contextlib import closing
 
 import numpy as np
 import pyarrow as pa
@@ -109,3 +110,13 @@ def test_forked_child_does_not_keep_a_closed_lock(tmp_path):
     for descriptor in (reader, writer):
         os.close(descriptor)
     assert not is_locked
+
+
+@pytest.mark.slow
+def test_train_on_a_directory_in_use_does_not_validate(tmp_path, train_week):
+    train_week(1)
+    with closing(DirectoryLock(run := tmp_path / "run")):
+        expected = read_files(run)
+        options = "--run-dir", run, "--validate", tmp_path / "2.csv"
+        assert "in use" in run_command("train", tmp_path / "job.toml", *options, exit_code=2).stderr
+        assert read_files(run) == expected

@@ -83,15 +83,16 @@ def run_train(
         credentials=credentials,
     )
     with ExitStack() as stack:
+        on_status = None
         if validation_inputs:
             from exactring.scoring.validation import validate_during_training
 
-            stack.enter_context(
+            on_status = stack.enter_context(
                 validate_during_training(
                     settings.run, run_directory, validation_inputs, on_metrics=print_validation
                 )
             )
-        status = run_with_progress(settings)
+        status = run_with_progress(settings, on_status)
     print_final_status(status, as_json)
 
 

@@ -21,14 +21,22 @@ if TYPE_CHECKING:
 LINE_INTERVAL_S = 10.0  # when standard error is not a terminal
 
 
-def run_with_progress(settings: LocalClusterSettings) -> Status:
+def run_with_progress(
+    settings: LocalClusterSettings, on_status: Callable[[Status], None] | None = None
+) -> Status:
     """Like run_local_cluster, for a command: SIGTERM and Ctrl-C save and stop."""
     check_settings(settings)
     print(_describe_layout(settings), file=sys.stderr)
     with _show_bar() if sys.stderr.isatty() else _show_lines() as show_status:
-        status = run_local_cluster(settings, show_status, handles_signals=True)
-        if status.state != "failed":
-            show_status(status)
+
+        def report_status(status: Status, is_shown: bool = True) -> None:
+            if on_status is not None:
+                on_status(status)
+            if is_shown:
+                show_status(status)
+
+        status = run_local_cluster(settings, report_status, handles_signals=True)
+        report_status(status, status.state != "failed")
     return status
 
 

@@ -4,6 +4,7 @@ It is a copy beside the machines' directories, so retention and recovery know no
 """
 
 import sys
+from contextlib import AbstractContextManager
 from pathlib import Path
 
 import msgspec
@@ -12,7 +13,8 @@ from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.record import CheckpointId
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
-from exactring.files import write_durably
+from exactring.files import create_directory, write_durably
+from exactring.locks import LOCK_FILE, wait_for_lock
 
 BEST_DIRECTORY = "best"
 _RECORD_NAME = "best.json"
@@ -29,6 +31,11 @@ class BestCheckpoint:
     def __init__(self, run_directory: Path) -> None:
         self._record_path = run_directory / BEST_DIRECTORY / _RECORD_NAME
         self.store = CheckpointStore(run_directory / BEST_DIRECTORY)
+
+    def lock_directory(self) -> AbstractContextManager[None]:
+        """Exclude other writers, which would delete each other's candidates."""
+        create_directory(self._record_path.parent)
+        return wait_for_lock(self._record_path.parent / LOCK_FILE)
 
     def read_record(self, is_required: bool = False) -> BestRecord | None:
         """A damaged record counts as none, unless is_required."""

@@ -16,6 +16,7 @@ import numpy as np
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY, EVENTS_FILE
 from exactring.cluster.record import History
 from exactring.cluster.settings import RunSettings
+from exactring.cluster.status import Status
 from exactring.data.encoding import encode_inputs
 from exactring.datasets.stored_lineage import SourceRecord
 from exactring.errors import ExactringError, InputError
@@ -48,11 +49,14 @@ def validate_during_training(
     inputs: Inputs,
     dialect: Dialect | None = None,
     on_metrics: Callable[[Metrics], None] | None = None,
-) -> Iterator[None]:
+) -> Iterator[Callable[[Status], None]]:
     """Evaluate the run's saved steps on inputs while the block runs, and the last one after it.
 
     inputs are encoded before the block starts, so that a bad file is reported at once. The
     checkpoint with the lowest log loss is kept in run_directory.
+
+    The block passes each status of its own cluster to the yielded function. Nothing is evaluated
+    before one has a saved step, because a refused command must leave run_directory as it is.
     """
     with tempfile.TemporaryFile() as rows_file:
         rows_hash = _store_rows(settings, inputs, dialect or Dialect(), rows_file)
@@ -62,7 +66,7 @@ def validate_during_training(
         thread = threading.Thread(target=validator.validate_periodically, name="validation")
         thread.start()
         try:
-            yield
+            yield validator.observe_status
         finally:
             validator.stop_event.set()
             thread.join()
@@ -111,6 +115,11 @@ class _Validator:
         self._rows_file, self._rows_byte_count = rows_file, rows_file.tell()
         self._rows_hash, self._best = rows_hash, BestCheckpoint(run_directory)
         self._validated_step: int | None = None
+        self._is_accepted = False
+
+    def observe_status(self, status: Status) -> None:
+        if status.saved_step is not None and status.exit_code != InputError.exit_code:
+            self._is_accepted = True
 
     def validate_periodically(self) -> None:
         started_at_s, interval_s = time.monotonic(), MIN_INTERVAL_S
@@ -127,6 +136,12 @@ class _Validator:
             )
 
     def validate_saved_step(self, thread_count: int | None) -> None:
+        if self._is_accepted:
+            # The last step is validated after the cluster has released the run directory.
+            with self._best.lock_directory():
+                self._evaluate_saved_step(thread_count)
+
+    def _evaluate_saved_step(self, thread_count: int | None) -> None:
         source = ClusterSource(self._run_directory)
         if source.read_status().saved_step in (None, self._validated_step):
             return
