@@ -43,7 +43,9 @@ def test_a_listed_object_of_another_name_is_not_copied(bundle, tmp_path, monkeyp
     write_checksums(bundle)
     with S3Server(tmp_path / "store") as server:
         server.configure_clients(monkeypatch)
-        parse_path(url := f"s3://{BUCKET}/bundle").upload_directory(bundle, "SHA256SUMS")
+        url = f"s3://{BUCKET}/bundle"
+        for path in (path for path in bundle.rglob("*") if path.is_file()):
+            (parse_path(url) / path.relative_to(bundle)).upload_file(path)
         with pytest.raises(MismatchError, match=r"\.profile"):
             export_bundle(url, tmp_path / "output")
     assert not (tmp_path / "output").exists()

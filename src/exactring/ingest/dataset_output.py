@@ -10,7 +10,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 from exactring.datasets.bundle_files import check_outside_bundles
-from exactring.datasets.manifest import MANIFEST_NAME
+from exactring.datasets.manifest import INDEX_NAME, MANIFEST_NAME
 from exactring.datasets.output_directories import (
     INNER_STAGING_NAME,
     list_content,
@@ -22,6 +22,7 @@ from exactring.files import create_directory, sync_directory
 from exactring.ingest.checkpoints import CHECKPOINT_NAME
 from exactring.locks import DirectoryLock
 from exactring.object_store import S3Path, StoreUnavailableError
+from exactring.object_store.exclusive_upload import DirectoryUpload
 
 STAGED_DATASET_NAME = "dataset"
 _IO_ERRORS = OSError, StoreUnavailableError
@@ -46,8 +47,8 @@ def stage_dataset(output: Path) -> Iterator[Path]:
             staging = root / STAGED_DATASET_NAME
             if isinstance(target, S3Path):
                 _check_existing_dataset(output, staging)
-                target.delete_leftovers(staging, _DATASET_FILE_NAME)
-                target.upload_directory(staging, MANIFEST_NAME)
+                names = INDEX_NAME, MANIFEST_NAME
+                DirectoryUpload(staging, target, *names, _DATASET_FILE_NAME).upload_files()
                 return
             if _check_existing_dataset(output, staging) or root.parent == target:
                 for path in list(target.iterdir()):  # such as a withdrawn exclusion's file

@@ -61,6 +61,10 @@ class AccessDeniedError(RequestRefusedError):
     """The store's policy does not allow the request."""
 
 
+class UnsupportedRequestError(StoreUnavailableError):
+    """The store does not implement a header of the request."""
+
+
 class PreconditionError(InputError):
     """The object is not the version that the request names."""
 
@@ -142,9 +146,11 @@ def _translate_response(url: str, error: Any) -> Exception:
     # The response to HEAD has no body. Any other 404 without an S3 error code is a gateway's.
     if (is_read and code == "NoSuchKey") or (error.operation_name, code) == ("HeadObject", "404"):
         return build_missing_error(url)
-    if http_status == 412:
+    if http_status == 412 or code == "ConditionalRequestConflict":
         return PreconditionError(url)
     message = f"a request for {url} failed: {error}"
+    if http_status == 501:
+        return UnsupportedRequestError(message)
     if http_status == 404 and code in ("404", "", None):
         return AmbiguousNotFoundError(message)
     if http_status not in (400, 403, 404) or code in ("RequestTimeout", "404", "", None):

@@ -1,5 +1,6 @@
 """The S3 requests. Each one either succeeds or raises; see client.open_client for the errors."""
 
+import functools
 import threading
 import time
 from collections.abc import Iterator
@@ -23,6 +24,7 @@ _FIRST_BACKOFF_S = 0.2
 # boto3 enlarges the parts of a file that would need more than 10,000, and streams them from disk.
 _PART_BYTES = 16 << 20
 _UPLOAD_THREAD_COUNT = 8
+_WRITER_KEY = "exactring-writer"
 
 
 class ObjectName(NamedTuple):
@@ -40,6 +42,7 @@ class ObjectVersion(NamedTuple):
     etag: str  # without quotes; empty if the store reports none
     st_size: int
     st_mtime_ns: int
+    writer: str = ""  # that of upload_file; a listing has none
 
     @property
     def st_ctime_ns(self) -> int:
@@ -131,8 +134,25 @@ def read_confirmed_range(version: ObjectVersion, offset: int, byte_count: int) -
     raise StoreUnavailableError(f"the downloads of {version.name} at {offset=} keep differing")
 
 
-def upload_file(name: ObjectName, source: Path) -> None:
-    """Replace the object by the local file source. A failed multipart upload is aborted."""
+class _ConditionalClient:
+    """boto3's transfer manager accepts no conditions, so its client adds them."""
+
+    def __init__(self, client: Any, conditions: dict[str, str]) -> None:
+        self._client, self._conditions = client, conditions
+
+    def __getattr__(self, name: str) -> Any:
+        if name in ("put_object", "complete_multipart_upload"):
+            return functools.partial(getattr(self._client, name), **self._conditions)
+        return getattr(self._client, name)
+
+
+def upload_file(
+    name: ObjectName, source: Path, writer: str = "", conditions: dict[str, str] | None = None
+) -> None:
+    """Replace the object by the local file source. A failed multipart upload is aborted.
+
+    writer is stored as metadata. conditions has IfMatch or IfNoneMatch.
+    """
     from boto3.s3.transfer import TransferConfig, create_transfer_manager
 
     config = TransferConfig(
@@ -144,9 +164,10 @@ def upload_file(name: ObjectName, source: Path) -> None:
     )
     with (
         open_client(str(name), WRITE_LIMITS) as client,
-        create_transfer_manager(client, config) as manager,
+        create_transfer_manager(_ConditionalClient(client, conditions or {}), config) as manager,
     ):
-        manager.upload(str(source), name.bucket, name.key).result()
+        options = {"Metadata": {_WRITER_KEY: writer}} if writer else {}
+        manager.upload(str(source), name.bucket, name.key, options).result()
 
 
 def write_object(name: ObjectName, content: bytes) -> None:
@@ -166,4 +187,6 @@ def _get_etag(response: dict[str, Any]) -> str:
 def _build_version(name: ObjectName, byte_count: int, response: dict[str, Any]) -> ObjectVersion:
     modified = response.get("LastModified")
     time_ns = int(modified.timestamp()) * 10**9 if modified else 0
-    return ObjectVersion(name, _get_etag(response), byte_count, time_ns)
+    metadata = {key.lower(): value for key, value in response.get("Metadata", {}).items()}
+    writer = metadata.get(_WRITER_KEY, "")
+    return ObjectVersion(name, _get_etag(response), byte_count, time_ns, writer)

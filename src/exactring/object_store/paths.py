@@ -164,23 +164,6 @@ class S3Path(PosixPath):
         """Replace the object by the local file source. It appears complete or not at all."""
         operations.upload_file(self.object_name, source)
 
-    def delete_leftovers(self, source: Path, pattern: re.Pattern[str]) -> None:
-        """Delete the objects whose relative path matches pattern and is no file below source."""
-        for path in self.rglob("*"):
-            name = path.relative_to(self).as_posix()
-            if path.is_file() and pattern.fullmatch(name) and not (source / name).is_file():
-                path.unlink()
-
-    def upload_directory(self, source: Path, last_name: str, first_name: str = "") -> None:
-        """Upload the files below source.
-
-        The file first_name goes first, and last_name, which marks the directory complete, last.
-        """
-        paths = (path for path in source.rglob("*") if path.is_file())
-        names = sorted(path.relative_to(source).as_posix() for path in paths)
-        for name in sorted(names, key=lambda name: (name != first_name, name == last_name)):
-            (self / name).upload_file(source / name)
-
     def _get_prefix(self) -> ObjectName:
         bucket, key = self.object_name
         return ObjectName(bucket, f"{key}/" if key else "")

@@ -20,6 +20,7 @@ from exactring.datasets.output_directories import (
 from exactring.errors import InputError
 from exactring.files import create_directory, replace_durably, stage_directory, sync_directory
 from exactring.object_store import S3Path
+from exactring.object_store.exclusive_upload import DirectoryUpload, upload_output_file
 from exactring.saved_state.bundle import SUMMARY_NAME
 
 # What the upload of a bundle writes before CHECKSUMS_NAME.
@@ -49,9 +50,7 @@ def write_output_file(path: Path, is_exclusive: bool = False) -> Iterator[Binary
             with tempfile.NamedTemporaryFile(prefix="exactring-") as staged:
                 yield cast(BinaryIO, staged.file)
                 staged.flush()
-                if is_exclusive and path.exists():
-                    raise FileExistsError("the object exists")
-                path.upload_file(Path(staged.name))
+                upload_output_file(path, Path(staged.name), is_exclusive)
             return
         create_directory(path.parent)
         with replace_durably(path, is_exclusive) as file:
@@ -74,8 +73,8 @@ def write_bundle_directory(directory: Path) -> Iterator[Path]:
         if isinstance(target, S3Path):
             with tempfile.TemporaryDirectory(prefix="exactring-") as name:
                 yield Path(name)
-                target.delete_leftovers(Path(name), _UPLOADED_NAME)
-                target.upload_directory(Path(name), CHECKSUMS_NAME, SUMMARY_NAME)
+                names = SUMMARY_NAME, CHECKSUMS_NAME
+                DirectoryUpload(Path(name), target, *names, _UPLOADED_NAME).upload_files()
             return
         if needs_inner_staging(target):
             yield from _stage_inside(target)

@@ -1,0 +1,159 @@
+"""Uploads of which only one can succeed, although commands on several hosts write one prefix.
+
+Each object names its writer in its metadata. The writer of the first object owns the prefix, and a
+later command takes it over, so that a killed one blocks nobody. Every upload reads the object's
+ETag, then confirms the ownership, and is conditional on that ETag. So a delayed upload of a former
+owner replaces nothing (journal/bug-new-two-writers-of-one-prefix.md).
+"""
+
+import contextlib
+import re
+import tempfile
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+
+from exactring.errors import InputError
+from exactring.object_store import operations
+from exactring.object_store.client import (
+    MAX_ATTEMPT_COUNT,
+    PreconditionError,
+    StoreUnavailableError,
+    UnsupportedRequestError,
+)
+from exactring.object_store.paths import S3Path
+
+_READ_BYTES = 16 << 20
+
+
+def upload_output_file(path: S3Path, source: Path, is_exclusive: bool) -> None:
+    """With is_exclusive, raises FileExistsError instead of replacing another writer's object."""
+    writer = uuid.uuid4().hex
+
+    def check_absence() -> None:
+        if is_exclusive and path.is_file() and path.stat().writer != writer:
+            raise FileExistsError("the object exists")
+
+    _upload_conditionally(path, source, writer, check_absence)
+
+
+class DirectoryUpload:
+    """Uploads the files below source to target.
+
+    The small file first_name goes first, and last_name, which marks target complete, goes last.
+    Other objects whose relative path matches leftover_pattern are deleted.
+    """
+
+    def __init__(
+        self,
+        source: Path,
+        target: S3Path,
+        first_name: str,
+        last_name: str,
+        leftover_pattern: re.Pattern[str],
+    ) -> None:
+        self._source, self._target, self._pattern = source, target, leftover_pattern
+        self._first_name, self._last_name, self._writer = first_name, last_name, uuid.uuid4().hex
+        paths = (path for path in source.rglob("*") if path.is_file())
+        self._names = {path.relative_to(source).as_posix() for path in paths}
+
+    def upload_files(self) -> None:
+        """Raises InputError if another command writes target, or has completed other content."""
+        self._claim_target()
+        for name in sorted(self._names - {self._first_name, self._last_name}):
+            self._upload_file(name, self._check_ownership)
+            try:
+                self._check_ownership()
+            except InputError:
+                # The new owner replaces each object that it needs before it completes target.
+                if self._has_other_result() and self._read_writer(name) == self._writer:
+                    (self._target / name).unlink()
+                raise
+        self._delete_leftovers()
+        self._upload_file(self._last_name, self._check_ownership)
+        for name in self._names:  # a store may ignore the conditions
+            self._check_ownership(name)
+
+    def _claim_target(self) -> None:
+        path, previous_content, previous_writer = self._target / self._first_name, b"", ""
+
+        def read_previous_claim() -> None:
+            nonlocal previous_content, previous_writer
+            if version := operations.read_version(path.object_name):
+                previous_content, previous_writer = path.read_bytes(), version.writer
+            if self._has_other_result():
+                raise self._build_conflict_error()
+
+        self._upload_file(self._first_name, read_previous_claim)
+        if self._has_other_result():  # the previous owner finished during that request
+            with tempfile.NamedTemporaryFile(prefix="exactring-") as file:
+                file.write(previous_content)
+                file.flush()
+                _upload_conditionally(path, Path(file.name), previous_writer, self._check_ownership)
+            raise self._build_conflict_error()
+
+    def _has_other_result(self) -> bool:
+        path, own_path = self._target / self._last_name, self._source / self._last_name
+        return path.is_file() and path.read_bytes() != own_path.read_bytes()
+
+    def _delete_leftovers(self) -> None:
+        for path in self._target.rglob("*"):
+            name = path.relative_to(self._target).as_posix()
+            if path.is_file() and self._pattern.fullmatch(name) and name not in self._names:
+                self._check_ownership()
+                path.unlink()
+
+    def _upload_file(self, name: str, check_state: Callable[[], None]) -> None:
+        _upload_conditionally(self._target / name, self._source / name, self._writer, check_state)
+
+    def _read_writer(self, name: str) -> str | None:
+        version = operations.read_version((self._target / name).object_name)
+        return None if version is None else version.writer
+
+    def _check_ownership(self, name: str | None = None) -> None:
+        """The writer is empty in a store that keeps no metadata."""
+        if self._read_writer(name or self._first_name) not in (self._writer, ""):
+            raise self._build_conflict_error()
+
+    def _build_conflict_error(self) -> InputError:
+        return InputError(f"--output {self._target} was written by another command")
+
+
+def _upload_conditionally(
+    path: S3Path, source: Path, writer: str, check_state: Callable[[], None]
+) -> None:
+    """Replace only a version of path that existed before check_state returned, and read it back.
+
+    Some stores accept an upload whose body does not have the signed hash.
+    """
+    name = path.object_name
+    version, is_conditional = operations.read_version(name), True
+    for _ in range(MAX_ATTEMPT_COUNT):
+        check_state()
+        conditions = {"IfMatch": f'"{version.etag}"'} if version else {"IfNoneMatch": "*"}
+        is_conditional &= version is None or bool(version.etag)
+        try:
+            operations.upload_file(name, source, writer, conditions if is_conditional else None)
+            version = operations.read_version(name)
+        except (PreconditionError, UnsupportedRequestError):
+            if not is_conditional:
+                raise
+            previous, version = version, operations.read_version(name)
+            is_conditional = version != previous  # else the store cannot evaluate the condition
+            # With this writer, the client has repeated a request whose response was lost.
+            if version is None or version.writer != writer:
+                continue
+        if version is not None and _has_content(version, source):
+            return
+    raise StoreUnavailableError(f"{path} differs from its source after {MAX_ATTEMPT_COUNT} uploads")
+
+
+def _has_content(version: operations.ObjectVersion, source: Path) -> bool:
+    if version.st_size != source.stat().st_size:
+        return False
+    with contextlib.suppress(PreconditionError, FileNotFoundError), source.open("rb") as file:
+        return all(
+            operations.read_range(version, index * _READ_BYTES, len(expected)) == expected
+            for index, expected in enumerate(iter(lambda: file.read(_READ_BYTES), b""))
+        )
+    return False

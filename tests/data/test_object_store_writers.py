@@ -1,0 +1,141 @@
+"""Two commands that write one prefix never both succeed with different content."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import pytest
+
+from exactring.errors import ExactringError, InputError
+from exactring.ingest.dataset_output import STAGED_DATASET_NAME, stage_dataset
+from exactring.object_store import operations, parse_path
+from exactring.saved_state.outputs import write_bundle_directory, write_output_file
+from tests.support.s3_server import BUCKET, S3Server, requires_s3
+
+pytestmark = requires_s3
+PART_BYTES = 5 << 20
+
+
+@pytest.fixture(scope="module")
+def running_server(tmp_path_factory):
+    with S3Server(tmp_path_factory.mktemp("s3")) as server:
+        yield server
+
+
+@pytest.fixture
+def server(running_server, monkeypatch, tmp_path):
+    numbers = itertools.count()
+
+    def create_host_directory():
+        """Commands of two hosts share no staging directory, and so no lock."""
+        (path := tmp_path / f"host-{next(numbers)}").mkdir()
+        return str(path)
+
+    monkeypatch.setattr("tempfile.gettempdir", create_host_directory)
+    monkeypatch.setattr(operations, "_PART_BYTES", PART_BYTES)
+    return running_server.configure_clients(monkeypatch)
+
+
+def write_files(directory, names, content):
+    for name in names:
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_bytes(content)
+    return dict.fromkeys(names, content)
+
+
+def write_dataset(output, number, byte_count=1):
+    with stage_dataset(output) as root:
+        directory, content = root / STAGED_DATASET_NAME, bytes([number])
+        names = "index.bin", f"vocabulary-{number}.txt", "manifest.json"
+        files = write_files(directory, names, content)
+        return files | write_files(directory, ["records.bin"], content * byte_count)
+
+
+def write_bundle(output, number):
+    with write_bundle_directory(output) as directory:
+        names = "bundle.json", f"checkpoints/step-{number}/all.chunks", "job.json", "SHA256SUMS"
+        return write_files(directory, names, bytes([number]))
+
+
+def read_objects(output):
+    paths = (path for path in output.rglob("*") if path.is_file())
+    return {path.relative_to(output).as_posix(): path.read_bytes() for path in paths}
+
+
+def run_interleaved(server, is_delayed, write_first, write_second):
+    """Run write_second while one request of write_first is delayed; return the successes."""
+    has_paused, may_continue = Event(), Event()
+
+    def delay_request(request):
+        if not has_paused.is_set() and is_delayed(request):
+            has_paused.set()
+            may_continue.wait(120)
+
+    server.inject_fault = delay_request
+    with ThreadPoolExecutor() as executor:
+        (first := executor.submit(write_first)).add_done_callback(lambda _: has_paused.set())
+        assert has_paused.wait(120)
+        (second := executor.submit(write_second)).exception()
+        may_continue.set()
+    server.reset_faults()
+    assert all(isinstance(item.exception(), ExactringError | None) for item in (first, second))
+    return [item.result() for item in (first, second) if item.exception() is None]
+
+
+@pytest.mark.parametrize("write_output", [write_dataset, write_bundle])
+@pytest.mark.parametrize("kind", ["PUT", "HEAD", "LIST"])
+def test_exactly_one_of_two_writers_succeeds(server, write_output, kind):
+    root = parse_path(f"s3://{BUCKET}/{write_output.__name__}/{kind}")
+    write_output(root / "alone", 1)
+    for index in range(sum(request.kind == kind for request in server.requests)):
+        output, remaining = root / f"{index}-delayed", itertools.count(index, -1)
+        results = run_interleaved(
+            server,
+            lambda request, remaining=remaining: request.kind == kind and next(remaining) == 0,
+            lambda output=output: write_output(output, 1),
+            lambda output=output: write_output(output, 2),
+        )
+        assert results == [read_objects(output)], index
+
+
+def test_delayed_multipart_upload_replaces_nothing(server):
+    output = parse_path(f"s3://{BUCKET}/multipart")
+    results = run_interleaved(
+        server,
+        lambda request: request.kind == "COMPLETE",
+        lambda: write_dataset(output, 1, PART_BYTES + 1),
+        lambda: write_dataset(output, 2),
+    )
+    assert [len(item["records.bin"]) for item in (*results, read_objects(output))] == [1, 1]
+
+
+@pytest.mark.parametrize(
+    "fault", ["drop_response", (501, "NotImplemented"), (412, "PreconditionFailed")]
+)
+def test_single_writer_outlasts_lost_responses_and_unsupported_conditions(
+    server, monkeypatch, fault
+):
+    monkeypatch.setattr("botocore.retries.standard.ExponentialBackoff.delay_amount", lambda *_: 0)
+    output = parse_path(f"s3://{BUCKET}/retried-{fault[0]}")
+    server.inject_fault = lambda request: (
+        fault
+        if request.kind in ("PUT", "COMPLETE") and server.requests.count(request) == 1
+        else None
+    )
+    assert write_dataset(output, 1, PART_BYTES + 1) == read_objects(output)
+
+
+def test_exclusive_file_is_written_once(server):
+    path = parse_path(f"s3://{BUCKET}/job.toml")
+
+    def write_content(content):
+        with write_output_file(path, is_exclusive=True) as file:
+            file.write(content)
+        return content
+
+    results = run_interleaved(
+        server, lambda r: r.kind == "PUT", lambda: write_content(b"1"), lambda: write_content(b"2")
+    )
+    assert results == [path.read_bytes()]
+    with pytest.raises(InputError, match="exists"):
+        write_content(b"3")
