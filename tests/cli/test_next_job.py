@@ -25,6 +25,8 @@ from tests.support.commands import (
 from tests.support.ports import find_free_ports
 from tests.support.waiting import wait_until
 
+MARKER_PATH = "checkpoints/step-000000001/marker"
+
 
 class Coordinators:
     """Starts the coordinators of successive jobs at one URL."""
@@ -57,8 +59,8 @@ def create_run(directory, settings_hash):
     store = HistoryStore(directory)
     disk_id = store.open_for_writing()
     store.store_promise(Promise(1, "leader", settings_hash))
-    store.checkpoints.directory.mkdir()
-    (store.checkpoints.directory / "marker").write_text(settings_hash)
+    (directory / MARKER_PATH).parent.mkdir(parents=True)
+    (directory / MARKER_PATH).write_text(settings_hash)
     return disk_id
 
 
@@ -77,8 +79,8 @@ def test_switch_that_crashes_at_any_point_loses_no_run(tmp_path, monkeypatch):
         finish_switch(directory)
         runs = describe_runs(directory)
         assert [run.settings_hash for run in (runs.current, *runs.inactive)] == [first, second]
-        assert (directory / "checkpoints/marker").read_text() == first
-        assert next(directory.glob("runs/*/checkpoints/marker")).read_text() == second
+        assert (directory / MARKER_PATH).read_text() == first
+        assert next(directory.glob(f"runs/*/{MARKER_PATH}")).read_text() == second
         if next(syncs, None) is not None:
             break
     assert sync_count > 8

@@ -128,9 +128,11 @@ class CheckpointStore:
                         path.unlink()
                     self._get_step_directory(step).rmdir()
 
+    def list_step_directories(self) -> list[Path]:
+        return list(self.directory.glob("step-" + "[0-9]" * 9))
+
     def _list_steps(self) -> list[int]:
-        directories = self.directory.glob("step-" + "[0-9]" * 9)
-        return [int(directory.name.removeprefix("step-")) for directory in directories]
+        return [int(path.name.removeprefix("step-")) for path in self.list_step_directories()]
 
     def _list_files(self, step: int, pattern: str) -> list[Path]:
         """Another thread or worker may delete the step at any time; it then has no files."""

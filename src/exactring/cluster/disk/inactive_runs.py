@@ -4,8 +4,10 @@ One worker requests a switch, all workers restart, and the first that is alone p
 request stays on the disk until the switch is complete, so the next start repairs a crash.
 """
 
+import errno
 import fcntl
 import logging
+import os
 import re
 import shutil
 import time
@@ -24,12 +26,13 @@ from exactring.decoding import DECODE_ERRORS
 from exactring.files import create_directory, open_output, sync_directory, write_durably
 
 RUNS_DIRECTORY = "runs"
-_RUN_PARTS = ("checkpoints", "history")
+_HISTORY_DIRECTORY = "history"  # the last part of a run that a switch moves
 _REQUEST_FILE = "switch.json"
 _LOCK_FILE = "workers.lock"
 _LOCK_POLL_INTERVAL_S = 0.02
 _DONE_FILE = "history.done"  # the promise of the last leader that said that the job had ended
 _RESUMED_FILE = "history.resumed"  # the promise under which this machine last began to train
+_RUN_FILES = (_DONE_FILE, _RESUMED_FILE, "history.lock", "votes.lock")
 _RUN_NAME_PATTERN = re.compile(r"([0-9a-f]{16,}|unknown)-[0-9a-f]{8}")
 
 _logger = logging.getLogger(__name__)
@@ -121,9 +124,19 @@ def _read_marked_epoch(path: Path) -> int:
         return -1
 
 
-def free_exported_runs(directory: Path) -> None:
-    """Make room on a full disk for a switch, after which the current run is inactive too."""
-    _delete_exported_runs(directory, previous=None)
+def retry_on_full_disk(write: Callable[[], None], free_space: Callable[[], None]) -> None:
+    try:
+        write()
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        free_space()
+        write()
+
+
+def free_exported_runs(directory: Path, next_name: str | None) -> None:
+    """Make room for a switch to next_name, after which the current run is inactive too."""
+    _delete_exported_runs(directory, kept_name=next_name)
     if is_run_exported(directory):
         _logger.info("deleting the checkpoints in %s, which were exported", directory)
         HistoryStore(directory).checkpoints.delete_other_steps(lambda _: False)
@@ -153,20 +166,27 @@ def finish_switch(directory: Path) -> None:
         (directory / _REQUEST_FILE).unlink()
         return
     previous = directory / RUNS_DIRECTORY / request.current_name
-    create_directory(previous)
-    if not (previous / _RUN_PARTS[-1]).exists():  # until then, nothing of the next run has moved
-        _move_run(directory, previous)
-        create_directory(previous / _RUN_PARTS[-1])
+    if not (previous / _HISTORY_DIRECTORY).exists():  # until then, no part of the next run moves
+        retry_on_full_disk(
+            lambda: _deactivate_run(directory, previous),
+            lambda: free_exported_runs(directory, request.next_name),
+        )
     if request.next_name and (source := directory / RUNS_DIRECTORY / request.next_name).exists():
         _move_run(source, directory)
-        shutil.rmtree(source)
+        _delete_run_files(source)
     (directory / _REQUEST_FILE).unlink()
     sync_directory(directory)
     _logger.info("the previous run is now in %s", previous)
     if _is_empty_run(previous):
-        shutil.rmtree(previous, ignore_errors=True)
+        _delete_run_files(previous)
     if request.next_name is None:
-        _delete_exported_runs(directory, previous)
+        _delete_exported_runs(directory, previous.name if _fits_twice(previous) else None)
+
+
+def _deactivate_run(directory: Path, target: Path) -> None:
+    create_directory(target)
+    _move_run(directory, target)
+    create_directory(target / _HISTORY_DIRECTORY)
 
 
 def _is_empty_run(path: Path) -> bool:
@@ -179,24 +199,51 @@ def _is_empty_run(path: Path) -> bool:
 
 
 def _move_run(source: Path, target: Path) -> None:
-    for name in (_DONE_FILE, _RESUMED_FILE, *_RUN_PARTS):
-        if (source / name).exists():
-            (source / name).rename(target / name)
-            sync_directory(target)
-            sync_directory(source)
+    """The user's own files in checkpoints/ stay where they are."""
+    old, new = (HistoryStore(path).checkpoints for path in (source, target))
+    checkpoint_paths = old.list_step_directories()
+    has_foreign_files = len(list(old.directory.glob("*"))) > len(checkpoint_paths)
+    if new.directory.exists() or (has_foreign_files and not old.directory.is_symlink()):
+        create_directory(new.directory)
+    else:
+        checkpoint_paths = [old.directory]
+    marks = [source / _DONE_FILE, source / _RESUMED_FILE]
+    for paths in (marks, checkpoint_paths, [source / _HISTORY_DIRECTORY]):
+        moves = {path: target / path.relative_to(source) for path in paths if path.exists()}
+        for path, new_path in moves.items():
+            path.rename(new_path)
+        for parent in dict.fromkeys(path.parent for path in (*moves.values(), *moves)):
+            sync_directory(parent)
 
 
-def _delete_exported_runs(directory: Path, previous: Path | None) -> None:
-    """The previous run stays until the next new one, if the disk has room for two of its size."""
-    for path in sorted(list_run_directories(directory), key=lambda item: item == previous):
-        if not is_run_exported(path):
-            continue
-        byte_count = sum(file.stat().st_size for file in path.rglob("*"))
-        if path != previous or shutil.disk_usage(directory).free < 2 * byte_count:
+def _fits_twice(path: Path) -> bool:
+    """Return whether the disk has the bytes and inodes for two more runs like the one in path."""
+    sizes, status = [file.lstat().st_size for file in path.rglob("*")], os.statvfs(path.parent)
+    has_inodes = status.f_files == 0 or status.f_favail >= 2 * len(sizes)  # 0: no limit
+    return has_inodes and shutil.disk_usage(path.parent).free >= 2 * sum(sizes)
+
+
+def _delete_exported_runs(directory: Path, kept_name: str | None) -> None:
+    for path in list_run_directories(directory):
+        if path.name != kept_name and is_run_exported(path):
             _logger.info("deleting %s, which was exported", path)
             path.rename(path.with_name(f".{path.name}"))  # so that no part of it is ever resumed
     for path in list_run_directories(directory, prefix="."):
-        shutil.rmtree(path, ignore_errors=True)
+        _delete_run_files(path)
+        if path.exists() and not (path / _HISTORY_DIRECTORY).exists():  # it has the user's files
+            with suppress(OSError):
+                path.rename(path.with_name(path.name[1:]))
+
+
+def _delete_run_files(path: Path) -> None:
+    """Delete the files that a worker has written in path, and path if it has no others."""
+    checkpoints = HistoryStore(path).checkpoints
+    shutil.rmtree(path / _HISTORY_DIRECTORY, ignore_errors=True)
+    checkpoints.delete_other_steps(lambda _: False)
+    deletions = [(path / name).unlink for name in _RUN_FILES]
+    for delete in (*deletions, checkpoints.directory.rmdir, path.rmdir):
+        with suppress(OSError):
+            delete()
 
 
 def _describe_run(path: Path) -> StoredRun | None:

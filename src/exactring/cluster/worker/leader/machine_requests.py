@@ -1,6 +1,5 @@
 """Answering the leader's requests about this machine's data directory."""
 
-import errno
 import logging
 import os
 from contextlib import closing, suppress
@@ -18,6 +17,7 @@ from exactring.cluster.disk.inactive_runs import (
     is_switch_requested,
     mark_run_ended,
     request_switch,
+    retry_on_full_disk,
 )
 from exactring.cluster.disk.ledger_spool import LedgerSpool
 from exactring.cluster.handover.held_runs import read_departed_voters
@@ -69,14 +69,12 @@ def record_job_end(resources: Resources) -> None:
 
 def restart_for_switch(resources: Resources, disk_id: str, request: protocol.SwitchRun) -> NoReturn:
     directory = resources.settings.data_directory
-    try:
-        request_switch(directory, disk_id, request.name)
-    except OSError as error:
-        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
-            raise
+
+    def free_space() -> None:
         delete_caches(directory)
-        free_exported_runs(directory)
-        request_switch(directory, disk_id, request.name)
+        free_exported_runs(directory, request.name)
+
+    retry_on_full_disk(partial(request_switch, directory, disk_id, request.name), free_space)
     _logger.info("restarting, because the coordinator has another job")
     os._exit(RESTART_EXIT_CODE)
 
