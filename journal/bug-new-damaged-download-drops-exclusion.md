@@ -10,4 +10,4 @@
 
 **Test.** `test_damaged_download_drops_no_carried_exclusion`; seen to fail without the fix. The tester's script passes.
 
-**Cost.** Those files are downloaded twice. Records and checkpoints are not among them.
+**Cost.** Those files are downloaded twice. That includes the shards of a backup when their content is checked.

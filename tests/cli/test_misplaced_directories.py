@@ -1,7 +1,6 @@
 """A command that is given the wrong directory or URL changes nothing in it."""
 
 import os
-from contextlib import closing
 
 import numpy as np
 import pyarrow as pa
@@ -12,7 +11,13 @@ from exactring import api
 from exactring.errors import InputError
 from exactring.locks import DirectoryLock, is_directory_locked
 from exactring.object_store import S3Path, parse_path
-from tests.support.commands import run_command, start_command, write_job_file
+from tests.support.commands import (
+    ENDLESS_STEP_COUNT,
+    run_command,
+    start_command,
+    wait_for_progress,
+    write_job_file,
+)
 from tests.support.ports import find_free_ports
 
 
@@ -45,10 +50,10 @@ def train_week(tmp_path):
         pyarrow.csv.write_csv(table, tmp_path / f"{seed}.csv")
     api.prepare(tmp_path / "0.csv", tmp_path / "dataset", label="label")
 
-    def train(week, *options, exit_code=0):
+    def train(week, *options, exit_code=0, steps=20):
         job = tmp_path / "job.toml"
         job.write_text(
-            f"seed = {week}\nsteps = 20\nglobal_batch_size = 64\n"
+            f"seed = {week}\nsteps = {steps}\nglobal_batch_size = 64\n"
             'data.path = "dataset"\nmodel.hidden_sizes = [8]\n'
         )
         options = "--run-dir", tmp_path / "run", "--validate", tmp_path / f"{week}.csv", *options
@@ -114,9 +119,11 @@ def test_forked_child_does_not_keep_a_closed_lock(tmp_path):
 
 @pytest.mark.slow
 def test_train_on_a_directory_in_use_does_not_validate(tmp_path, train_week):
-    train_week(1)
-    with closing(DirectoryLock(run := tmp_path / "run")):
-        expected = read_files(run)
-        options = "--run-dir", run, "--validate", tmp_path / "2.csv"
-        assert "in use" in run_command("train", tmp_path / "job.toml", *options, exit_code=2).stderr
-        assert read_files(run) == expected
+    train_week(1, "--until-step", 10, steps=ENDLESS_STEP_COUNT)
+    expected = read_files(tmp_path / "run/best")
+    arguments = "train", tmp_path / "job.toml", "--run-dir", tmp_path / "run", "--threads", 1
+    with start_command(*arguments):
+        wait_for_progress(tmp_path / "run")
+        result = run_command(*arguments, "--validate", tmp_path / "2.csv", exit_code=2)
+    assert "in use" in result.stderr
+    assert read_files(tmp_path / "run/best") == expected
