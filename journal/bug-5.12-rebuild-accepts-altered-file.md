@@ -6,14 +6,22 @@
 
 **Cause:** With any excluded record, any file could stand in for any source.
 
-**Fix:** A file that had no excluded record must have its hash. One that had may have been erased, so its hash is gone;
-the result lists it in `unmatched_sources`, and says what was proved instead.
+**Fix:** A file that had no excluded record must have its hash. For a dataset with excluded records, `prepare` also stores two
+hashes of each source's included cells, one of the used columns and one of all others. `rebuild` refuses a substitute with other ones.
 
-**Test:** `test_a_file_without_excluded_records_must_have_its_hash`,
-`test_deleted_records_and_partitions_are_accepted_and_named` in `tests/audit/test_rebuild.py`; seen to fail without the
-fix.
+| Option | Result |
+|---|---|
+| Only name the substitute in `unmatched_sources` | The first fix. Changed identifiers and incomes still exited with 0. |
+| Hash the included lines' bytes | Not built: any tool that deletes a row rewrites quotes and line ends. |
+| Hash the cells' text | Not built: one blank row makes a data frame write `7.0` for `7`, and a spreadsheet rewrites dates. |
+| Hash values at the precision that such tools keep | Chosen; docs/data-formats.md has the rules. |
 
-**Remains:** In a file with an excluded record, a change that leaves every encoded record as it was is reported, but not
-refused. That is the script's case. A stored bundle has nothing that tells it from an erasure. A further digest of the
-included cells was considered and not built: it would serve only new datasets, make `prepare` read ignored columns, and
-fail honest files that a tool has saved again.
+The unused columns have their own hash because `prepare` must accept them however malformed they are. It is null if they cannot be read.
+
+**Test:** `test_a_file_without_excluded_records_must_have_its_hash`, and `tests/audit/test_erased_sources.py`; seen to fail without the
+fix. The spreadsheet and the data frame there are imitations of their spellings.
+
+**Limits:** An edit that looks like saving again passes, such as dropped leading zeros or seconds in an ignored column. It changes no
+record. A bundle of a released commit has no cell hashes, so nothing can tell an edit from an erasure there; its warning says so.
+
+**Cost:** With any excluded record, `prepare` reads the input once more, including the ignored columns. That pass has no checkpoints.

@@ -1,4 +1,4 @@
-"""Open limits of `rebuild` and `verify`. Each test asserts the behaviour without the limit."""
+"""Edits that no hash of the ledger covers. An expected failure is an open limit."""
 
 import pyarrow as pa
 import pytest
@@ -12,11 +12,6 @@ from tests.audit.test_rebuild import JOB, ROW_COUNT, build_bundle, build_rows, w
 from tests.support.bundles import forge_job, train_and_export
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="an edit that keeps the encoded records looks like an erasure",
-)
 def test_edit_of_included_rows_in_a_file_with_an_excluded_record_is_refused(tmp_path):
     source = write_rows(tmp_path / "loans.csv", rows := build_rows(0))
     bundle = build_bundle(tmp_path, source, keys=["id"], excluded_rows=[(0, 1)])

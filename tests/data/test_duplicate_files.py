@@ -2,7 +2,9 @@
 
 import gzip
 import lzma
+from datetime import date
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -43,3 +45,49 @@ def test_empty_files_and_files_with_one_start_are_no_copies(preparer):
     contents = b"", b"", header, header, CONTENT, CONTENT + lines[0]
     result = preparer.prepare_inputs(list(map(preparer.write_file, contents)))
     assert result.manifest.record_count == 6001
+
+
+def build_typed_table(row_count, day=date(2024, 1, 2)):
+    rows = np.arange(row_count)
+    columns = {"id": rows + 10**9, "rate": rows / 8, "paid": rows % 3 == 0, "default": rows % 2}
+    return pa.table(columns | {"day": [day] * row_count, "home": ["OWN", None] * (row_count // 2)})
+
+
+@pytest.mark.parametrize(("name", "row_count"), [("a.parquet", 4), ("export.pq", 3000)])
+@pytest.mark.parametrize("dropped", [[], ["id"]])
+def test_parquet_copy_of_a_csv_file_is_refused(preparer, name, row_count, dropped):
+    table = build_typed_table(row_count)
+    path = preparer.write_file(format_csv(table.to_pydict()), "a.csv")
+    pq.write_table(table.drop_columns(dropped), path.with_name(name), row_group_size=50)
+    with pytest.raises(InputError, match="has the same content as"):
+        preparer.prepare_inputs(path.parent, ignore=["id"])
+
+
+def test_copy_that_was_saved_again_is_refused(preparer):
+    table, paths = build_typed_table(200), [preparer.directory / name for name in ("a.pq", "b.pq")]
+    for path, compression in zip(paths, ["snappy", "zstd"], strict=True):
+        pq.write_table(table, path, compression=compression)
+    text = format_csv(table.to_pydict())
+    other_text = text.replace(",", ";").replace(".", ",").replace("2024-01-02", "02.01.2024")
+    for inputs in paths, [preparer.write_file(text), preparer.write_file(other_text)]:
+        with pytest.raises(InputError, match="has the same content as"):
+            preparer.prepare_inputs(inputs, ignore=["id"])
+
+
+def test_files_that_differ_in_one_cell_or_column_are_no_copies(preparer):
+    table = build_typed_table(3000)
+    identifiers = pa.array([*table["id"].to_pylist()[:-1], 10**9 + 3000])
+    paths = [preparer.write_file(format_csv(table.to_pydict()))]
+    for index, other in enumerate(
+        [table.set_column(0, "id", identifiers), build_typed_table(3000, date(2024, 2, 1))]
+    ):
+        pq.write_table(other, path := preparer.directory / f"other-{index}.pq")
+        paths.append(path)
+    assert preparer.prepare_inputs(paths, ignore=["id"]).manifest.record_count == 9000
+
+
+def test_small_parts_may_have_equal_rows(preparer):
+    table = build_typed_table(2)
+    path = preparer.write_file(format_csv(table.to_pydict()), "part.0.csv")
+    pq.write_table(table, path.with_name("part.1.parquet"))
+    assert preparer.prepare_inputs(path.parent, ignore=["id"]).manifest.record_count == 4

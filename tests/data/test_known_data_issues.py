@@ -44,7 +44,6 @@ def test_released_model_applies_a_decimal_comma_to_categories(preparer):
     assert_batches_equal(actual, preparer.read_records())
 
 
-@expect_failure("a Parquet copy of a CSV file is not recognized as a copy")
 def test_parquet_copy_of_a_csv_file_does_not_double_the_records(preparer):
     table = build_table(age=range(20, 60))
     source = preparer.write_file(format_csv(table.to_pydict()))

@@ -9,7 +9,7 @@ import numpy as np
 from exactring.audit.source_pairing import Pairing
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import StoredExclusions
-from exactring.datasets.stored_lineage import LINEAGE_NAME
+from exactring.datasets.stored_lineage import LINEAGE_NAME, CellHashes
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.exclusions.key_columns import match_stored_keys
 from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
@@ -108,6 +108,20 @@ class LineageChecker:
                 raise MismatchError(
                     f"{source.name} does not have SHA-256 {record.sha256}, although `prepare` "
                     "excluded none of its records"
+                )
+
+    def check_cell_hashes(self, hashes: list[CellHashes]) -> None:
+        """hashes has an item for each file of the pairing that was not deleted."""
+        present = [(item, item.source) for item in self._pairing if item.source]
+        for (item, source), actual in zip(present, hashes, strict=True):
+            if item.is_identical or (expected := item.record.cell_hashes) is None:
+                continue
+            if actual.used != expected.used or expected.unused not in (None, actual.unused):
+                role = "a used" if actual.used != expected.used else "an ignored"
+                raise MismatchError(
+                    f"{source.name} has included records with other cells than "
+                    f"{item.record.name!r} had, in {role} column; erase only the excluded "
+                    "records, with a tool that keeps all other values and columns"
                 )
 
     def _check_job_matches(self, directory: Path, column: str, bitmaps: dict[int, bytes]) -> None:

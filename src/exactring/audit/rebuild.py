@@ -62,15 +62,21 @@ def rebuild_dataset(
         if edited and not (is_editable and any(item.source for item in pairing)):
             messages.append(_describe_absent(lineage, edited))
             continue
+        errors: list[Exception] = []
         for form, notation in builder.list_readings(pairing):
             try:
                 return builder.build_dataset(pairing, form, notation)
             except (InputError, MismatchError) as error:
                 if isinstance(error, FalseLineageError) or isinstance(error.__cause__, OSError):
                     raise
-                if isinstance(error, InputError) and (not edited or builder.checker.is_finished):
+                if isinstance(error, InputError) and builder.checker.is_finished:
                     raise
-                messages.append(_describe_failure(lineage, edited, error))
+                errors.append(error)
+                # An attempt with the right dataset hash names the cause best.
+                index = 0 if builder.checker.is_finished else len(messages)
+                messages.insert(index, _describe_failure(lineage, edited, error))
+        if isinstance(errors[0], InputError) and not edited:
+            raise errors[0]
     if not matcher.is_exhaustive:
         raise InputError(
             f"the inputs can stand for the source files in more than {MAX_PAIRING_COUNT} ways, "
@@ -99,7 +105,8 @@ class _DatasetBuilder:
     def list_readings(
         self, pairing: Pairing
     ) -> Iterator[tuple[ExcludedRowForm, StoredNotation | None]]:
-        if all(item.is_identical for item in pairing):
+        # The recorded files of a dataset from `rebuild` may already have been erased.
+        if all(item.is_identical for item in pairing) and not self._is_rebuilt():
             yield "unchanged", None
             return
         forms = get_args(ExcludedRowForm) if all(item.source for item in pairing) else ("absent",)
@@ -131,7 +138,13 @@ class _DatasetBuilder:
         )
         sources = [item.source for item in pairing if item.source]
         result = prepare_dataset(
-            sources, self._directory, options, dialect, self._worker_count, original
+            sources,
+            self._directory,
+            options,
+            dialect,
+            self._worker_count,
+            original,
+            checker.check_cell_hashes,
         )
         edited = [item for item in pairing if not item.is_identical]
         warnings = list(map(_describe_substitute, edited)) + [
@@ -147,21 +160,22 @@ class _DatasetBuilder:
         names = [item.record.name for item in edited]
         return RebuildResult(result.dataset_hash, result.manifest, names, warnings)
 
+    def _is_rebuilt(self) -> bool:
+        """The lineage of a dataset from `rebuild` names no exclusion for its excluded records."""
+        recorded = decode_exclusion_options(self._lineage)
+        has_excluded_records = self._excluded.included_count < self._excluded.record_count
+        return has_excluded_records and not (recorded.excluded_filters or recorded.excluded_rows)
+
     def _remove_job_items(self) -> StoredExclusions:
         """Return those of the bundle's exclusions that its dataset had.
 
-        A cold start had exclusions only on the columns of its filters. The lineage of a dataset
-        from `rebuild` names none, although that dataset has excluded records.
+        A cold start had exclusions only on the columns of its filters.
         """
         items, recorded = (
             list_dataset_items(self._exclusions),
             decode_exclusion_options(self._lineage),
         )
-        has_excluded_records = self._excluded.included_count < self._excluded.record_count
-        is_rebuilt = has_excluded_records and not (
-            recorded.excluded_filters or recorded.excluded_rows
-        )
-        if self._options.preprocessing is None and not is_rebuilt:
+        if self._options.preprocessing is None and not self._is_rebuilt():
             filter_columns = {normalize_name(item.column) for item in recorded.excluded_filters}
             job_columns = self._unattributed_columns - filter_columns
             items = tuple(item for item in items if item.column not in job_columns)
@@ -218,6 +232,8 @@ def _describe_substitute(item: PairedSource) -> str:
     )
     if item.source is None:
         return f"{start}; the dataset includes none of its records"
+    if (hashes := item.record.cell_hashes) and hashes.unused:
+        return f"{start}; {item.source.name} has other bytes, and the same included records"
     return f"{start}; {item.source.name} has other bytes, and gives the same encoded records"
 
 

@@ -18,11 +18,19 @@ _TIME_PARTITION = re.compile(
 )
 
 
+class CellHashes(msgspec.Struct, frozen=True, kw_only=True):
+    """The hashes of the values of a source's included records (docs/data-formats.md)."""
+
+    used: str  # the label, the weight, the features and the keys
+    unused: str | None = None  # all other columns; None if they cannot be read
+
+
 class SourceRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     name: str
     byte_count: int | None = None  # of a file
     sha256: str | None = None  # of a file
     row_count: int | None = None  # of an in-memory table
+    cell_hashes: CellHashes | None = None  # from reader version 4 on, if any record is excluded
 
 
 class DatasetLineage(msgspec.Struct, frozen=True, kw_only=True):

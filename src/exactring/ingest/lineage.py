@@ -14,7 +14,12 @@ import msgspec
 import numpy as np
 
 from exactring.background import ThreadExecutor
-from exactring.datasets.stored_lineage import DatasetLineage, SourceRecord, redact_source
+from exactring.datasets.stored_lineage import (
+    CellHashes,
+    DatasetLineage,
+    SourceRecord,
+    redact_source,
+)
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
 from exactring.ingest.tables.sources import Inputs, Source, list_sources
@@ -43,14 +48,23 @@ class LineageRecorder:
         """Wait for the hashes, and return one record for each source."""
         return [future.result() for future in self._records]
 
-    def encode_lineage(self, dataset_hash: str, options: PrepareOptions, dialect: Dialect) -> bytes:
+    def encode_lineage(
+        self,
+        dataset_hash: str,
+        options: PrepareOptions,
+        dialect: Dialect,
+        cell_hashes: Sequence[CellHashes] = (),
+    ) -> bytes:
         """Wait for the hashes, and return the content of LINEAGE_NAME."""
+        records = self.list_records()
+        for index, hashes in enumerate(cell_hashes):
+            records[index] = msgspec.structs.replace(records[index], cell_hashes=hashes)
         filters = list(map(describe_filter, options.excluded_filters))
         lifted = [text.partition("=")[0] for text in options.lifted_exclusions]
         lineage = DatasetLineage(
             dataset_hash=dataset_hash,
             exactring_version=version("exactring"),
-            sources=self.list_records(),
+            sources=records,
             options=vars(options) | {"excluded_filters": filters, "lifted_exclusions": lifted},
             dialect=dataclasses.asdict(dialect),
         )

@@ -2,6 +2,7 @@
 
 import dataclasses
 import os
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,7 +23,7 @@ from exactring.datasets.manifest import (
 )
 from exactring.datasets.stored_distributions import DISTRIBUTIONS_NAME, encode_distributions
 from exactring.datasets.stored_exclusions import StoredExclusions
-from exactring.datasets.stored_lineage import LINEAGE_NAME
+from exactring.datasets.stored_lineage import LINEAGE_NAME, CellHashes
 from exactring.datasets.stored_notation import NOTATION_NAME, copy_date_rules, encode_notation
 from exactring.errors import InputError
 from exactring.files import write_durably
@@ -35,6 +36,7 @@ from exactring.ingest.fitting.checks.diagnosis import diagnose_input
 from exactring.ingest.fitting.checks.kind_checks import UncertainKindError
 from exactring.ingest.fitting.checks.label_leaks import find_label_leaks
 from exactring.ingest.fitting.fit import FittedColumns, fit_columns
+from exactring.ingest.fitting.included_cells import IncludedCellHasher
 from exactring.ingest.fitting.passes import FIRST_PASS_STATE, INPUT_STATE, Passes
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.reuse import StoredFeatures
@@ -84,11 +86,13 @@ def prepare_dataset(
     dialect: Dialect | None = None,
     worker_count: int | None = None,
     original: OriginalDataset | None = None,
+    check_cell_hashes: Callable[[list[CellHashes]], None] = lambda _: None,
 ) -> PrepareResult:
     """Encode inputs: a path, an Arrow table or a data frame, or a sequence of those.
 
     output_directory appears complete or not at all. An existing dataset with another hash, or any
     other content, is never overwritten. With original, another hash raises MismatchError.
+    check_cell_hashes receives those of the sources, if they have any, before the dataset appears.
     """
     dialect = resolve_dialect(dialect, options)
     warnings: set[str] = set()
@@ -158,7 +162,14 @@ def prepare_dataset(
         manifest = _write_dataset(data, schema, stored, checkpoints, root)
         selector.finish_dataset(hash_manifest(manifest), directory)
         if format_version > 1:
-            lineage = recorder.encode_lineage(hash_manifest(manifest), options, dialect)
+            hashes: list[CellHashes] = []
+            is_erasable = manifest.included_count < manifest.record_count
+            is_erasable &= all(source.table is None for source in sources)
+            if is_erasable and dialect.reader_version > 3:
+                is_absent = original is not None and original.row_form == "absent"
+                hasher = IncludedCellHasher(data, sources, dialect, manifest, directory, is_absent)
+                check_cell_hashes(hashes := hasher.hash_sources())
+            lineage = recorder.encode_lineage(hash_manifest(manifest), options, dialect, hashes)
             write_durably(directory / LINEAGE_NAME, lineage)
     return PrepareResult(
         hash_manifest(manifest), manifest, tuple(sorted(warnings)), schema.spellings, resumed_at

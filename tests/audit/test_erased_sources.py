@@ -1,0 +1,181 @@
+"""In a file with erased records, `rebuild` accepts another spelling and refuses another value."""
+
+import csv
+import random
+from datetime import datetime, timedelta
+
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+from exactring.audit.rebuild import rebuild_dataset
+from exactring.errors import MismatchError
+from tests.audit.test_rebuild import JOB, build_bundle, build_rows, edit_lineage, write_rows
+from tests.support.bundles import train_and_export
+
+EXCLUDED_INDICES = 0, 17, 599
+IGNORED = ["id", "note", "zip", "fee", "ratio", "created", "vintage", "paid", "rate"]
+
+
+def build_records():
+    generator, start = random.Random(0), datetime(2020, 1, 1)
+    return [
+        {
+            "id": 4 * 10**15 + index,
+            "income": generator.randrange(10**8, 10**9) / 100,
+            "opened": start + timedelta(generator.randrange(900)),
+            "employer": f"employer {index if index % 2 else 0}",
+            "note": generator.choice(["a, b", 'said "no"', "two\nlines", "Zoë", None]),
+            "zip": generator.randrange(99_999),
+            "fee": generator.randrange(300_000) / 100,
+            "ratio": generator.random(),
+            "created": start + timedelta(seconds=generator.randrange(10**8)),
+            "vintage": datetime(2020, generator.randrange(1, 13), 1),
+            "paid": generator.random() < 0.5,
+            "rate": generator.randrange(200) / 10,
+            "default": generator.randrange(2),
+        }
+        for index in range(600)
+    ]
+
+
+def format_export(record):
+    return record | {
+        "income": f"{record['income']:.2f}",
+        "opened": f"{record['opened']:%Y-%m-%d}",
+        "note": record["note"] or "NA",
+        "zip": f"{record['zip']:05}",
+        "fee": f"{record['fee']:.3f}",
+        "created": record["created"].isoformat(),
+        "vintage": f"{record['vintage']:%b-%Y}",
+        "paid": str(record["paid"]).lower(),
+        "rate": f"{record['rate']}%",
+    }
+
+
+def format_data_frame(record):
+    """A blank row turns each integer column into floats."""
+    floats = {name: float(record[name]) for name in ("id", "zip", "default", "fee", "income")}
+    return format_export(record) | floats | {k: record[k] for k in ("note", "paid", "created")}
+
+
+def format_spreadsheet(record):
+    opened, created = record["opened"], record["created"]
+    return record | {
+        "opened": f"{opened.month}/{opened.day}/{opened.year}",
+        "note": (record["note"] or "").replace("\n", "\r\n"),
+        "fee": f"{record['fee']:,.2f}",
+        "ratio": f"{record['ratio']:.15g}",
+        "created": f"{created.month}/{created.day}/{created:%y %I:%M %p}",
+        "vintage": f"{record['vintage']:%b-%y}",
+        "paid": str(record["paid"]).upper(),
+        "rate": f"{record['rate']:.2f}%",
+    }
+
+
+def format_decimal_commas(record):
+    cells = format_export(record)
+    cells |= {k: str(cells[k]).replace(".", ",") for k in ("income", "fee", "ratio", "rate")}
+    return cells | {k: f"{record[k]:%d.%m.%Y %H:%M}" for k in ("opened", "created")}
+
+
+def write_records(path, records, format_record=format_export, erasure=None):
+    with path.open("w", newline="", encoding="utf-8-sig" if erasure else "utf-8") as file:
+        delimiter = ";" if format_record is format_decimal_commas else ","
+        writer = csv.DictWriter(file, list(records[0]), delimiter=delimiter)
+        writer.writeheader()
+        for index, record in enumerate(records):
+            if erasure is None or index not in EXCLUDED_INDICES:
+                writer.writerow(format_record(record))
+            elif erasure == "blank":
+                writer.writerow({})
+    return path
+
+
+@pytest.fixture(scope="module")
+def erased_bundle(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("erased")
+    source = write_records(directory / "loans.csv", build_records())
+    rows = [(index, index + 1) for index in EXCLUDED_INDICES]
+    return build_bundle(directory, source, ignore=IGNORED, excluded_rows=rows)
+
+
+@pytest.mark.parametrize("erasure", ["blank", "delete"])
+@pytest.mark.parametrize(
+    "format_record", [format_export, format_data_frame, format_spreadsheet, format_decimal_commas]
+)
+def test_erasure_by_any_tool_is_accepted(erased_bundle, tmp_path, format_record, erasure):
+    source = write_records(tmp_path / "loans.csv", build_records(), format_record, erasure)
+    assert len(rebuild_dataset(erased_bundle, source, tmp_path / "out").unmatched_sources) == 1
+
+
+def test_erased_file_may_be_saved_as_parquet(erased_bundle, tmp_path, monkeypatch):
+    monkeypatch.setattr("exactring.ingest.tables.arrow_reader.CHUNK_ROW_COUNT", 97)
+    table = pyarrow.csv.read_csv(
+        write_records(tmp_path / "loans.csv", build_records(), erasure="delete"),
+        parse_options=pyarrow.csv.ParseOptions(newlines_in_values=True),
+    )
+    pq.write_table(table, source := tmp_path / "loans.parquet")
+    assert len(rebuild_dataset(erased_bundle, source, tmp_path / "out").unmatched_sources) == 1
+
+
+@pytest.mark.parametrize("erasure", [None, "blank", "delete"])
+@pytest.mark.parametrize(
+    ("name", "increment"),
+    [("id", 1), ("income", 0.01), ("employer", "x"), ("fee", 0.01), ("created", timedelta(0, 60))],
+)
+def test_one_edited_cell_is_refused(erased_bundle, tmp_path, name, increment, erasure):
+    records = build_records()
+    records[101][name] += increment
+    source = write_records(tmp_path / "loans.csv", records, erasure=erasure)
+    with pytest.raises(MismatchError, match="included records with other cells"):
+        rebuild_dataset(erased_bundle, source, tmp_path / "out")
+    assert not (tmp_path / "out").exists()
+
+
+def test_edited_file_after_a_deleted_record_is_refused(tmp_path):
+    sources = [write_rows(tmp_path / f"{index}.csv", build_rows(index)) for index in range(2)]
+    bundle = build_bundle(tmp_path, sources, keys=["id"], excluded_rows=[(39, 40)])
+    write_rows(sources[0], build_rows(0)[:39])
+    write_rows(sources[1], build_rows(1).set_column(2, "note", pa.array(["edited"] * 40)))
+    with pytest.raises(MismatchError, match=r"1\.csv has included records"):
+        rebuild_dataset(bundle, sources, tmp_path / "out")
+
+
+@pytest.mark.parametrize(
+    ("header", "cells"), [(b"note", b"\xe9t\xe9"), (b"note,Note", b"a,b"), (b"note", b'5" disk')]
+)
+def test_malformed_ignored_columns_prevent_no_erasure(tmp_path, header, cells):
+    lines = [b"%d,%s,%d\n" % (index * index, cells, index % 2) for index in range(40)]
+    (source := tmp_path / "a.csv").write_bytes(b"".join([b"x,%s,default\n" % header, *lines]))
+    bundle = build_bundle(tmp_path, source, excluded_rows=[(39, 40)])
+    source.write_bytes(source.read_bytes().removesuffix(lines[-1]))
+    assert rebuild_dataset(bundle, source, tmp_path / "out").unmatched_sources == [str(source)]
+
+
+@pytest.mark.parametrize("cell", [[1, 2], {"a": b"\xff"}, b"\xff", None, timedelta(1)])
+def test_ignored_column_of_any_type_survives_an_erasure(tmp_path, cell):
+    rows = build_rows(0).set_column(2, "note", pa.array([cell, None] * 20))
+    pq.write_table(rows, source := tmp_path / "a.parquet")
+    bundle = build_bundle(tmp_path, source, keys=["id"], excluded_rows=[(0, 1)])
+    pq.write_table(rows[1:], source, compression="zstd")
+    assert rebuild_dataset(bundle, source, tmp_path / "out").unmatched_sources == [str(source)]
+
+
+def test_lineage_without_cell_hashes_accepts_an_erasure(tmp_path):
+    source = write_rows(tmp_path / "a.csv", build_rows(0))
+    bundle = build_bundle(tmp_path, source, keys=["id"], excluded_rows=[(0, 1)])
+    edit_lineage(bundle, lambda item: item["dataset"]["sources"][0].pop("cell_hashes", None))
+    write_rows(source, build_rows(0)[1:])
+    (warning,) = rebuild_dataset(bundle, source, tmp_path / "out").warnings
+    assert warning.endswith("gives the same encoded records")
+
+
+@pytest.mark.parametrize("erasure", ["blank", "delete"])
+def test_bundle_of_a_dataset_from_erased_files_rebuilds(erased_bundle, tmp_path, erasure):
+    source = write_records(tmp_path / "loans.csv", build_records(), erasure=erasure)
+    expected = rebuild_dataset(erased_bundle, source, tmp_path / "dataset").dataset_hash
+    (tmp_path / "job.toml").write_text(JOB)
+    bundle = train_and_export(tmp_path / "job.toml", tmp_path).bundle
+    assert rebuild_dataset(bundle, source, tmp_path / "out").dataset_hash == expected
