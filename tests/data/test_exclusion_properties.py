@@ -230,7 +230,8 @@ def write_unchanged_cells(preparer, generator, cells):
     return path
 
 
-def check_unchanged_cells(preparer, seed):
+@pytest.mark.parametrize("seed", range(36))
+def test_unchanged_cell_keeps_its_key_and_exclusion_beside_any_other_cells(preparer, seed):
     generator = random.Random(seed)
     pool, roles = CELL_POOLS[seed % len(CELL_POOLS)], ROLES[seed % len(ROLES)]
     options, erased = {role: ["id"] for role in roles}, set()
@@ -267,6 +268,36 @@ def check_unchanged_cells(preparer, seed):
         options["allow_unknown"] = ["age", "id"][: 1 + ("categorical" in roles)]
 
 
-@pytest.mark.parametrize("seed", range(36))
-def test_unchanged_cell_keeps_its_key_and_exclusion_beside_any_other_cells(preparer, seed):
-    check_unchanged_cells(preparer, seed)
+def write_respelled_numbers(preparer, generator, numbers, key_formats):
+    """Write numbers as one file of any type and notation."""
+    export = Export(generator.choice(key_formats), "", generator.choice(".,"))
+    columns = {"id": numbers, "age": [30.5] * len(numbers), "default": [0, 1] * (len(numbers) // 2)}
+    if generator.random() < 0.25:
+        return pa.table(columns)
+    columns["id"] = [export.format_number(export.key_format.format(item)) for item in numbers]
+    columns["age"] = [export.format_number(str(age)) for age in columns["age"]]
+    return preparer.write_file(format_csv(columns, ";"))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_number_keeps_its_key_and_exclusion_in_each_notation(preparer, seed):
+    generator, step = random.Random(seed), (0.25, 500, 125_000)[seed % 3]
+    pool, roles = (
+        [1, 2, 3, *(step * index for index in range(1, 30) if step * index not in (1, 2, 3))],
+        ROLES[seed % len(ROLES)],
+    )
+    # Beside decimal points, the category 1,500 stays as it is written.
+    formats = ["{}", "{:.2f}"] + ["{:,}", "{:,.2f}"] * ("categorical" not in roles)
+    options = expected_options = {role: ["id"] for role in roles}
+    for _ in range(3):
+        parts = [generator.sample(pool, 16) * 2 for _ in range(generator.randint(1, 3))]
+        filters = [exclude_values("id", str(generator.choice(pool)))]
+        numbers = [number for part in parts for number in part]
+        table = pa.table({"id": numbers, "age": [30.5] * len(numbers)})
+        table = table.append_column("default", pa.array([0, 1] * (len(numbers) // 2)))
+        expected = preparer.prepare_inputs(table, excluded_filters=filters, **expected_options)
+        expected_options = {"preprocessing": preparer.output}
+        inputs = [write_respelled_numbers(preparer, generator, part, formats) for part in parts]
+        actual = preparer.prepare_inputs(inputs, excluded_filters=filters, **options)
+        options = {"preprocessing": preparer.output}
+        assert actual.dataset_hash == expected.dataset_hash

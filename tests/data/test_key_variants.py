@@ -149,11 +149,18 @@ def test_split_between_a_key_and_its_variant_keeps_the_hash(preparer, keys, valu
     assert len(hashes) == 1
 
 
-def test_files_that_alternate_between_two_spellings_are_refused(preparer):
-    tables = list(map(build_table, (["7", "8"], ["007", "008"], ["5", "6"])))
-    with pytest.raises(InputError, match="excluded key '7' and also '007'"):
-        list_excluded(preparer, tables, ["7"])
-    assert list_excluded(preparer, tables, ["7", "007"]) == [0, 2, 4, 6]
+@pytest.mark.parametrize(
+    "files",
+    [
+        [["7", "8"], ["007", "008"], ["5", "6"]],
+        [["Ann", "bob", "Eve"], ["ann", "bob", "joe"]],
+    ],
+)
+def test_variant_is_refused_if_only_the_files_suggest_two_exports(preparer, files):
+    tables, (key, variant) = list(map(build_table, files)), (item[0] for item in files[:2])
+    with pytest.raises(InputError, match=f"excluded key '{key}', and '{variant}' in a file"):
+        list_excluded(preparer, tables, [key])
+    assert list_excluded(preparer, tables, [key, variant]) == [i * len(files[0]) for i in range(4)]
 
 
 @pytest.mark.parametrize("flags", [("true", "false"), ("1", "0"), ("Y", "N")])

@@ -5,6 +5,7 @@ is its case, padding, separators and digit count. An input has two exports if al
 style precede all those of the other, and neither spelling is a single key's peculiarity.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -46,7 +47,8 @@ class StyleSpans:
 
     def __init__(self) -> None:
         self._spans: dict[int, _Span] = {}
-        self._examples: dict[int, set[str]] = {}  # by traits: at least two keys, if there are two
+        # By traits and file, or None for all files: at least two keys, if there are two.
+        self._examples: dict[tuple[int, int | None], set[str]] = {}
         self._row_count = 0
 
     def add_rows(self, keys: pa.Array, codes: Int32Array, file_index: int) -> None:
@@ -61,8 +63,9 @@ class StyleSpans:
             span = self._spans.setdefault(style, _Span(first_row, last_row))
             span.last_row = last_row
             span.file_indices.add(file_index)
-            if len(examples := self._get_examples(style)) < 2:
-                examples.update(pc.unique(keys.filter(styles == style))[:2].to_pylist())
+            for examples in (self._get_examples(style), self._get_examples(style, file_index)):
+                if len(examples) < 2:
+                    examples.update(pc.unique(keys.filter(styles == style))[:2].to_pylist())
         self._row_count += len(codes)
 
     def has_style(self, style: int) -> bool:
@@ -73,13 +76,16 @@ class StyleSpans:
         are_disjoint = span.last_row < other.first_row or other.last_row < span.first_row
         return are_disjoint and self._are_conventions(style, other_style)
 
-    def are_in_separate_files(self, style: int, other_style: int) -> bool:
-        span, other = self._spans[style], self._spans[other_style]
-        are_disjoint = span.file_indices.isdisjoint(other.file_indices)
-        return are_disjoint and self._are_conventions(style, other_style)
+    def may_be_two_exports(self, styles: Sequence[int], file_indices: Sequence[set[int]]) -> bool:
+        """Return whether one key's files have further keys of its style, and none of the other."""
+        return self._are_conventions(*styles) and any(
+            self._spans[other_style].file_indices.isdisjoint(indices)
+            and any(len(self._get_examples(style, index)) > 1 for index in indices)
+            for style, other_style, indices in zip(styles, styles[::-1], file_indices, strict=True)
+        )
 
     def _are_conventions(self, *styles: int) -> bool:
         return all(len(self._get_examples(style)) > 1 for style in styles)
 
-    def _get_examples(self, style: int) -> set[str]:
-        return self._examples.setdefault(style % (1 << _TRAIT_BIT_COUNT), set())
+    def _get_examples(self, style: int, file_index: int | None = None) -> set[str]:
+        return self._examples.setdefault((style % (1 << _TRAIT_BIT_COUNT), file_index), set())

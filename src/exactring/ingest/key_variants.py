@@ -206,19 +206,22 @@ class VariantMatcher:
         for file_index, encoded in _read_keys(column):
             search.add_keys(encoded.get_keys().drop_null())
             spans.add_rows(encoded.get_keys(), encoded.codes, file_index)
-        pairs, keys = search.list_pairs(), []
+        pairs = search.list_pairs()
         styles = compute_styles(build_text_array(itertools.chain(*pairs))).reshape(-1, 2).tolist()
-        for (variant, key), pair in zip(pairs, styles, strict=True):
-            if not spans.has_style(pair[1]) or spans.are_two_exports(*pair):
-                continue
-            if spans.are_in_separate_files(*pair):
+        distinct = {
+            pair: item
+            for pair, item in zip(pairs, styles, strict=True)
+            if spans.has_style(item[1]) and not spans.are_two_exports(*item)
+        }
+        file_indices = _find_files(column, {*itertools.chain(*distinct)})
+        for (variant, key), item in distinct.items():
+            if spans.may_be_two_exports(item, [file_indices[variant], file_indices[key]]):
                 raise InputError(
-                    f"column {self.name!r} has the excluded key {key!r} and also {variant!r}, and "
-                    "the files alternate between those spellings. If they are one key, exclude "
-                    "both, or pass the files of one spelling first; if not, join the files"
+                    f"column {self.name!r} has the excluded key {key!r}, and {variant!r} in a file "
+                    "that spells keys differently. If they are one key, exclude both; if not, "
+                    "join those files"
                 )
-            keys.append(variant)
-        return keys
+        return [variant for variant, _ in distinct]
 
     def _list_flag_forms(self, column: Column, folded: pa.Array) -> tuple[pa.Array, Int64Array]:
         """Return 1 for each T among folded and T for each 1, likewise F and 0, and their indices.
@@ -236,6 +239,16 @@ class VariantMatcher:
                 self._has_only_flags = _has_only_flags(column)
         is_match &= bool(self._has_only_flags)
         return forms.filter(is_match), rows[is_match]
+
+
+def _find_files(column: Column, keys: set[str]) -> dict[str, set[int]]:
+    """Return the indices of the files that have each of keys in column."""
+    file_indices: dict[str, set[int]] = {key: set() for key in keys}
+    texts = build_text_array(keys)
+    for file_index, encoded in _read_keys(column) if keys else ():
+        for key in texts.filter(pc.is_in(texts, encoded.get_keys())).to_pylist():
+            file_indices[key].add(file_index)
+    return file_indices
 
 
 def _has_only_flags(column: Column) -> bool:
