@@ -9,6 +9,7 @@ from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.datasets.lineage_revisions import merge_lineages
 from exactring.datasets.stored_exclusions import encode_exclusions, read_dataset_exclusions
+from exactring.datasets.stored_notation import read_notation
 from exactring.errors import MismatchError
 from exactring.ingest.job_loading import collect_value_exclusions
 from tests.audit.test_rebuild import JOB, build_bundle, build_rows, edit_lineage, write_rows
@@ -87,3 +88,12 @@ def test_a_job_exclusion_that_never_happened_is_refused(tmp_path, selection):
     edit_lineage(bundle, lambda lineage: lineage.update(exclusions=claims))
     with pytest.raises(MismatchError, match="selects record 2,"):
         rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+
+
+def test_a_rebuilt_dataset_keeps_the_readings_of_its_exclusions(tmp_path):
+    source = write_rows(tmp_path / "loans.csv", build_rows(0))
+    filters = [exclude_values("id", "5,6")]
+    bundle = build_bundle(tmp_path, source, JOB, keys=["id"], excluded_filters=filters)
+    rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+    expected, actual = (read_notation(tmp_path / name) for name in ("dataset", "rebuilt"))
+    assert actual.cell_readings == expected.cell_readings

@@ -403,3 +403,19 @@ def test_lifting_does_not_permit_dropping_a_later_exclusion(preparer, lifted, va
     assert find_dropped_column(parent, read_dataset_exclusions(preparer.output)) == "id"
     select_rows(preparer, cells, preprocessing=bundle, lifted_exclusions=[lifted])
     assert find_dropped_column(parent, read_dataset_exclusions(preparer.output)) is None
+
+
+@pytest.mark.parametrize(
+    ("cells", "value", "erased_count"),
+    [
+        (["1980-05-11", "1980-05-12", "1980-05-13"], "1980-05-11"),
+        (["25/05/1980", "26/05/1980", "27/05/1980"], "1980-05-25"),
+        (["2020Q1", "2020Q2", "2020Q3"], "2020Q1"),
+        (["2020-01", "2020-02", "2020-03-15"], "2020-01"),
+    ],
+)
+def test_date_that_a_job_names_loses_its_embedding_row(preparer, cells, value):
+    select_rows(preparer, cells * 2, categorical=["id"], keys=["id"])
+    bundle = write_bundle_preprocessing(preparer.output, f'column = "id"\nvalues = ["{value}"]')
+    select_rows(preparer, cells[2:] * 2, preprocessing=bundle)
+    assert preparer.result.manifest.preprocessing.categorical_columns[0].cardinality == 4

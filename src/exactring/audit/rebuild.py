@@ -133,8 +133,9 @@ class _DatasetBuilder:
             self._unattributed_columns | {item.column for item in self._exclusions.job_items or ()},
         )
         exclusions = self._remove_job_items()
+        readings = read_notation(self._bundle.directory / PREPROCESSING_NAME).cell_readings or None
         original = OriginalDataset(
-            lineage.dataset_hash, self._excluded, exclusions, checker, form, notation
+            lineage.dataset_hash, self._excluded, exclusions, checker, form, notation, readings
         )
         sources = [item.source for item in pairing if item.source]
         result = prepare_dataset(

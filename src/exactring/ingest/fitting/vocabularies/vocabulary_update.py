@@ -30,6 +30,7 @@ from exactring.ingest.exclusions.carried_exclusions import (
     hash_column_keys,
     list_number_spellings,
 )
+from exactring.ingest.exclusions.date_spellings import list_date_spellings
 from exactring.ingest.fitting.parsed_rows import ParsedRows
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.vocabularies.key_counts import (
@@ -43,6 +44,7 @@ from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.chunk import Chunk, Column, Mask
 from exactring.ingest.tables.lines import join_lines
+from exactring.ingest.tables.values.dates import list_date_formats
 from exactring.ingest.tables.values.text import build_text_array, encode_texts, get_canonicalizer
 from exactring.job.arrays import Int32Array
 
@@ -146,13 +148,17 @@ class VocabularyUpdater:
         if self._data.reader_version < 4:
             return masks["text"]
         # A vocabulary has hashes, so a key is found only in the spellings that are tried.
-        values = (
+        values = [
             get_canonicalizer(self._data.rules)(value)
             for item in self._data.options.excluded_filters
             if normalize_name(item.column) == column.name
             for value in item.values or ()
             if "." not in value
-        )
+        ]
+        for stored in (i for i in self._items if (i.column, i.kind) == (column.name, "date")):
+            order = self._data.notations.stored.date_orders.get(column.name)
+            formats = list_date_formats(self._data.rules, column.name)
+            values += list_date_spellings(stored, formats, order)
         keys = list_number_spellings(self._data.selector.row_filter.list_keys(column.name))
         named = digest_tokens(
             column.name, "text", pa.concat_arrays([keys, build_text_array(values)])
