@@ -1,7 +1,10 @@
 """Which failures of a disk, a mount or an object store may end without a change of the input."""
 
 import errno
+from collections.abc import Iterator
+from contextlib import contextmanager
 
+from exactring.errors import ExactringError, InputError
 from exactring.object_store import StoreUnavailableError
 
 # These show a wrong path or a missing permission. Any other error number is an outage.
@@ -18,3 +21,14 @@ def is_transient_error(error: BaseException) -> bool:
     if isinstance(error, OSError):
         return error.errno not in (None, *_PERMANENT_ERRNOS)
     return error.__cause__ is not None and is_transient_error(error.__cause__)
+
+
+@contextmanager
+def reclassify_disk_faults() -> Iterator[None]:
+    """A failed, full or read-only disk is no usage error, so that systemd restarts the service."""
+    try:
+        yield
+    except InputError as error:
+        if is_transient_error(error) or getattr(error.__cause__, "errno", None) == errno.EROFS:
+            raise ExactringError(str(error)) from error
+        raise

@@ -46,7 +46,7 @@ class PendingKernel:
         self.lock_path = directory / f"{name}.lock"
 
     def is_cached(self) -> bool:
-        return all(path.exists() for path in self._paths)
+        return all(map(os.path.exists, self._paths))  # Path.exists raises PermissionError
 
     @functools.cached_property
     def dispatcher(self) -> Any:

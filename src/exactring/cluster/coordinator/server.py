@@ -42,6 +42,7 @@ from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.cluster.store.store_url import open_backend
 from exactring.errors import InputError
 from exactring.locks import DirectoryLock, compute_directory_id
+from exactring.transient_errors import reclassify_disk_faults
 
 SHUTDOWN_TIMEOUT_S = 1.0
 ERROR_EXIT_TIMEOUT_S = 30  # with damaged memory, the event loop may never finish its tasks
@@ -88,7 +89,8 @@ def open_coordinator(
     raise_open_file_limit()
     with ExitStack() as stack:
         listener = stack.enter_context(listener or open_listener(settings.host, settings.port))
-        lock = stack.enter_context(closing(DirectoryLock(directory)))
+        with reclassify_disk_faults():
+            lock = stack.enter_context(closing(DirectoryLock(directory)))
         store_job_inputs(settings.run, directory)
         check_backup_path(settings.run)
         host = advertised_host or choose_advertised_host(settings.host)

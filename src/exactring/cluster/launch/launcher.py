@@ -4,6 +4,7 @@ The cluster is forked from a new interpreter and never from the caller, which ma
 threads and needs no main guard.
 """
 
+import os
 import signal
 import subprocess
 import tempfile
@@ -56,7 +57,7 @@ def run_local_cluster(
         raise InputError(f"{directory} belongs to `coordinator`, `worker` or `export`")
     with ExitStack() as stack:
         stack.enter_context(closing(DirectoryLock(directory)))
-        outcome_file = stack.enter_context(tempfile.TemporaryFile())
+        outcome_file = stack.enter_context(_open_memory_file())
         process = stack.enter_context(_start_launcher(settings, outcome_file))
         stack.callback(process.kill)
         if handles_signals:
@@ -71,6 +72,13 @@ def run_local_cluster(
         return _decode_outcome(outcome_file.readline(), process.returncode, settings)
 
 
+def _open_memory_file() -> IO[bytes]:
+    """Return an unnamed file that needs no space in TMPDIR, if this build of Python can."""
+    with suppress(AttributeError, OSError):
+        return open(os.memfd_create("exactring"), "w+b")
+    return tempfile.TemporaryFile()
+
+
 def _start_launcher(
     settings: LocalClusterSettings, outcome_file: IO[bytes]
 ) -> subprocess.Popen[bytes]:
@@ -79,7 +87,7 @@ def _start_launcher(
     previous = read_cluster_info(directory)
     (directory / CLUSTER_FILE).unlink(missing_ok=True)  # its process ids are stale
     with (
-        tempfile.TemporaryFile() as settings_file,
+        _open_memory_file() as settings_file,
         open_output(directory / LOG_FILE, "ab") as log_file,
     ):
         settings_file.write(encode_settings(settings))

@@ -1,0 +1,54 @@
+"""A full TMPDIR and a foreign kernel cache block nothing, and a disk fault is no usage error."""
+
+import errno
+import os
+import subprocess
+import sys
+import tempfile
+from functools import partial
+
+import pytest
+
+from exactring import api, locks
+from exactring.cli.main import main
+from tests.support.commands import COMMAND, COMMAND_TIMEOUT_S, run_command, write_job_file
+
+
+def test_train_needs_no_space_in_the_temporary_directory(tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "TemporaryFile", partial(open, "/dev/full", "wb"))
+    assert api.train(write_job_file(tmp_path / "job.toml"), tmp_path / "run").saved_step == 12
+
+
+@pytest.mark.parametrize(
+    ("number", "exit_code"),
+    [(errno.EROFS, 1), (errno.ENOSPC, 1), (errno.EIO, 1), (errno.EACCES, 2), (errno.ENOTDIR, 2)],
+)
+def test_a_disk_fault_at_a_coordinators_start_is_no_usage_error(tmp_path, number, exit_code):
+    job, options = write_job_file(tmp_path / "job.toml"), ("--listen", "127.0.0.1:0")
+    command = [sys.executable, "-m", "tests.cli.test_unusable_directories", str(number)]
+    command += ["coordinator", job, "--run-dir", tmp_path / "run", *options]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
+    assert os.strerror(number) in result.stderr
+    assert (result.returncode, "Traceback" in result.stderr) == (exit_code, False)
+
+
+@pytest.mark.slow
+def test_kernels_compile_without_access_to_their_cache(tmp_path, monkeypatch):
+    arguments = "samples", write_job_file(tmp_path / "job.toml"), "--step", "1"
+    expected = run_command(*arguments).stdout
+    (tmp_path / "cache").mkdir(mode=0)
+    monkeypatch.setenv("EXACTRING_CACHE_DIR", str(tmp_path / "cache"))
+    # Without its capabilities, root is subject to the mode too.
+    command = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] * (os.geteuid() == 0)
+    command += [*COMMAND, *arguments]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
+    assert (result.returncode, result.stdout) == (0, expected), result.stderr
+
+
+def raise_os_error(number, *_):
+    raise OSError(number, os.strerror(number))
+
+
+if __name__ == "__main__":  # the command line, with a disk on which no lock file can be opened
+    locks.open_output = partial(raise_os_error, int(sys.argv.pop(1)))
+    main()
