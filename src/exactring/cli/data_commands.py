@@ -1,6 +1,7 @@
 """The commands `prepare` and `samples`."""
 
 import dataclasses
+import re
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -256,12 +257,18 @@ def _parse_filters(values: Texts, files: Texts, ranges: Texts) -> Iterator[Colum
             lines = parse_path(path).read_text(encoding="utf-8-sig").split("\n")
         except (OSError, UnicodeError) as error:
             raise InputError(f"--exclude-file {path}: {error}") from error
-        yield ColumnFilter(column=column, values=[line for line in lines if line.strip()])
+        yield ColumnFilter(column=column, values=[_unquote_cell(s) for s in lines if s.strip()])
     for column, bounds in _split_assignments("--exclude-range", ranges):
         minimum, dots, maximum = bounds.partition("..")
         if not dots:
             raise InputError(f"--exclude-range {bounds!r} is not MIN..MAX, MIN.. or ..MAX")
         yield ColumnFilter(column=column, minimum=minimum or None, maximum=maximum or None)
+
+
+def _unquote_cell(line: str) -> str:
+    """A spreadsheet saves one column as CSV, and so quotes some or all of its cells."""
+    match = re.fullmatch(r'"((?:[^"]|"")+)"', line.strip())
+    return match[1].replace('""', '"') if match and match[1].strip() else line
 
 
 def _split_assignments(option: str, items: Texts) -> Iterator[tuple[str, str]]:
