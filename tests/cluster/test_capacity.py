@@ -149,8 +149,8 @@ def test_memory_includes_a_copy_of_the_tables_only_if_rows_are_not_fetched():
     assert copied_bytes - fetched_bytes == pytest.approx(16_000_000, 0.02)
 
 
-@pytest.mark.parametrize(("machine_count", "spare_count"), [(5, 0), (64, 1), (512, 3)])
-def test_spare_copies_are_listed_from_six_machines_on(machine_count, spare_count):
+@pytest.mark.parametrize(("machine_count", "spare_count"), [(3, 0), (5, 1), (64, 1), (512, 3)])
+def test_spare_copies_are_listed_if_a_non_holder_exists(machine_count, spare_count):
     job = build_weekly_job(65_536)
     capacity = estimate(job, worker_count=machine_count, machine_count=machine_count)
     copy_bytes = 8 * Layout(job).parameter_count / machine_count

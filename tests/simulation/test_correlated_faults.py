@@ -252,7 +252,7 @@ def test_job_that_has_ended_recomputes_its_lost_checkpoint(until_step):
     delete_chunk(world)
     assert get_leader(world).list_checkpoint_holders().is_recomputable
     run_for(world, 25)
-    assert count_fewest_copies(world, last_step) == 3
+    assert count_fewest_copies(world, last_step) == 4  # with the spare copy
     assert get_leader(world).get_status(True).state == ("stopped" if until_step else "finished")
 
 
@@ -269,6 +269,7 @@ def test_readers_are_not_told_to_wait_for_a_job_that_trains_or_lacks_workers():
 @pytest.mark.parametrize(
     ("free_save_count", "expected_counts"), [(3, (3, None)), (6, (3, 6)), (100, (6, 6))]
 )
+@pytest.mark.usefixtures("many_chunks")
 def test_spare_copies_leave_room_for_saves_and_archives(free_save_count, expected_counts):
     world = create_world(8, archive_interval=25)
     save_byte_count = 3 * STATE_BYTES_PER_VALUE * Layout(world.run.job).parameter_count // 8

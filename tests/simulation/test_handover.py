@@ -113,7 +113,7 @@ def assert_two_copies(world):
 
 
 def test_leader_that_gets_sigterm_with_the_machines_finishes_their_handover():
-    world = create_world(5, archive_interval=20)
+    world = create_world(5, archive_interval=20, spare_copies=0)
     run_until_step(world, 25)
     names = world.list_copies(20, 0)
     world.coordinators["coordinator-0"].handle(events.StopRequested(None))
@@ -123,7 +123,7 @@ def test_leader_that_gets_sigterm_with_the_machines_finishes_their_handover():
 
 
 def test_quarantine_of_a_flapping_machine_ends_if_a_handover_needs_it():
-    world = create_world(5, archive_interval=20)
+    world = create_world(5, archive_interval=20, spare_copies=0)
     run_until_step(world, 25)
     names = world.list_copies(20, 0)
     roster = get_leader(world)._roster

@@ -1,7 +1,12 @@
 """Repairs on disks with little more room than the job's own saves need."""
 
+import itertools
+import statistics
+from dataclasses import replace
+
 import pytest
 
+from exactring.cluster.control import events
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from tests.simulation.scaling import kill_machines, run_until_event
 from tests.simulation.test_correlated_faults import (
@@ -12,6 +17,9 @@ from tests.simulation.test_correlated_faults import (
     list_holders,
     run_until_step,
 )
+from tests.simulation.test_large_clusters import restart_coordinator
+
+MAX_EXPOSURE_S = 12.0  # 12 failure timeouts are a minute by default
 
 
 def set_free_space(world, save_count):
@@ -51,13 +59,123 @@ def test_surplus_copies_are_deleted_only_from_tight_disks():
     assert not [item for item in world.list_unrepaired_chunks() if item[0] == 20]
 
 
-@pytest.mark.xfail(strict=True, reason="spare copies need six machines and free disk space")
-@pytest.mark.parametrize(("machine_count", "save_count"), [(5, 1000), (7, 2)])
+LACKS_SPACE = pytest.mark.xfail(strict=True, reason="the next save and a spare one need 2.5 saves")
+
+
+@pytest.mark.parametrize(
+    ("machine_count", "save_count"),
+    [(3, 1000), (4, 1000), (5, 1000), pytest.param(7, 2, marks=LACKS_SPACE)],
+)
 def test_loss_of_all_holders_recomputes_one_interval(machine_count, save_count):
     world = create_world(machine_count, replicas=2)
     destroy_machines(world, list(world.workers)[machine_count:])
     set_free_space(world, save_count)
     run_until_step(world, 250)
-    destroy_machines(world, list_holders(world))
+    destroy_machines(world, names := list_holders(world))
+    if machine_count == 3:  # one machine is neither a quorum nor a cluster
+        world.add_machine()
+        world.coordinators["coordinator-0"].handle(events.RetireRequested(tuple(names), False))
     run_until_event(world, "training_resumed")
     assert get_start_step(world) > 100
+
+
+class DiskCapacity:
+    """Replaces world.free_byte_counts with the space that the stored chunks leave."""
+
+    def __init__(self, world, save_count):
+        self._world = world
+        self._sizes = (STATE_BYTES_PER_VALUE * Layout(world.run.job).chunk_value_counts).tolist()
+        run_until_step(world, 5)
+        share = world.run.options.replicas * sum(self._sizes) / len(world.disks)
+        self._byte_counts = {}
+        for name, (worker,) in world.workers.items():  # two recent saves, and save_count more
+            held = sum(self._sizes[chunk] for chunk in worker.list_held_chunks())
+            self._byte_counts[name] = 2 * held + int(save_count * max(share, held))
+        world.free_byte_counts = self
+
+    def get(self, name):
+        byte_count = self._byte_counts[name] - self._count_used_bytes(name)
+        assert byte_count >= 0, f"the disk of {name} is full"
+        return byte_count
+
+    def __contains__(self, name):
+        return name in self._byte_counts
+
+    def _count_used_bytes(self, name):
+        steps = self._world.disks[name].chunks.values()
+        return sum(self._sizes[chunk] for chunks in steps for chunk in chunks)
+
+
+def measure_exposures_s(world, first_step, last_step):
+    """Return, for each save, the age of the newest checkpoint that has spare copies."""
+    saved_at_s, ages_s = {}, []
+    while not saved_at_s or max(saved_at_s) < last_step:
+        run_until_step(world, max(saved_at_s, default=0) + 1)
+        record, replica_count = world.published.record, world.run.options.replicas
+        saved_at_s[record.step] = world.clock.now_s
+        steps = (item.step for item in record.checkpoints)
+        step = max((s for s in steps if count_fewest_copies(world, s) > replica_count), default=0)
+        if record.step >= first_step:
+            ages_s.append(world.clock.now_s - saved_at_s.get(step, 0.0))
+    return ages_s
+
+
+@pytest.mark.parametrize("machine_count", [4, 5, 8, 20])
+@pytest.mark.usefixtures("many_chunks")
+def test_disks_with_room_for_five_saves_always_have_a_spare_save(machine_count):
+    world = create_world(machine_count, 600, archive_interval=600)
+    DiskCapacity(world, 5.5)
+    assert max(measure_exposures_s(world, 100, 500)) <= MAX_EXPOSURE_S
+
+
+@pytest.mark.parametrize("machine_count", [4, 8])
+@pytest.mark.usefixtures("many_chunks")
+def test_disks_with_room_for_one_spare_save_replace_it(machine_count):
+    world = create_world(machine_count, 600, archive_interval=600)
+    DiskCapacity(world, 4)
+    ages_s = measure_exposures_s(world, 200, 500)
+    assert sum(age_s > MAX_EXPOSURE_S for age_s in ages_s) < 0.1 * len(ages_s)
+
+
+@pytest.mark.usefixtures("many_chunks")
+def test_spare_saves_make_room_for_the_archives():
+    world = create_world(4, 280, archive_interval=50)
+    DiskCapacity(world, 7)
+    run_until_step(world, 130)
+    assert world.published.record.spare_saves
+    run_until_step(world, 280)
+    assert not world.published.record.spare_saves
+
+
+def test_one_tight_disk_does_not_retain_the_first_spare_save():
+    world = create_world(6, 600, archive_interval=600)
+    world.free_byte_counts = {min(world.disks): 0}
+    run_until_step(world, 400)
+    assert min(item.step for item in world.published.record.spare_saves) > 250
+
+
+def test_one_tight_disk_of_a_small_cluster_retains_no_spare_save():
+    world = create_world(4)
+    world.free_byte_counts = {min(world.disks): 0}
+    run_until_step(world, 200)
+    assert not world.published.record.spare_saves
+
+
+def test_slow_copies_shorten_the_interval():
+    world = create_world(7, 1000, archive_interval=1000)
+    world.copy_delays_s |= dict.fromkeys(world.disks, 5 * world.timeout_s)
+    ages_s = measure_exposures_s(world, 350, 900)
+    peaks_s = [age_s for age_s, next_s in itertools.pairwise(ages_s) if next_s < age_s]
+    assert statistics.median(peaks_s) <= MAX_EXPOSURE_S  # a second round has the delay again
+
+
+@pytest.mark.parametrize(("save_count", "expected_counts"), [(12, []), (1000, [4])])
+def test_the_machines_of_train_share_their_free_space(save_count, expected_counts):
+    world = create_world(5, archive_interval=25)
+    world.run = replace(world.run, expected_machines=tuple(world.disks))
+    restart_coordinator(world)
+    set_free_space(world, save_count)
+    run_until_step(world, 145)
+    spares = world.published.record.spare_saves
+    assert [count_fewest_copies(world, item.step) for item in spares] == expected_counts
+    assert count_fewest_copies(world, 25) == 3

@@ -1,7 +1,7 @@
 """Copying the chunks of retained checkpoints up to the replica count, and to their spare disks."""
 
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from exactring.cluster import protocol
@@ -9,7 +9,7 @@ from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.disk_space import CopyBudget
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT, place_copies
-from exactring.cluster.control.copies.spare_saves import SpareSaves
+from exactring.cluster.control.copies.spare_saves import NO_COPIES, SpareCopies, SpareSaves
 from exactring.cluster.control.copies.surplus import SurplusCopies
 from exactring.cluster.control.membership.generation import Generation
 from exactring.cluster.control.membership.restore import (
@@ -46,6 +46,7 @@ class Repair:
         self._archives: tuple[CheckpointId, ...] = ()
         self._leaving_machines: frozenset[str] = frozenset()
         self._fetches: dict[Machine, list[tuple[int, protocol.Fetch]]] = {}  # of the last round
+        self._settled: set[CheckpointId] = set()  # the last round found no further copy to make
         self._prompt_round_count = PROMPT_ROUND_COUNT
         self._next_round_at_s = context.now_s
 
@@ -67,14 +68,17 @@ class Repair:
         self._end_round(machines)
         if not (self._copying or self._overdue):
             self._overdue.update(self._surplus.request_deletions(published))
+        if generation and generation is not self._generation:
+            self._spares.record_holders(generation.workers, generation.held_chunks)
         inputs = machines, generation, record.archives, context.leaving_machines
         if inputs != (self._machines, self._generation, self._archives, self._leaving_machines):
             self._machines, self._generation, self._archives, self._leaving_machines = inputs
             self._prompt_round_count = PROMPT_ROUND_COUNT
         step = generation.saves.published_step if generation else record.step
         may_choose = publisher.is_caught_up and not context.leaving_machines
+        is_older_obsolete = partial(self._is_older_spare_save_obsolete, published)
         if may_choose and self._spares.choose_save(
-            publisher, machines, step, is_last=generation is None
+            publisher, machines, step, generation is None, is_older_obsolete
         ):
             self._prompt_round_count = PROMPT_ROUND_COUNT
             return
@@ -89,7 +93,7 @@ class Repair:
         if generation and any(generation.saves.is_write_awaited(c.step) for c in checkpoints):
             return
         self._start_round(published, checkpoints)
-        if publisher.is_caught_up and self._is_older_spare_save_obsolete(published):
+        if publisher.is_caught_up and is_older_obsolete():
             publisher.amend(spare_saves=record.spare_saves[1:])
 
     def _end_round(self, machines: list[Machine]) -> None:
@@ -110,12 +114,13 @@ class Repair:
 
     def _start_round(self, published: History, checkpoints: Sequence[CheckpointId]) -> None:
         context, record, machines = self._context, published.record, self._machines
-        receivers: dict[CheckpointId, set[Machine]] = {}
         busy = set(map(self._roster.get_machine, self._overdue))
-        for items, is_archive in ((record.archives, True), (record.spare_saves[-1:], False)):
-            if items:  # an archive that is also the spare save needs only the room for that
-                spare_machines = self._spares.list_receivers(machines, record, is_archive)
-                receivers |= dict.fromkeys(items, spare_machines - busy)
+        spares = dict.fromkeys(record.archives, self._spares.plan_archive_copies(machines, record))
+        if (
+            record.spare_saves
+        ):  # an archive that is also the spare save needs only the room for that
+            spares[record.spare_saves[-1]] = self._spares.plan_save_copies(machines)
+        self._settled = set()
         fetches: dict[Machine, list[tuple[int, protocol.Fetch]]] = {}
         chunk_counts: Counter[Machine] = Counter()
         is_partial, budget = False, CopyBudget(context, record.step, machines)
@@ -123,10 +128,13 @@ class Repair:
             if is_partial := max(chunk_counts.values(), default=0) >= ROUND_CHUNK_COUNT:
                 break
             if manifest := published.manifests.get(checkpoint.manifest_hash):
-                spare_machines = receivers.get(checkpoint, set())
+                spare = spares.get(checkpoint, NO_COPIES)
+                spare = spare._replace(receivers=spare.receivers - busy)
                 is_permanent = checkpoint not in (*record.recent_saves, *record.spare_saves)
                 take_space = partial(budget.take_space, is_permanent)
-                copies = self._plan_copies(checkpoint, manifest, spare_machines, take_space)
+                copies = self._plan_copies(checkpoint, manifest, spare, take_space)
+                if not (copies or busy or self._leaving_machines):
+                    self._settled.add(checkpoint)
                 for machine, fetch in (item for item in copies if item[0] not in busy):
                     fetches.setdefault(machine, []).append((checkpoint.step, fetch))
                     chunk_counts[machine] += len(fetch.chunk_indices)
@@ -149,7 +157,7 @@ class Repair:
         self,
         checkpoint: CheckpointId,
         manifest: bytes,
-        spare_machines: Collection[Machine],
+        spare: SpareCopies,
         take_space: Callable[[str, int, bool], bool],
     ) -> list[tuple[Machine, protocol.Fetch]]:
         context, machines, leaving = self._context, self._machines, self._leaving_machines
@@ -159,7 +167,7 @@ class Repair:
         if len(zones) < MIN_HOLDER_COUNT:
             return []
         replica_count = context.run.options.count_replicas(len(zones), len(zones))
-        spare_count = self._spares.count_copies(len(machines)) if spare_machines else 0
+        spare_count = spare.copy_count if spare.receivers else 0
         missing = place_copies(
             context.layout,
             {name: on_disk[name] for name in zones},
@@ -167,7 +175,7 @@ class Repair:
             replica_count,
             # A notice is short, so only the copies that cannot wait are made within it.
             copy_count=MIN_HOLDER_COUNT if leaving else replica_count + spare_count,
-            spare_machines={machine.id.name for machine in spare_machines},
+            spare_machines={machine.id.name for machine in spare.receivers},
             other_chunks=set().union(*(on_disk[name] for name in on_disk.keys() - zones.keys())),
             skipped_chunks=set().union(*(on_disk.get(name, ()) for name in leaving)),
             take_space=take_space,
@@ -193,7 +201,7 @@ class Repair:
         ]
 
     def _is_older_spare_save_obsolete(self, published: History) -> bool:
-        """Return whether each chunk of the newer one is on more disks than those of its holders."""
+        """Return whether the newer one has all copies for which the disks have room."""
         if len(published.record.spare_saves) < 2:
             return False
         checkpoint, machines = published.record.spare_saves[-1], self._machines
@@ -201,7 +209,8 @@ class Repair:
         on_disk = list_disk_chunks(machines, checkpoint, manifest)
         copy_count = count_fewest_copies(on_disk.values(), self._context.layout.chunk_count)
         replica_count = self._context.run.options.count_replicas(len(machines), len(machines))
-        return copy_count >= replica_count + max(1, self._spares.count_copies(len(machines)))
+        spare_count = max(1, self._spares.count_copies(len(machines)))
+        return copy_count >= replica_count + (0 if checkpoint in self._settled else spare_count)
 
 
 def _list_repaired_checkpoints(

@@ -5,34 +5,50 @@ one has its spare copies, which bounds the recomputation after the loss of those
 """
 
 import math
+from collections import Counter
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.context import Context
-from exactring.cluster.control.roster import Machine
+from exactring.cluster.control.roster import Machine, Worker
 from exactring.cluster.record import CheckpointId, CommitRecord
 from exactring.cluster.settings import RunOptions
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 
-MIN_MACHINE_COUNT = 6
-# By default as many copies as make MAX_RECEIVED_BYTES for each machine, and at least one.
+# A tenth of such a cluster is less than a machine, so by default it has one spare copy.
+MAX_SMALL_CLUSTER_SIZE = 5
+# Otherwise as many copies as make MAX_RECEIVED_BYTES for each machine, and at least one.
 MAX_DEFAULT_COPY_COUNT = 3
 MAX_RECEIVED_BYTES = 48_000_000
 # With the time to publish a save and to copy it, at most a minute is recomputed.
 MAX_INTERVAL_S = 45.0
 MAX_INTERVAL_IN_TIMEOUTS = 9
+COPY_DURATION_SHARE = 0.25  # of the interval; copies that take longer shorten it by the excess
 # Receiving and serving this much takes 1.7% of a core. A spare save that still lacks copies is not
 # replaced before they could be made at this rate, or a large state might never get them.
 MAX_RECEIVED_BYTES_PER_THREAD_S = 2_000_000
 # Spare copies leave room for this many saves: two more rolling ones and an archive.
 RESERVED_SAVE_COUNT = 3
+SUCCESSOR_COPY_COUNT = 2  # it needs one, but a machine may get more than the mean
+# Below room for this many, the spare saves are released. That takes effect after one more save.
+MIN_FREE_SAVE_COUNT = 2
+
+
+class SpareCopies(NamedTuple):
+    copy_count: int  # of each chunk
+    receivers: frozenset[Machine]
+
+
+NO_COPIES = SpareCopies(0, frozenset())
 
 
 def count_spare_copies(options: RunOptions, layout: Layout, machine_count: int) -> int:
     """Return the spare copies of each chunk among machine_count machines."""
-    if machine_count < MIN_MACHINE_COUNT:
-        return 0
     count = options.spare_copies
-    if count is None:
+    if count is None and machine_count <= MAX_SMALL_CLUSTER_SIZE:
+        count = 1
+    elif count is None:
         copy_byte_count = STATE_BYTES_PER_VALUE * layout.parameter_count / machine_count
         count = max(1, min(int(MAX_RECEIVED_BYTES / copy_byte_count), MAX_DEFAULT_COPY_COUNT))
     return min(count, machine_count - options.count_replicas(machine_count, machine_count))
@@ -46,48 +62,78 @@ class SpareSaves:
         self._newest_at_s = context.now_s  # when it was first seen published
         self._save_interval_s = 0.0
         self._chosen_at_s = -math.inf  # _newest_at_s of the last choice
+        self._copy_duration_s = 0.0  # for which the last choice has lacked copies
+        self._has_released_saves = False  # since the last save
+        self._held_byte_counts: Counter[str] = Counter()  # of one save, by machine name
+
+    def record_holders(self, workers: Sequence[Worker], held_chunks: list[list[int]]) -> None:
+        """With unequal zones or few chunks, a machine holds much more than the mean."""
+        sizes = (STATE_BYTES_PER_VALUE * self._context.layout.chunk_value_counts).tolist()
+        self._held_byte_counts = Counter()
+        for worker, chunks in zip(workers, held_chunks, strict=True):
+            self._held_byte_counts[worker.hello.machine.name] += sum(map(sizes.__getitem__, chunks))
 
     def count_copies(self, machine_count: int) -> int:
         return count_spare_copies(self._context.run.options, self._context.layout, machine_count)
 
-    def list_receivers(
-        self, machines: list[Machine], record: CommitRecord, is_archive: bool
-    ) -> set[Machine]:
-        """Return the machines with room for spare copies; none, unless they are the majority."""
-        context, machine_count = self._context, len(machines)
-        if (spare_count := self.count_copies(machine_count)) == 0:
-            return set()
-        replica_count = context.run.options.count_replicas(machine_count, machine_count)
-        copy_count = (1 + RESERVED_SAVE_COUNT) * replica_count + spare_count
-        if is_archive:  # those copies are never deleted, so all later archives must fit as well
-            later_count = (context.run.job.steps - record.step) // context.archives.interval + 1
-            copy_count += later_count * replica_count + len(record.archives) * spare_count
-        byte_count = copy_count * self._state_byte_count / machine_count
-        receivers = {
-            machine
-            for machine in machines
-            if machine.state
-            and (
-                machine.state.free_byte_count is None or machine.state.free_byte_count > byte_count
+    def plan_save_copies(self, machines: list[Machine]) -> SpareCopies:
+        """Return as many copies of a spare save as leave room for the job's own saves."""
+        max_count = self.count_copies(len(machines))
+        if max_count == 0 or not self._may_retain_save(machines, RESERVED_SAVE_COUNT):
+            return NO_COPIES
+        replica_count = self._context.run.options.count_replicas(len(machines), len(machines))
+        candidates = self._list_machines_with_space(machines, RESERVED_SAVE_COUNT, 1)
+        for count in range(max_count, 1, -1):  # these leave room for the next spare save too
+            receivers = self._list_machines_with_space(
+                machines, RESERVED_SAVE_COUNT + 1, count + SUCCESSOR_COPY_COUNT
             )
-        }
-        return receivers if 2 * len(receivers) > machine_count else set()
+            has_non_holders = len(receivers) >= min(replica_count + count, len(candidates))
+            if has_non_holders and 2 * len(receivers) > len(machines):
+                return SpareCopies(count, receivers)
+        return SpareCopies(1, candidates) if candidates else NO_COPIES
+
+    def plan_archive_copies(self, machines: list[Machine], record: CommitRecord) -> SpareCopies:
+        """Those copies are permanent, so all later archives must fit as well."""
+        run, count = self._context.run, self.count_copies(len(machines))
+        # The machines of `train` share one disk, which these copies would only fill.
+        if count == 0 or (run.expected_machines and len(machines) <= MAX_SMALL_CLUSTER_SIZE):
+            return NO_COPIES
+        later_count = (run.job.steps - record.step) // self._context.archives.interval + 1
+        receivers = self._list_machines_with_space(
+            machines, 1 + RESERVED_SAVE_COUNT + later_count, (1 + len(record.archives)) * count
+        )
+        return SpareCopies(count, receivers) if 2 * len(receivers) > len(machines) else NO_COPIES
 
     def choose_save(
-        self, publisher: Publisher, machines: list[Machine], step: int, is_last: bool
+        self,
+        publisher: Publisher,
+        machines: list[Machine],
+        step: int,
+        is_last: bool,
+        is_older_obsolete: Callable[[], bool],
     ) -> bool:
         """Make the published save of step a spare save if one is due; return whether it was.
 
-        is_last says that no save follows soon.
+        is_last says that no save follows soon. It replaces the newer of two spare saves, unless
+        is_older_obsolete.
         """
         assert publisher.published is not None
         record, now_s = publisher.published.record, self._context.now_s
+        if len(record.spare_saves) > 1 and self._chosen_at_s > -math.inf:
+            self._copy_duration_s = now_s - self._chosen_at_s
         newest = next((item for item in record.recent_saves if item.step == step), None)
         if newest is None or newest in record.spare_saves or not machines:
             return False
+        may_release = bool(record.spare_saves) and step == record.step and not is_last
         if newest != self._newest:
             self._save_interval_s = now_s - self._newest_at_s
             self._newest, self._newest_at_s = newest, now_s
+            for machine in machines if self._has_released_saves else ():
+                machine.is_stale = True  # its free space has grown
+            self._has_released_saves = False
+            if may_release and not self._may_retain_save(machines, MIN_FREE_SAVE_COUNT):
+                self._release_saves(publisher)
+                return False
         next_save_at_s = max(now_s, self._newest_at_s + self._save_interval_s)
         interval_s = self._compute_interval_s(machines, lacks_copies=len(record.spare_saves) > 1)
         if next_save_at_s < self._chosen_at_s + interval_s and not is_last:
@@ -95,18 +141,47 @@ class SpareSaves:
         if step == 0:  # it is an archive, or needs no disk
             self._chosen_at_s = self._newest_at_s
             return False
-        if self.list_receivers(machines, record, is_archive=False):
+        if self.plan_save_copies(machines).copy_count:
             self._chosen_at_s = self._newest_at_s
-            publisher.amend(spare_saves=(*record.spare_saves[:1], newest))
+            kept = record.spare_saves[1:] if is_older_obsolete() else record.spare_saves[:1]
+            publisher.amend(spare_saves=(*kept, newest))
             return True
-        if record.spare_saves and step == record.step and not is_last:
-            publisher.amend(spare_saves=())
+        if may_release:  # a later save may fit instead
+            self._release_saves(publisher)
         return False
+
+    def _release_saves(self, publisher: Publisher) -> None:
+        publisher.amend(spare_saves=())
+        self._has_released_saves = True
+
+    def _may_retain_save(self, machines: list[Machine], save_count: int) -> bool:
+        """Holders retain a spare save too. A small cluster cannot lose one to a full disk."""
+        count = len(self._list_machines_with_space(machines, save_count, 0))
+        is_small = len(machines) <= MAX_SMALL_CLUSTER_SIZE
+        return count == len(machines) if is_small else 2 * count > len(machines)
+
+    def _list_machines_with_space(
+        self, machines: list[Machine], save_count: int, spare_count: int
+    ) -> frozenset[Machine]:
+        """Return those with room for their share of save_count saves and spare_count copies."""
+        run, machine_count = self._context.run, len(machines) or 1
+        replica_count = run.options.count_replicas(machine_count, machine_count)
+        disk_count = 1 if run.expected_machines else machine_count  # those of `train` share one
+        copy_bytes = self._state_byte_count / disk_count
+
+        def has_space(name: str, free_byte_count: int | None) -> bool:
+            save_bytes = max(replica_count * copy_bytes, self._held_byte_counts[name])
+            byte_count = save_count * save_bytes + spare_count * copy_bytes
+            return free_byte_count is None or free_byte_count > byte_count
+
+        return frozenset(
+            m for m in machines if m.state and has_space(m.id.name, m.state.free_byte_count)
+        )
 
     def _compute_interval_s(self, machines: list[Machine], lacks_copies: bool) -> float:
         byte_count = self.count_copies(len(machines)) * self._state_byte_count
         interval_s = min(MAX_INTERVAL_S, MAX_INTERVAL_IN_TIMEOUTS * self._context.timeout_s)
         if not lacks_copies:
-            return interval_s
+            return interval_s - max(0.0, self._copy_duration_s - COPY_DURATION_SHARE * interval_s)
         thread_count = sum(w.hello.thread_count for m in machines for w in m.workers.values())
         return max(interval_s, byte_count / thread_count / MAX_RECEIVED_BYTES_PER_THREAD_S)
