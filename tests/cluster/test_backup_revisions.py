@@ -1,6 +1,9 @@
 """A backup that is reported as complete restores the run's exclusions and preprocessing."""
 
+import hashlib
 import shutil
+import subprocess
+import sys
 from contextlib import ExitStack
 
 import pytest
@@ -162,6 +165,34 @@ def test_the_status_of_a_backup_names_a_damaged_preprocessing_file(original, tmp
         status = open_run(backup).read_status()
         assert status.backup_step is None and name in status.backup_error
         flip_bit(backup / "preprocessing" / name)
+
+
+@pytest.mark.parametrize("source", ["backup", "run"])
+def test_a_damaged_sidecar_is_never_exported(original, tmp_path, source):
+    directory = shutil.copytree(original / source, tmp_path / source)
+    (path,) = directory.rglob("*.notation")
+    expected = path.read_bytes()
+    copy_path = path.with_name(hashlib.sha256(expected).hexdigest())
+    for damaged in (path, copy_path, path.with_suffix(".notation.sha256")):
+        flip_bit(damaged, 20)
+        assert open_run(directory).read_sidecar(path.stem, "notation") == expected
+        flip_bit(damaged, 20)
+    path.unlink()
+    assert open_run(directory).read_sidecar(path.stem, "notation") == expected
+    flip_bit(copy_path)
+    result = run_command("export", directory, "--output", tmp_path / "bundle", exit_code=4)
+    assert path.name in result.stderr
+    assert source == "run" or path.name in open_run(directory).read_status().backup_error
+
+
+def test_a_thread_reads_a_backup_after_the_main_thread_has_returned(original, tmp_path):
+    code = (
+        "import sys, threading; from exactring import api;"
+        "threading.Thread(target=lambda: (threading.main_thread().join(),"
+        " print(api.export(*sys.argv[1:]).step))).start()"
+    )
+    command = sys.executable, "-c", code, original / "backup", tmp_path / "bundle"
+    assert subprocess.check_output(command) == b"12\n"
 
 
 def test_a_damaged_sidecar_of_the_coordinator_reaches_no_backup_and_no_reader(original, tmp_path):

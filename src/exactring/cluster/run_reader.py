@@ -24,6 +24,7 @@ from exactring.cluster.control.commit.quorum import (
 from exactring.cluster.disk.blobs import is_media_error
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.preprocessing_files import (
+    check_sidecars,
     find_dataset_path,
     find_lineage,
     find_preprocessing_file,
@@ -339,6 +340,10 @@ class BackupReader(DirectoryReader):
         if name := self.store.find_missing_preprocessing(record, job):
             problem = f"the preprocessing file {name} is missing or damaged"
             return replace(status, reason=reason, backup_error=problem)
+        try:
+            check_sidecars(self.directory, job)
+        except MismatchError as error:
+            return replace(status, reason=reason, backup_error=str(error))
         return replace(status, reason=reason, backup_step=status.saved_step)
 
     def read_events(self) -> bytes:

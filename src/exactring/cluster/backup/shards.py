@@ -4,12 +4,11 @@ import fnmatch
 import functools
 import itertools
 from collections.abc import Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
-from exactring.background import start_daemon_call
+from exactring.background import ThreadExecutor, start_daemon_call
 from exactring.checkpoint.manifest import hash_chunk_state, hash_manifest, split_hashes
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.backup.content_checks import ContentChecks
@@ -99,7 +98,7 @@ class ShardStore:
         if step not in self._locations:
             self._locations[step] = self._locate_chunks(step)
         read_chunk, keys = functools.partial(_read_chunk, self._locations[step]), iter(expected)
-        with ThreadPoolExecutor(_READ_THREAD_COUNT, "backup") as executor:
+        with ThreadExecutor(_READ_THREAD_COUNT, "backup") as executor:
             while window := list(itertools.islice(keys, _READ_WINDOW_CHUNK_COUNT)):
                 yield from executor.map(read_chunk, window)
 

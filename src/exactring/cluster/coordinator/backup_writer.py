@@ -17,7 +17,7 @@ from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.checkpoint_upload import CheckpointUpload, SendToWorker
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.storage import EventLog
-from exactring.cluster.disk.preprocessing_files import PREPROCESSING_DIRECTORY
+from exactring.cluster.disk.preprocessing_files import PREPROCESSING_DIRECTORY, check_sidecars
 from exactring.cluster.record import CheckpointId, CommitRecord, History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.errors import ExactringError
@@ -121,7 +121,7 @@ class BackupWriter:
                 and all([await self._has_checkpoint(item) for item in record.archives])
                 and not await _call_in_thread(lambda: store.find_missing_preprocessing(stored, job))
             ):
-                return
+                return await _call_in_thread(lambda: check_sidecars(store.directory, job))
         raise ExactringError(
             f"{store.directory} has no complete backup of step {record.head_step}, and too few "
             "machines are connected to write one"
@@ -137,6 +137,7 @@ class BackupWriter:
             raise ExactringError(
                 f"{preprocessing / name} is missing or damaged; restart the coordinator"
             )
+        await _call_in_thread(lambda: check_sidecars(store.directory, job))
         await _call_in_thread(lambda: store.check_revision(record))
         with suppress(OSError):  # an unreadable file is replaced
             if await _call_in_thread(lambda: store.has_history(history, archives)):

@@ -24,12 +24,15 @@ from exactring.datasets.stored_distributions import (
     read_distributions,
 )
 from exactring.datasets.stored_notation import NOTATION_NAME, encode_notation, read_notation
+from exactring.errors import MismatchError
 from exactring.files import create_directory, replace_durably, write_durably
-from exactring.job.spec import hash_job, hash_job_settings
+from exactring.job.spec import Job, hash_job, hash_job_settings
 
 PREPROCESSING_DIRECTORY = "preprocessing"
 # By kind, the files of a dataset that scoring uses and that its hash does not cover.
 SIDECAR_NAMES = {"notation": NOTATION_NAME, "distributions": DISTRIBUTIONS_NAME}
+# Of the file with a sidecar's SHA-256, which also names its second copy. Earlier releases had none.
+_CHECKSUM_SUFFIX = ".sha256"
 
 
 def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
@@ -57,6 +60,10 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
         contents["notation"] = encode_notation(read_notation(dataset))
     if distributions := read_distributions(dataset, dataset_hash):
         contents["distributions"] = encode_distributions(distributions)
+    store_hashed_files(run_directory, {hash_content(item): item for item in contents.values()})
+    contents |= {
+        kind + _CHECKSUM_SUFFIX: hash_content(item).encode() for kind, item in contents.items()
+    }
     contents["path"] = os.fsencode(str(dataset.absolute()))
     for kind, content in contents.items():
         write_durably(run_directory / PREPROCESSING_DIRECTORY / f"{dataset_hash}.{kind}", content)
@@ -76,11 +83,11 @@ def find_hashed_files(run_directory: Path, hashes: Iterable[str]) -> dict[str, b
 
 
 def read_unhashed_files(run_directory: Path) -> dict[str, bytes]:
-    """Return by name the readable files HASH.KIND, whose later damage no hash would show."""
+    """Return by name the readable files HASH.KIND, whose names are not their hashes."""
     files = {}
     for path in (run_directory / PREPROCESSING_DIRECTORY).glob("[0-9a-f]" * 64 + ".*"):
-        with suppress(OSError):
-            files[path.name] = path.read_bytes()
+        with suppress(OSError, MismatchError):
+            files[path.name] = find_sidecar(run_directory, *path.name.split(".", 1))
     return files
 
 
@@ -107,8 +114,30 @@ def find_dataset_path(run_directory: Path, dataset_hash: str) -> bytes:
 
 
 def find_sidecar(run_directory: Path, dataset_hash: str, kind: str) -> bytes:
-    """Return the dataset's file SIDECAR_NAMES[kind]; empty if there is none."""
-    return _read_optional_file(run_directory, f"{dataset_hash}.{kind}")
+    """Return the dataset's file SIDECAR_NAMES[kind]; empty if there is none.
+
+    Raise MismatchError if both of its copies are missing or damaged.
+    """
+    name = f"{dataset_hash}.{kind}"
+    checksum = _read_optional_file(run_directory, name + _CHECKSUM_SUFFIX)
+    content = _read_optional_file(run_directory, name)
+    if checksum in (b"", hash_content(content).encode()):
+        return content
+    # If the checksum is the damaged file, content equals its second copy.
+    hashes = [checksum.decode()] if checksum.isalnum() else []
+    for copy in find_hashed_files(run_directory, [*hashes, hash_content(content)]).values():
+        return copy
+    raise MismatchError(
+        f"{run_directory / PREPROCESSING_DIRECTORY / name} is missing or damaged; "
+        "running the job again copies it from the dataset"
+    )
+
+
+def check_sidecars(run_directory: Path, job: Job) -> None:
+    """Raise MismatchError unless each sidecar of job's dataset has an intact copy."""
+    if job.data.dataset_hash is not None:
+        for kind in SIDECAR_NAMES:
+            find_sidecar(run_directory, job.data.dataset_hash, kind)
 
 
 def _read_optional_file(run_directory: Path, name: str) -> bytes:
