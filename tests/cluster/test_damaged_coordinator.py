@@ -20,7 +20,7 @@ from tests.support.waiting import wait_until
 pytestmark = pytest.mark.slow
 
 IMPORTS = """
-import time
+import socket, time
 from exactring.cluster.control.commit import saves
 from exactring.cluster.coordinator import candidate, http_api, server, storage, worker_connection
 """
@@ -33,6 +33,7 @@ DEFECTS = {
     ),
     "status": ("http_api.HttpApi._add_write_problem = None", 1),
     "workers": ("worker_connection.decode_worker_message = None", 1),
+    "accept": ("socket.socket.accept = None", 1),
     "exit": (
         "server.ERROR_EXIT_TIMEOUT_S = 1; candidate.Candidate._poll = None;"
         "storage.CoordinatorStorage.close = lambda _: time.sleep(3600)",

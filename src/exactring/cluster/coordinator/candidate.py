@@ -79,6 +79,7 @@ class Candidate:
         return None if self.leader_url else self._write_problem
 
     async def run(self) -> NoReturn:
+        asyncio.get_running_loop().set_exception_handler(self.internal_errors.handle_loop_error)
         try:
             while True:
                 await self._poll()
