@@ -25,8 +25,8 @@ def create_world(machine_count, **scenario_fields):
     return next(w for w in worlds if not w.is_exclusive and len(w.disks) == machine_count)
 
 
-def create_stopped_world(machine_count):
-    world = create_world(machine_count, until_step=UNTIL_STEP)
+def create_stopped_world(machine_count, **scenario_fields):
+    world = create_world(machine_count, until_step=UNTIL_STEP, **scenario_fields)
     run_for(world, 8)
     assert read_saved_step(world) == UNTIL_STEP
     return world
@@ -146,7 +146,7 @@ def test_reconnections_during_a_pause_leave_no_worker_objects():
 
 
 def test_chunk_lost_after_the_last_save_is_repaired():
-    world = create_stopped_world(3)
+    world = create_stopped_world(3, spare_copies=0)
     disk = next(disk for disk in world.disks.values() if disk.chunks.get(UNTIL_STEP))
     disk.chunks[UNTIL_STEP] = frozenset()
     assert world.list_unrepaired_chunks()
