@@ -20,9 +20,10 @@ from tests.support.waiting import wait_until
 pytestmark = pytest.mark.slow
 
 IMPORTS = """
-import socket, time
+import asyncio, time
 from exactring.cluster.control.commit import saves
-from exactring.cluster.coordinator import candidate, http_api, server, storage, worker_connection
+from exactring.cluster.coordinator import access, candidate, http_api, server, storage
+from exactring.cluster.coordinator import worker_connection
 """
 # Each stands for a flipped bit in a class, and comes with the expected exit code.
 DEFECTS = {
@@ -33,7 +34,8 @@ DEFECTS = {
     ),
     "status": ("http_api.HttpApi._add_write_problem = None", 1),
     "workers": ("worker_connection.decode_worker_message = None", 1),
-    "accept": ("socket.socket.accept = None", 1),
+    "accept": ("asyncio.SelectorEventLoop._accept_connection = None", 1),
+    "names": ("del access.check_peer_user", 1),
     "exit": (
         "server.ERROR_EXIT_TIMEOUT_S = 1; candidate.Candidate._poll = None;"
         "storage.CoordinatorStorage.close = lambda _: time.sleep(3600)",

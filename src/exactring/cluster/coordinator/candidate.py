@@ -17,7 +17,7 @@ from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.backups import read_backup_record
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.driver import LeaderDriver, compute_disk_timeout_s
-from exactring.cluster.coordinator.internal_errors import InternalErrors
+from exactring.cluster.coordinator.internal_errors import DamagedCodeHandler, InternalErrors
 from exactring.cluster.coordinator.job_guard import JobGuard
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.waiting_workers import WaitingWorkers
@@ -80,12 +80,14 @@ class Candidate:
 
     async def run(self) -> NoReturn:
         asyncio.get_running_loop().set_exception_handler(self.internal_errors.handle_loop_error)
+        logging.root.addHandler(handler := DamagedCodeHandler())
         try:
             while True:
                 await self._poll()
                 self.has_polled.set()
                 await asyncio.sleep(POLL_INTERVAL_S)
         finally:
+            logging.root.removeHandler(handler)
             if self._driver is not None:
                 self._driver.end_term("the coordinator is exiting")
 

@@ -4,6 +4,8 @@ A new term rebuilds the leader's state, but only a new process repairs a flipped
 """
 
 import asyncio
+import logging
+import os
 from collections import Counter
 from typing import Any
 
@@ -18,6 +20,14 @@ _CALLBACK_SOURCE = "a callback of the event loop"
 
 class DamagedProcessError(ExactringError):
     """A new coordinator process may succeed."""
+
+
+class DamagedCodeHandler(logging.Handler):
+    """Exits on a logged exception that only damaged code raises. The event loop may not work."""
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if record.exc_info and record.exc_info[0] in (NameError, SystemError):
+            os._exit(DamagedProcessError.exit_code)
 
 
 class InternalErrors:
