@@ -406,7 +406,7 @@ def test_lifting_does_not_permit_dropping_a_later_exclusion(preparer, lifted, va
 
 
 @pytest.mark.parametrize(
-    ("cells", "value", "erased_count"),
+    ("cells", "value"),
     [
         (["1980-05-11", "1980-05-12", "1980-05-13"], "1980-05-11"),
         (["25/05/1980", "26/05/1980", "27/05/1980"], "1980-05-25"),
