@@ -1,9 +1,16 @@
-# Joiners skipped their probation at a change of leader (open)
+# Joiners skipped their probation at a change of leader
 
 **Found by** the independent test of the cluster. Two quarantined joiners without the dataset entered the new leader's first generation, and failed the job.
 
 **Cause.** A new leader knew no admitted workers, so it started with all that were connected.
 
-**Tried.** If a worker reported a running generation, the machines that had been in one counted as admitted. The script and the test passed. The simulator's history of seed 2526 then stayed paused, waiting for a voter that was retired again and again. It passes without the change, which was undone. Whether the change caused that state or only reached it is not known.
+**Fix.** Before a term's first generation, the machines with a worker that has been in a generation count as admitted. The others pass a probation.
+They still enter without one if the members do not suffice, as under one leader.
 
-**Test.** `tests/simulation/test_probation.py`, expected to fail.
+**What failed.** This fix was undone once, because the simulator's history of seed 2526 stayed paused with it. That was a
+[fault of the simulated operator](changed-tests-review.md), which the changed timing had only reached. The first form also required a generation that still ran,
+so one crash during the change of leader ended the protection.
+
+**Test.** `tests/simulation/test_probation.py`.
+
+**Cost.** One more generation change if machines join while there is no leader.

@@ -2,16 +2,16 @@
 
 import pytest
 
+from tests.simulation.scaling import kill_machines
 from tests.simulation.test_correlated_faults import create_world, run_until_step
 from tests.simulation.test_large_clusters import restart_coordinator
 from tests.simulation.worker import Worker
 from tests.simulation.world import run_for
 
 
-@pytest.mark.xfail(strict=True, reason="a new leader knows no admitted workers")
-@pytest.mark.parametrize("member_count", [2, 3, 7])
-def test_a_new_leader_admits_no_joiner_without_probation(monkeypatch, member_count):
-    world, prepared_hosts = create_world(member_count, step_count=2000), set()
+def check_probation(monkeypatch, world, crashed_count=0):
+    """Two machines join, and crashed_count members crash, while the coordinator restarts."""
+    prepared_hosts = set()
     prepare_generation = Worker._prepare_generation
 
     def record_probation(worker, request, connection):
@@ -22,7 +22,17 @@ def test_a_new_leader_admits_no_joiner_without_probation(monkeypatch, member_cou
     run_until_step(world, 20)
     monkeypatch.setattr(Worker, "_prepare_generation", record_probation)
     restart_coordinator(world)
+    kill_machines(world, sorted(world.workers)[:crashed_count])
     joiners = {world.add_machine() for _ in range(2)}
     run_for(world, 10)
     assert prepared_hosts == joiners
     assert all(worker.plan for name in joiners for worker in world.workers[name])
+
+
+@pytest.mark.parametrize("member_count", [2, 3, 7])
+def test_a_new_leader_admits_no_joiner_without_probation(monkeypatch, member_count):
+    check_probation(monkeypatch, create_world(member_count, step_count=2000))
+
+
+def test_joiners_pass_their_probation_if_the_generation_ended_without_a_leader(monkeypatch):
+    check_probation(monkeypatch, create_world(7, step_count=2000, replicas=3), crashed_count=1)

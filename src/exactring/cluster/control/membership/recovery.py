@@ -498,6 +498,8 @@ class Recovery:
         if copy_count < MIN_HOLDER_COUNT:
             return False
         self.pause_reason = None
+        if self._previous is None:
+            self._admitted_workers = set(admitted)
         self._launch_generation(point, admitted, memories)
         return True
 
@@ -510,7 +512,9 @@ class Recovery:
     def _list_admitted_workers(self, workers: list[Worker]) -> list[Worker]:
         """Return the workers that have trained, also if they reconnected, or passed probation."""
         previous = self._previous
-        if previous is None or previous.plan is None:
+        if previous is None:
+            return self._list_former_members(workers)
+        if previous.plan is None:
             return []
         admitted = self._admitted_workers.union(self._admission.list_admitted_joiners())
         members, step = set(previous.members if previous.is_training else ()), previous.plan.step
@@ -520,6 +524,14 @@ class Recovery:
             if worker in admitted
             or (member in members and self._survey.has_reported_step(worker, step))
         ]
+
+    def _list_former_members(self, workers: list[Worker]) -> list[Worker]:
+        """Return the workers that trained under the previous leader, if joiners are connected."""
+        if not self._is_settled(len(workers)):
+            return []
+        machines = {worker.hello.machine for worker in workers if worker.hello.ring_size}
+        members = [worker for worker in workers if worker.hello.machine in machines]
+        return members if len(members) < len(workers) else []
 
     def _is_settled(self, worker_count: int) -> bool:
         return self._timers.is_settled(worker_count, self.has_started)
