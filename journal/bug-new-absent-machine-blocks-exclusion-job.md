@@ -4,8 +4,9 @@
 
 **How it showed.** The machine exited 2. If it connected first, the coordinator did.
 
-**Cause.** Only the machine's own record said whether its run had finished.
+**Cause.** Only the machine's own record said whether its run had finished. A leader also kept the run id of the first machine, and so refused the job as an edit.
 
-**Fix.** Any machine that saw the end speaks for it: `test_machine_that_missed_the_end_joins_a_job_with_other_exclusions`.
+**Fix.** Any machine that saw the end speaks for the others. Until it has found a head, a leader without a record of its own drops a run id that such a
+machine reports as finished, and checks that run's machines again. Every read quorum leads to a voter of the last record, so the order of connections no longer matters.
 
-**Still open.** If it connects first, the leader adopts its run, and refuses the job as an edit. That case of the test is expected to fail.
+**Test.** Both cases of `test_machine_that_missed_the_end_joins_a_job_with_other_exclusions`.

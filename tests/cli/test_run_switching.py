@@ -219,13 +219,7 @@ def test_machines_switch_back_from_a_stopped_job_with_other_exclusions(tmp_path,
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "is_first",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="it looks like an edit")),
-    ],
-)
+@pytest.mark.parametrize("is_first", [False, True])
 def test_machine_that_missed_the_end_joins_a_job_with_other_exclusions(tmp_path, weeks, is_first):
     *machines, absent = weeks.start_machines(names="abc")
     first = write_job_file(tmp_path / "1.toml")

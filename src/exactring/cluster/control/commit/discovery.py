@@ -62,6 +62,12 @@ class Discovery:
         """Switch or refuse a directory of another run, and yield to a higher epoch."""
         context, record, foreign_runs = self._context, state.record, self._foreign_runs
         foreign_runs.record_runs(state)
+        if not (self.head or self._own_records) and foreign_runs.is_previous_job(self.run_id):
+            # The run was adopted from a machine that had missed its end.
+            foreign_runs.disconnect_run_machines(self.run_id)
+            self.run_id, self.missing_machines = None, []
+            if not machine.workers:
+                return
         published_run_id = None if self.is_run_tentative else self.run_id
         if record is None and state.settings_hash not in (None, self._settings_hash):
             refusal = "the data directory belongs to runs of another job"

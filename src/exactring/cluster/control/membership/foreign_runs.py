@@ -27,8 +27,11 @@ class ForeignRuns:
         """A finished run accepts no edit, so a job with other exclusions is the next job."""
         if run.settings_hash != self._settings_hash:
             return False
-        is_other_job = run.run_id in self._other_job_run_ids
-        return run.run_id == run_id or not is_other_job or bool(self._context.run.expected_machines)
+        return run.run_id == run_id or not self.is_previous_job(run.run_id)
+
+    def is_previous_job(self, run_id: str | None) -> bool:
+        """Return whether a machine has reported that run_id finished without this job revision."""
+        return run_id in self._other_job_run_ids and not self._context.run.expected_machines
 
     def switch_back(
         self, machine: Machine, state: protocol.MachineState, run_id: str | None
@@ -62,6 +65,12 @@ class ForeignRuns:
         elif waited_s > context.timeout_s:
             self._roster.refuse(machine, f"{refusal}, which has neither finished nor been stopped")
         self._disconnect_workers(machine)
+
+    def disconnect_run_machines(self, run_id: str | None) -> None:
+        """Have the machines with a record of run_id connect, and so be checked, again."""
+        for machine in list(self._roster.machines.values()):
+            if machine.state and machine.state.record and machine.state.record.run_id == run_id:
+                self._disconnect_workers(machine)
 
     def _list_own_runs(
         self, state: protocol.MachineState, run_id: str | None
