@@ -257,7 +257,6 @@ def test_restarted_worker_keeps_its_port(weeks):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="the old disks do not know that they have lost their votes")
 def test_machines_that_handed_over_an_inactive_run_answer_no_older_step(tmp_path, weeks):
     old_machines, first = weeks.start_machines(), write_job_file(tmp_path / "1.toml")
     weeks.run_week(first, "first", "--until-step", 5)

@@ -11,13 +11,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
-from exactring.cluster.control.commit import acceptance, quorum, voters
-from exactring.cluster.record import History, MachineId, continues_record
+from exactring.cluster.control.commit import acceptance, quorum, vote_transfers, voters
+from exactring.cluster.record import History, MachineId, VoteTransfer, continues_record
 from exactring.job.spec import Exclusion
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 
 JOB = build_job(steps=8)
+NO_LEADER_INDEX = -1  # in the promise of a machine that has released a vote
 
 
 class Configuration(NamedTuple):
@@ -34,6 +35,7 @@ class Configuration(NamedTuple):
     has_revisions: bool = False  # a leader's first record may add an exclusion
     max_retired_count: int = 0  # of machines that are destroyed and retired, all at once
     zones: str = ""  # of each machine; the voters then outlive the loss of any one zone
+    transfer_count: int = 0  # of votes, from any machine to any other and at any time
 
 
 class Record(NamedTuple):
@@ -60,6 +62,7 @@ class Head(NamedTuple):
     memberships: tuple[tuple[MachineId, ...], ...]
     revisions: tuple[int, ...]
     run_id: int | None  # None for a new run
+    transfers: tuple[VoteTransfer, ...] = ()
 
 
 class Knowledge(NamedTuple):
@@ -76,6 +79,7 @@ class Disk(NamedTuple):
     machine: MachineId
     promise: tuple[int, int] = (0, 0)  # epoch and leader index
     record: Record | None = None
+    transfers: tuple[VoteTransfer, ...] = ()
 
 
 class Leader(NamedTuple):
@@ -93,6 +97,7 @@ class State(NamedTuple):
     backups: frozenset[Disk] | None  # earlier states of disk 0; None if no fault can follow
     record_count: int
     retired_disk_ids: frozenset[str] = frozenset()
+    transfer_count: int = 0
 
 
 class InvariantError(AssertionError):
@@ -138,6 +143,8 @@ class Model:
                     yield action, self._drop_unused_fields(successor) if is_last else successor
         yield from self._list_disk_faults(state)
         yield from self._list_retirements(state, groups)
+        if state.transfer_count < self._configuration.transfer_count:
+            yield from _list_transfers(state)
 
     def _drop_unused_fields(self, state):
         """After the last record, only what the invariants read distinguishes two states."""
@@ -178,7 +185,7 @@ class Model:
         zones = self._configuration.zones
         for lost_zone in set(zones):
             disks = [d for d, zone in zip(state.disks, zones, strict=True) if zone != lost_zone]
-            contents = tuple((disk.machine, disk.record) for disk in disks)
+            contents = tuple((disk.machine, disk.record, disk.transfers) for disk in disks)
             head = self._find_head(contents, Knowledge(state.publications[-1], True), frozenset())
             machines = [disk.machine for disk in disks]
             if head is None or any(
@@ -217,7 +224,7 @@ class Model:
         """Yield each read quorum with its knowledge, its head and the lowest possible epoch."""
         for indices in _list_subsets(_exclude_retired(state, groups)):
             heard = [state.disks[index] for index in indices]
-            contents = tuple((disk.machine, disk.record) for disk in heard)
+            contents = tuple((disk.machine, disk.record, disk.transfers) for disk in heard)
             for knowledge in knowledge_options:
                 head = self._find_head(contents, knowledge, state.retired_disk_ids)
                 # A store and machines that have all lost the run are outside the fault model.
@@ -253,7 +260,9 @@ class Model:
 
     def _list_writes(self, state, leader, groups):
         groups = [
-            g for g in _exclude_retired(state, groups) if _can_promise(state.disks[g[0]], leader)
+            g
+            for g in _exclude_retired(state, groups)
+            if _can_promise(state.disks[g[0]], leader) and not _ends_term(state.disks[g[0]], leader)
         ]
         head, retired = leader.head, state.retired_disk_ids
         required_count = quorum.count_required_members(head.memberships, retired)
@@ -290,7 +299,7 @@ class Model:
 
     def _write_record(self, state, leader, record, indices):
         disks = {
-            index: Disk(state.disks[index].machine, leader.promise, record)
+            index: state.disks[index]._replace(promise=leader.promise, record=record)
             for index in indices
             if self._accepts_record(state.disks[index].record, leader.promise, record)
         }
@@ -305,7 +314,7 @@ class Model:
         if leader.has_lease and stored_on.issuperset(record.members) and not any(missing):
             if state.publications:
                 _check_continuation(head, state.publications[-1], "published as", action)
-            head = head._replace(memberships=(record.members,))
+            head = head._replace(memberships=(record.members,), transfers=())
             state = state._replace(publications=(*state.publications, record))
             successor = _replace_leader(state, leader._replace(head=head, has_published=True))
             yield ("publish", *action), successor
@@ -327,6 +336,46 @@ class Model:
         for disk in disks:
             action = "replace disk 0", disk.promise, disk.record and disk.record.order
             yield action, state._replace(disks=(disk, *state.disks[1:]), backups=None)
+
+
+def _list_transfers(state):
+    """The new holder gets the promise and the record first. It may never learn of the transfer."""
+    for (index, disk), (other_index, other) in itertools.permutations(enumerate(state.disks), 2):
+        records = [disk.record] if disk.record else []
+        disk_id, epoch = disk.machine.disk_id, disk.promise[0]
+        for vote in vote_transfers.list_held_votes(disk_id, epoch, records, disk.transfers):
+            transfer = vote_transfers.build_next_transfer(vote, other.machine)
+            holder = _prepare_holder(disk, other)
+            for notified in ((), (transfer,)):
+                known = vote_transfers.merge_transfers(
+                    (*other.transfers, *disk.transfers, *notified)
+                )
+                disks = {
+                    index: _release_vote(disk, transfer),
+                    other_index: holder._replace(transfers=known),
+                }
+                successor = _replace_disks(state, disks)
+                action = "transfer", index, transfer, bool(notified)
+                yield action, successor._replace(transfer_count=state.transfer_count + 1)
+
+
+def _prepare_holder(disk, holder):
+    record = max(filter(None, (holder.record, disk.record)), key=lambda item: item.order)
+    promise = max(holder.promise, disk.promise, key=lambda item: item[0])
+    return holder._replace(promise=promise, record=record)
+
+
+def _release_vote(disk, transfer):
+    transfers = vote_transfers.merge_transfers((*disk.transfers, transfer))
+    return disk._replace(promise=(disk.promise[0], NO_LEADER_INDEX), transfers=transfers)
+
+
+def _ends_term(disk, leader):
+    """Before its first publication, a leader resigns if it learns of another transfer."""
+    if leader.has_published or not disk.transfers:
+        return False
+    known = leader.head.transfers
+    return vote_transfers.merge_transfers((*disk.transfers, *known)) != known
 
 
 def search_states(configuration):
@@ -370,29 +419,30 @@ def _check_continuation(head, published, *description):
 
 
 def _find_head(heard, knowledge, retired):
-    """Return what a leader adopts after hearing (machine, record) pairs; None without a quorum."""
+    """Return what a leader adopts from each (machine, record, transfers); None without a quorum."""
     published = [knowledge.record] if knowledge.record else []
     stored = [
         record
-        for _, record in heard
+        for _, record, _ in heard
         if record and all(_is_adoptable(record, item) for item in published)
     ]
     newest = quorum.choose_newest_record(stored, published)
     if newest is None:
         return Head(0, (), (), None) if len(heard) >= 2 else None
-    memberships = quorum.list_live_memberships(newest, published)
+    transfers = vote_transfers.merge_transfers(item for *_, items in heard for item in items)
+    memberships = quorum.list_live_memberships(newest, published, transfers)
     if not knowledge.is_stored and quorum.breaks_read_quorum(
         memberships, newest.retired_disk_ids, retired
     ):
         retired = newest.retired_disk_ids
-    machines = [machine for machine, _ in heard]
+    machines = [machine for machine, *_ in heard]
     if any(
         quorum.find_missing_readers(m, machines, retired, knowledge.is_stored) for m in memberships
     ):
         return None
     if quorum.find_missing_zone_readers(newest, memberships, machines, retired):
         return None
-    return Head(newest.step, memberships, newest.revisions, newest.run_id)
+    return Head(newest.step, memberships, newest.revisions, newest.run_id, transfers)
 
 
 def _is_adoptable(record, published):
@@ -434,11 +484,14 @@ def _group_symmetric_machines(state, zones):
     records = {*state.publications, *(disk.record for disk in disks if disk.record)}
     memberships = {m for record in records for m in (record.members, *record.predecessors)}
     memberships.update(m for leader in state.leaders for m in leader.head.memberships)
+    transfers = {transfer for disk in disks for transfer in disk.transfers}
+    named = {disk_id for t in transfers for disk_id in (t.voter_disk_id, t.holder.disk_id)}
     groups = defaultdict(list)
-    for index, (machine, promise, record) in enumerate(state.disks):
+    for index, (machine, *content) in enumerate(state.disks):
         is_faulty = index == 0 and (state.backups is not None or machine.disk_id == "new")
         roles = is_faulty, machine.disk_id in state.retired_disk_ids, zones[index : index + 1]
-        groups[roles, promise, record, *(machine in m for m in memberships)].append(index)
+        identity = machine if machine.disk_id in named else None
+        groups[roles, identity, *content, *(machine in m for m in memberships)].append(index)
     return [tuple(group) for group in groups.values()]
 
 

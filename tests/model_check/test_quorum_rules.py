@@ -62,7 +62,7 @@ def is_majority(membership, confirmed_by, *_):
     return 2 * sum(member in confirmed_by for member in membership) > len(membership)
 
 
-def list_own_memberships(record, published):
+def list_own_memberships(record, published, _transfers):
     return (record.members,) if record in published else (record.members, *record.predecessors)
 
 

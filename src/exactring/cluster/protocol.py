@@ -14,6 +14,7 @@ from exactring.cluster.record import (
     Natural,
     Retention,
     Shard,
+    VoteTransfer,
 )
 from exactring.cluster.settings import ArchiveSchedule
 from exactring.collective.plan import Collective
@@ -129,14 +130,6 @@ class MachineRuns(Struct, frozen=True):
     inactive: tuple[StoredRun, ...] = ()
 
 
-class DepartedVoter(Struct, frozen=True):
-    """A machine that has handed a run over while the run was inactive, and so had no leader."""
-
-    disk_id: str  # in that run
-    current_disk_id: str  # in the run that was current then
-    order: tuple[int, int]  # of its newest record
-
-
 class MachineState(Message, frozen=True, kw_only=True):
     promised_epoch: Annotated[int, Meta(ge=0, le=MAX_EPOCH)] = 0
     promised_leader_id: str = ""
@@ -152,7 +145,7 @@ class MachineState(Message, frozen=True, kw_only=True):
     defect: CommitDefect | None = None  # answers only a Commit, which was not stored
     is_history_readable: bool = True  # if not, the next Commit must have the job and all entries
     free_byte_count: Natural | None = None  # of the disk; None if unknown
-    departed_voters: tuple[DepartedVoter, ...] = ()
+    vote_transfers: tuple[VoteTransfer, ...] = ()
 
 
 class HistoryReply(Message, frozen=True):

@@ -22,6 +22,15 @@ class MachineId(Struct, frozen=True, order=True):
 Membership = tuple[MachineId, ...]
 
 
+class VoteTransfer(Struct, frozen=True):
+    """holder votes for a machine that left while the run was inactive, and so had no leader."""
+
+    voter_disk_id: str
+    epoch: Natural  # the voter's promise when it left; records of later epochs are not affected
+    number: Natural  # counts the transfers of this vote
+    holder: MachineId
+
+
 class CheckpointId(Struct, frozen=True):
     step: Natural
     manifest_hash: Hash

@@ -257,6 +257,13 @@ class Leader:
         if self._state.publisher and state.record and state.record.run_id != self._discovery.run_id:
             self._state.publisher.check_record()
         self._discovery.check_state(machine, state)
+        is_before_first_record = self._state.publisher and not self.published
+        if (
+            is_before_first_record
+            and machine.workers
+            and self._discovery.has_unknown_transfer(state)
+        ):
+            self._context.actions.append(events.Resign(f"{machine.id.name} knows of a moved vote"))
         if self._state.publisher is None or state.published is None or not machine.workers:
             return
         latest = self._state.publisher.latest

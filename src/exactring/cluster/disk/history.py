@@ -23,6 +23,7 @@ from exactring.cluster.control.commit.acceptance import (
     find_commit_defect,
     find_content_defect,
 )
+from exactring.cluster.control.commit.vote_transfers import merge_transfers
 from exactring.cluster.disk.blobs import (
     Blob,
     DamagedHistoryError,
@@ -43,7 +44,14 @@ from exactring.cluster.protocol import (
     Start,
     StoreFilePart,
 )
-from exactring.cluster.record import CommitRecord, History, Retention, find_first_missing_step
+from exactring.cluster.record import (
+    CommitRecord,
+    History,
+    Retention,
+    VoteTransfer,
+    continues_record,
+    find_first_missing_step,
+)
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import CorruptionError, InputError
 from exactring.files import (
@@ -77,6 +85,7 @@ class _State(msgspec.Struct, frozen=True, kw_only=True):
     published: CommitRecord | None = None
     job: Blob | None = None
     ledger: Blob | None = None
+    vote_transfers: tuple[VoteTransfer, ...] = ()
 
 
 class _Envelope(msgspec.Struct, frozen=True):
@@ -119,6 +128,9 @@ class HistoryStore:
     def read_promise(self) -> tuple[int, str]:
         state = self._read_state()
         return state.promised_epoch, state.promised_leader_id
+
+    def read_vote_transfers(self) -> tuple[VoteTransfer, ...]:
+        return _describe_state(self._read_state()).vote_transfers
 
     def read_settings_hash(self) -> str | None:
         return self._read_state().settings_hash
@@ -226,6 +238,20 @@ class HistoryStore:
                 )
                 self._write_state(state)
 
+    def store_vote_transfers(self, transfers: Iterable[VoteTransfer]) -> bool:
+        """Return whether any of transfers was new."""
+        with wait_for_lock(self._lock_path):
+            state = self._read_state()
+            if is_new := (merged := _add_transfers(state, transfers)) != _add_transfers(state, ()):
+                self._write_state(merged)
+        return is_new
+
+    def release_vote(self, transfer: VoteTransfer) -> None:
+        """Store transfer, and refuse the promised leader, which would count the vote here."""
+        with wait_for_lock(self._lock_path):
+            state = _add_transfers(self._read_state(), [transfer])
+            self._write_state(replace(state, promised_leader_id=""))
+
     def store_file_part(self, request: StoreFilePart) -> None:
         with wait_for_lock(self._lock_path):
             self._read_state()  # a wiped directory must not be created again
@@ -321,8 +347,14 @@ class HistoryStore:
 
     def store_published(self, history: History) -> None:
         """Store a published history in one step, as a coordinator does for its own copy."""
+        self.store_history(history, is_published=True)
+
+    def store_history(self, history: History, *, is_published: bool) -> None:
+        """An unpublished history is ignored if it contradicts the published record."""
         with wait_for_lock(self._lock_path):
             state = self._read_state()
+            if state.published and not (is_published or continues_record(history, state.published)):
+                return
             stored = state.record if self._is_readable(state) else None
             first_step = find_first_missing_step(stored, history.entries)
             has_job = stored and stored.job_hashes[-1] == history.record.job_hashes[-1]
@@ -337,9 +369,10 @@ class HistoryStore:
             if defect := find_content_defect(stored, commit, entries):
                 raise CorruptionError(f"the history in memory is damaged: {defect.reason}")
             state = self._extend(state, history.record, job, entries, manifests)
-            self._write_state(replace(state, published=history.record))
-            self._delete_unused_files(state)
-            self.delete_checkpoints(history.record.retention)
+            self._write_state(replace(state, published=history.record) if is_published else state)
+            if is_published:
+                self._delete_unused_files(state)
+                self.delete_checkpoints(history.record.retention)
 
     def _create_empty_history(self) -> _State:
         if self._directory.exists():
@@ -495,6 +528,11 @@ def _spool_linked_entries(blocks: Iterable[bytes], last_step: int, spool: Ledger
     return True
 
 
+def _add_transfers(state: _State, transfers: Iterable[VoteTransfer]) -> _State:
+    merged = merge_transfers((*transfers, *state.vote_transfers), [state.published])
+    return replace(state, vote_transfers=merged)
+
+
 def _describe_state(state: _State) -> MachineState:
     return MachineState(
         promised_epoch=state.promised_epoch,
@@ -502,4 +540,5 @@ def _describe_state(state: _State) -> MachineState:
         settings_hash=state.settings_hash,
         record=state.record,
         published=state.published,
+        vote_transfers=merge_transfers(state.vote_transfers, [state.published]),
     )

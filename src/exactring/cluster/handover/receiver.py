@@ -11,12 +11,7 @@ from msgspec.structs import replace
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.cluster.disk.history import HistoryDelta, HistoryStore
 from exactring.cluster.disk.inactive_runs import RUNS_DIRECTORY, format_run_name
-from exactring.cluster.handover.held_runs import (
-    find_run_directory,
-    read_departed_voters,
-    summarize_run,
-    write_departed_voters,
-)
+from exactring.cluster.handover.held_runs import find_run_directory, summarize_run
 from exactring.cluster.handover.peer_client import HistoryWithFiles, receive_value, send_value
 from exactring.cluster.network.chunk_transfer import receive_chunks
 from exactring.cluster.network.handover_messages import (
@@ -49,11 +44,10 @@ class CopyReceiver:
             free_byte_count = shutil.disk_usage(self._directory).free
             runs = list(map(self._list_run, request.runs))
             send_value(connection, PeerListing(self.is_leaving, free_byte_count, runs))
-        elif self.is_leaving:
-            return
         elif isinstance(request, ChunkOffer):
-            self._receive_chunks(connection, request)
-        else:
+            if not self.is_leaving:
+                self._receive_chunks(connection, request)
+        elif request.vote_transfers or not self.is_leaving:  # a transfer cannot be taken back
             self._receive_history(connection, request)
 
     def _list_run(self, run: RunKey) -> RunListing:
@@ -104,20 +98,19 @@ class CopyReceiver:
         history, files = receive_value(connection, HistoryWithFiles) if is_needed else (None, [])
         with self._history_lock:
             store.revision_files.store_files(files)
-            if history and path == self._directory:  # only as its leader's commit would be stored
+            if path != self._directory:
+                store.store_promise(Promise(*offer.promise))
+                is_newer = history and summarize_run(path).stored_order < history.record.order
+                if history and is_newer and _is_consistent(history):
+                    store.store_history(history, is_published=offer.is_published)
+            elif history and offer.is_published:  # only as its leader's commit would be stored
                 delta = HistoryDelta(
                     history.record, history.job, [*history.manifests.values()], b""
                 )
                 store.store_delta(
                     replace(delta, ledger=encode_entries(history.entries)), store.read_promise()[1]
                 )
-            elif history and _is_consistent(history):
-                store.store_promise(Promise(*offer.promise))
-                if summarize_run(path).stored_order < history.record.order:
-                    store.store_published(history)
-            if offer.departed_voters:
-                voters = {v.disk_id: v for v in read_departed_voters(path) + offer.departed_voters}
-                write_departed_voters(path, tuple(voters.values()))
+            self.write_count += store.store_vote_transfers(offer.vote_transfers)
         self._send_confirmation(
             connection, not is_needed or _has_intact_history(store, offer.order)
         )

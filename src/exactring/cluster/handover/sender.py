@@ -14,23 +14,18 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from exactring.cluster.disk.blobs import DamagedHistoryError
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.handover.held_runs import (
-    map_run_directories,
-    read_departed_voters,
-    summarize_run,
-)
-from exactring.cluster.handover.peer_client import HistoryWithFiles, PeerClient
+from exactring.cluster.handover.held_runs import map_run_directories, summarize_run
+from exactring.cluster.handover.peer_client import PeerClient
+from exactring.cluster.handover.votes import VoteSender, offer_history
 from exactring.cluster.network.handover_messages import (
     ChunkKey,
     ChunkOffer,
-    HistoryOffer,
     PeerListing,
     RunKey,
     RunListing,
 )
-from exactring.cluster.protocol import DepartedVoter, Peer
+from exactring.cluster.protocol import Peer
 from exactring.cluster.record import MachineId
 from exactring.transport.endpoint import TlsContexts
 
@@ -130,6 +125,8 @@ class CopySender:
         result: Confirmation,
     ) -> None:
         name = self._describe_run(path)
+        if not self._transfer_votes(path, receivers):
+            result.copy_counts[f"the votes of {name}"] = 0
         if (holders := self._confirm_history(path, receivers)) is not None:
             result.copy_counts[f"the ledger of {name}"] = len(holders)
             result.machines.update(item.client.peer.machine for item in holders)
@@ -145,21 +142,21 @@ class CopySender:
                     result.machines.add(receiver.client.peer.machine)
             result.copy_counts[f"step {step} of {name}"] = min(counts.values(), default=0)
 
+    def _transfer_votes(self, path: Path, receivers: list[_Receiver]) -> bool:
+        """Return whether no vote is left to move. In a shutdown, they stay."""
+        if self._runs[path].is_current or len(receivers) < REQUIRED_COPY_COUNT:
+            return True
+        listings = {item.client: item.runs[path] for item in receivers if not item.has_failed}
+        is_complete = VoteSender(path, self._runs[path], listings).transfer_all_votes()
+        for receiver in receivers:
+            receiver.runs[path] = listings.get(receiver.client, receiver.runs[path])
+        return is_complete
+
     def _confirm_history(self, path: Path, receivers: list[_Receiver]) -> list[_Receiver] | None:
         """Return the receivers that confirm the published history; None if there is none."""
-        store, run, own = HistoryStore(path), self._runs[path], summarize_run(path)
+        own = summarize_run(path)
         if own.retention is None:
             return None
-        promise, voters = store.read_promise(), read_departed_voters(path)
-        if not run.is_current:  # it has no leader that could replace this voter
-            current_disk_id = HistoryStore(self._directory).read_disk_id()
-            voters += (DepartedVoter(store.read_disk_id(), current_disk_id, own.stored_order),)
-
-        def read_history() -> HistoryWithFiles:
-            if (history := store.read_history(is_published=True)) is None:
-                raise DamagedHistoryError(f"the history in {path} is damaged")
-            return HistoryWithFiles(history, store.revision_files.read_record_files(history.record))
-
         holders: list[_Receiver] = []
         # Those that have the history come first, and then those with the most room.
         for receiver in sorted(
@@ -167,12 +164,9 @@ class CopySender:
             key=lambda r: (r.runs[path].stored_order < own.published_order, -r.free_byte_count),
         ):
             if len(holders) < REQUIRED_COPY_COUNT and not receiver.has_failed:
-                disk_id = receiver.client.peer.machine.disk_id
-                offer = HistoryOffer(disk_id, run, own.published_order, promise, voters)
                 try:
-                    holders += (
-                        [receiver] if receiver.client.offer_history(offer, read_history) else []
-                    )
+                    if offer_history(path, self._runs[path], receiver.client):
+                        holders.append(receiver)
                 except OSError as error:
                     receiver.has_failed = isinstance(error, TimeoutError)
         return holders

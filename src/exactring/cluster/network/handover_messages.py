@@ -2,8 +2,7 @@
 
 from msgspec import Struct
 
-from exactring.cluster.protocol import DepartedVoter
-from exactring.cluster.record import Hash, Natural, Retention
+from exactring.cluster.record import Hash, Natural, Retention, VoteTransfer
 
 ChunkKey = tuple[Natural, bytes]  # chunk index and state hash
 MAX_FRAME_BYTES = 1 << 32  # a history has the whole ledger and every archive's manifest
@@ -21,6 +20,9 @@ class RunListing(Struct, frozen=True):
     retention: Retention | None = None  # of the published record
     is_exported: bool = False  # likewise
     chunks: dict[Natural, set[ChunkKey]] = {}  # by step
+    disk_id: str = ""  # of the machine in that run
+    promise: tuple[Natural, str] = (0, "")
+    vote_transfers: tuple[VoteTransfer, ...] = ()
 
 
 class ListingRequest(Struct, frozen=True, tag=True):
@@ -54,8 +56,9 @@ class HistoryOffer(Struct, frozen=True, tag=True):
     disk_id: str
     run: RunKey
     order: tuple[int, int]
+    is_published: bool
     promise: tuple[Natural, str]  # epoch and leader id
-    departed_voters: tuple[DepartedVoter, ...]
+    vote_transfers: tuple[VoteTransfer, ...]
 
 
 HandoverRequest = ListingRequest | ChunkOffer | HistoryOffer

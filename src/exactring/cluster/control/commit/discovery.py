@@ -7,13 +7,21 @@ from msgspec.structs import replace
 
 from exactring.cluster import protocol
 from exactring.cluster.control.commit import quorum
+from exactring.cluster.control.commit.vote_transfers import merge_transfers
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import RecordEpoch, Resign
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.membership.foreign_runs import ForeignRuns
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.protocol import MachineState
-from exactring.cluster.record import CommitRecord, History, LostHead, Membership, continues_record
+from exactring.cluster.record import (
+    CommitRecord,
+    History,
+    LostHead,
+    Membership,
+    VoteTransfer,
+    continues_record,
+)
 from exactring.job.revision import find_revision_problem
 from exactring.job.spec import hash_job
 from exactring.ledger.entry import find_broken_link
@@ -48,6 +56,7 @@ class Discovery:
         self.run_id = self._own_records[0].run_id if self._own_records else None
         self.newest = quorum.choose_newest_record((), self._own_records)
         self._published = self._own_records
+        self._vote_transfers: tuple[VoteTransfer, ...] = ()  # those that memberships reflect
         self._abandoned: list[CommitRecord] = []  # they contradict a published record
         self.memberships = (
             quorum.list_live_memberships(self.newest, self._own_records) if self.newest else ()
@@ -96,6 +105,11 @@ class Discovery:
                 context.epoch = 0
             else:
                 context.actions.append(Resign(f"{machine.id.name} follows a newer leader"))
+
+    def has_unknown_transfer(self, state: MachineState) -> bool:
+        """Return whether state may move a vote of the head's memberships."""
+        known = merge_transfers(self._vote_transfers, self._published)
+        return merge_transfers((*state.vote_transfers, *known), self._published) != known
 
     def receive_history(self, worker: Worker, reply: protocol.HistoryReply) -> None:
         entries, record = worker.take_pages(), reply.record
@@ -182,15 +196,11 @@ class Discovery:
         if backup_record := self._find_later_backup_record():
             self.newest, self._has_stored_record = backup_record, False
             published.append(backup_record)
+        reported = (transfer for state in states for transfer in state.vote_transfers)
+        self._vote_transfers = transfers = merge_transfers((*self._vote_transfers, *reported))
         self.memberships = memberships = (
-            quorum.list_live_memberships(self.newest, published) if self.newest else ()
+            quorum.list_live_memberships(self.newest, published, transfers) if self.newest else ()
         )
-        if departed := _find_departed_disk_ids(states, self.newest, published):
-            departed -= {machine.id.disk_id for machine in machines}
-            remaining = (
-                tuple(m for m in item if m.disk_id not in departed) for item in memberships
-            )
-            self.memberships = memberships = tuple(filter(None, remaining))
         if self._is_waiting_for_expected(machines):
             return None
         if self.newest is None:
@@ -315,22 +325,6 @@ def describe_missing_quorum(machine_names: list[str]) -> str:
         f"too few machines of the last membership answer; missing: {', '.join(machine_names)}. "
         "Start them, or declare them gone with `exactring retire`"
     )
-
-
-def _find_departed_disk_ids(
-    states: list[MachineState], newest: CommitRecord | None, published: list[CommitRecord]
-) -> set[str]:
-    """Return the voters that handed the inactive run over, and knew no record after newest.
-
-    A publication of a later epoch means that the run was resumed since, possibly with them.
-    """
-    epoch = max((record.epoch for record in published), default=0)
-    return {
-        voter.disk_id
-        for state in states
-        for voter in state.departed_voters
-        if newest and (epoch, 0) <= voter.order <= newest.order
-    }
 
 
 def _rewind_record(newest: CommitRecord, copy: CommitRecord) -> CommitRecord:

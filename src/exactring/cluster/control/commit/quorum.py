@@ -2,7 +2,8 @@
 
 from collections.abc import Collection, Iterable
 
-from exactring.cluster.record import CommitRecord, MachineId, Membership
+from exactring.cluster.control.commit.vote_transfers import list_holders
+from exactring.cluster.record import CommitRecord, MachineId, Membership, VoteTransfer
 
 ROLLBACK_TOLERANT_MEMBER_COUNT = 5
 
@@ -129,18 +130,21 @@ def choose_newest_record(
 
 
 def list_live_memberships(
-    record: CommitRecord, published: Collection[CommitRecord]
+    record: CommitRecord,
+    published: Collection[CommitRecord],
+    transfers: Collection[VoteTransfer] = (),
 ) -> tuple[Membership, ...]:
     """Return the memberships in which a successor of record may have been published.
 
     A rolled-back disk forgets its promise, so an abandoned record can outrank a later publication.
     The members of the newest publication therefore count even if record does not name them.
     """
-    if record in published:
-        return (record.members,)
-    newest_published = sorted(published, key=lambda item: item.order)[-1:]
-    memberships = record.members, *record.predecessors, *(item.members for item in newest_published)
-    return tuple(dict.fromkeys(memberships))
+    memberships = [(record.members, record.epoch)]
+    if record not in published:
+        newest_published = sorted(published, key=lambda item: item.order)[-1:]
+        memberships += [(members, record.epoch) for members in record.predecessors]
+        memberships += [(item.members, item.epoch) for item in newest_published]
+    return tuple(dict.fromkeys(list_holders(*item, transfers) for item in memberships))
 
 
 def list_predecessors(

@@ -14,9 +14,9 @@ from exactring.cluster.handover.final_attempts import (
     read_peers,
     write_peers,
 )
-from exactring.cluster.handover.held_runs import restore_returned_voters
 from exactring.cluster.handover.peer_client import PeerClient
 from exactring.cluster.handover.sender import CopySender
+from exactring.cluster.handover.votes import balance_votes
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.saving import SaveFlags
 from exactring.cluster.worker.threads import SerialThread
@@ -43,6 +43,7 @@ class Departure:
         self._sender = CopySender(self._directory, resources.tls)
         self._is_superseded: threading.Event | None = None  # of the last ConfirmCopies
         self._copy_thread, self._peer_thread = SerialThread("handover"), SerialThread("peers")
+        self._vote_thread = SerialThread("votes")
 
     @property
     def is_handed_over(self) -> bool:
@@ -64,6 +65,7 @@ class Departure:
         self._peers, self.is_leader_exit_planned = peers, peers.is_last
         if self._resources.settings.worker_index == 0:
             self._peer_thread.submit(self._store_peers)
+            self._vote_thread.submit(lambda: self._balance_votes(peers))
 
     def confirm_copies(self, request: protocol.ConfirmCopies, send: Send) -> None:
         if self._is_superseded:
@@ -81,12 +83,17 @@ class Departure:
             await asyncio.sleep(_POLL_INTERVAL_S)  # the supervisor reads the peers from the disk
 
     def _store_peers(self) -> None:
-        peers = {peer.machine.disk_id: peer for peer in self._peers.machines}
         with contextlib.suppress(OSError):  # the previous list stays
             write_peers(self._directory, self._peers)
-            restore_returned_voters(
-                self._directory, lambda key: key in peers and bool(self._is_staying(peers[key]))
-            )
+
+    def _balance_votes(self, peers: protocol.Peers) -> None:
+        resources = self._resources
+        if peers is self._peers and not self._training.copy_receiver.is_leaving:
+            clients = [
+                PeerClient(p, resources.tls, peers.failure_timeout_s) for p in peers.machines
+            ]
+            with contextlib.suppress(OSError):  # the votes stay until the next list
+                balance_votes(self._directory, resources.settings.zone, clients)
 
     def _is_staying(self, peer: protocol.Peer) -> bool | None:
         """Return None if peer neither answers nor refuses the connection."""

@@ -20,7 +20,6 @@ from exactring.cluster.disk.inactive_runs import (
     retry_on_full_disk,
 )
 from exactring.cluster.disk.ledger_spool import LedgerSpool
-from exactring.cluster.handover.held_runs import read_departed_voters
 from exactring.cluster.worker.engine import delete_caches
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.threads import RESTART_EXIT_CODE
@@ -94,7 +93,7 @@ def _perform_request(
         case protocol.Commit():
             failpoints.hit("commit.before_store")
             if defect := store.store_commit(request, entries):
-                return replace(_read_state(resources, has_listing=False), defect=defect)
+                return replace(store.read_machine_state(), defect=defect)
             failpoints.hit("commit.after_store")
         case protocol.MarkPublished(order, frees_checkpoints):
             store.mark_published(order, frees_checkpoints)
@@ -111,7 +110,7 @@ def _perform_request(
                 entries.record_progress()
             return protocol.HistoryReply(history.record, history.job, history.manifests)
         case protocol.ReadManifests(hashes):
-            state = _read_state(resources, has_listing=False)
+            state = store.read_machine_state()
             manifests = (
                 store.checkpoints.read_manifest(item.step, item.manifest_hash)
                 for item in (state.record.checkpoints if state.record else ())
@@ -120,10 +119,5 @@ def _perform_request(
             return replace(state, manifests=tuple(filter(None, manifests)))
         case protocol.Probe():
             runs = describe_runs(resources.settings.data_directory)
-            return replace(_read_state(resources, has_listing=True), runs=runs)
-    return _read_state(resources, has_listing=False)
-
-
-def _read_state(resources: Resources, has_listing: bool) -> protocol.MachineState:
-    state = resources.history.read_machine_state(has_listing=has_listing)
-    return replace(state, departed_voters=read_departed_voters(resources.settings.data_directory))
+            return replace(store.read_machine_state(has_listing=True), runs=runs)
+    return store.read_machine_state()

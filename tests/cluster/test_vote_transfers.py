@@ -1,0 +1,116 @@
+"""The votes of an inactive run move between data directories, and each has one holder."""
+
+import itertools
+from collections import Counter
+from contextlib import ExitStack
+from random import Random
+
+import pytest
+
+from exactring.cluster.control.commit import quorum
+from exactring.cluster.control.commit.vote_transfers import list_holders
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.inactive_runs import list_run_directories
+from exactring.cluster.handover.peer_client import PeerClient
+from exactring.cluster.handover.sender import CopySender
+from exactring.cluster.handover.votes import balance_votes
+from exactring.cluster.protocol import Promise
+from exactring.cluster.record import MachineId
+from tests.cluster.test_handover_copies import TIMEOUT_S, DataDirectory
+from tests.cluster.test_history_store import LEDGER, commit_entries
+
+
+class Cluster:
+    """The first voter_count machines are the voters of a run in runs/."""
+
+    def __init__(self, path, stack, zones, voter_count):
+        self.machines = [DataDirectory(path / f"m{i}", zone, stack) for i, zone in enumerate(zones)]
+        voters = self.machines[:voter_count]
+        self.stores = [HistoryStore(item.path / "runs/unknown-00000000") for item in voters]
+        names, disk_ids = (m.path.name for m in voters), (s.open_for_writing() for s in self.stores)
+        self.members = tuple(map(MachineId, names, disk_ids))
+        for store in self.stores:
+            store.store_promise(Promise(1, "leader"))
+            assert commit_entries(store, 1, LEDGER[:5], members=self.members)
+            store.mark_published((1, 1))
+
+    def hand_over(self, leaving, staying):
+        for machine in leaving:
+            peers = [item.peer for item in staying]
+            assert CopySender(machine.path, None).confirm_copies(peers, TIMEOUT_S).is_complete
+
+    def balance_votes(self, machines):
+        for machine in machines:
+            clients = [PeerClient(m.peer, None, TIMEOUT_S) for m in machines if m is not machine]
+            balance_votes(machine.path, machine.peer.zone, clients)
+
+    def count_votes(self):
+        states = read_states(self.machines).values()
+        transfers = [transfer for state in states for transfer in state.vote_transfers]
+        return Counter(holder.name for holder in list_holders(self.members, 1, transfers))
+
+
+@pytest.fixture
+def create_cluster(tmp_path):
+    with ExitStack() as stack:
+        yield lambda *arguments: Cluster(tmp_path, stack, *arguments)
+
+
+def read_states(machines):
+    stores = {m.path.name: HistoryStore(p) for m in machines for p in list_run_directories(m.path)}
+    return {MachineId(name, s.read_disk_id()): s.read_machine_state() for name, s in stores.items()}
+
+
+def find_head_step(states):
+    """Return the step that a leader with the first record in its store adopts, if any."""
+    published = [state.published for state in states.values()]
+    newest = quorum.choose_newest_record([state.record for state in states.values()], published)
+    transfers = [transfer for state in states.values() for transfer in state.vote_transfers]
+    memberships = quorum.list_live_memberships(newest, published, transfers)
+    is_blocked = any(quorum.find_missing_readers(m, list(states), (), True) for m in memberships)
+    return None if is_blocked else newest.step
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_staying_machines_are_a_read_quorum_and_any_two_overlap(create_cluster, seed):
+    random = Random(seed)
+    cluster = create_cluster([None] * 6, random.randint(2, 5))
+    running = cluster.machines
+    for _ in range(4):
+        staying = random.sample(cluster.machines, random.randint(2, 5))
+        cluster.hand_over([machine for machine in running if machine not in staying], staying)
+        cluster.balance_votes(running := staying)
+        assert find_head_step(read_states(staying)) == 4
+        counts = [cluster.count_votes()[machine.path.name] for machine in staying]
+        assert max(counts) - min(counts) <= 1
+        states = read_states(cluster.machines).items()
+        subsets = (dict(s) for size in range(1, 7) for s in itertools.combinations(states, size))
+        quorums = [set(subset) for subset in subsets if find_head_step(subset) is not None]
+        assert all(left & right for left, right in itertools.combinations(quorums, 2))
+
+
+@pytest.mark.parametrize(("zones", "voter_count"), [([None] * 3, 3), ("abc" * 3, 9)])
+def test_rolling_restart_leaves_each_voter_one_vote(create_cluster, zones, voter_count):
+    cluster = create_cluster(zones, voter_count)
+    for machine in cluster.machines:
+        cluster.hand_over([machine], [item for item in cluster.machines if item is not machine])
+        cluster.balance_votes(cluster.machines)
+        assert list(cluster.count_votes().values()) == [1] * voter_count
+
+
+def test_votes_stay_in_their_zones(create_cluster):
+    cluster = create_cluster("abccbaaa", 3)
+    for index in range(3):
+        cluster.hand_over([cluster.machines[index]], cluster.machines[index + 1 :])
+    counts = cluster.count_votes()
+    assert sorted(m.peer.zone for m in cluster.machines if counts[m.path.name]) == list("abc")
+
+
+def test_record_that_may_be_published_moves_with_the_votes(create_cluster):
+    cluster = create_cluster([None] * 4, 2)
+    for store in cluster.stores:
+        assert commit_entries(store, 2, LEDGER[5:9], members=cluster.members)
+    cluster.hand_over(cluster.machines[:2], cluster.machines[2:])
+    assert find_head_step(read_states(cluster.machines[2:])) == 8
+    assert find_head_step(read_states(cluster.machines[:2])) is None
+    assert not commit_entries(cluster.stores[0], 3, LEDGER[9:10], members=cluster.members)
