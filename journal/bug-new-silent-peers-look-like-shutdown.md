@@ -10,4 +10,4 @@
 
 **Test.** `test_silent_peers_are_no_shutdown`.
 
-**Cost.** If two hosts are powered off before a third has finished its shutdown, that one exits with 5 after 25 s.
+**Cost.** If two hosts are powered off without a notice before a third has finished its shutdown, that one exits with 5 after 25 s.

@@ -13,14 +13,12 @@ from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import hash_chunk_state
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.handover.final_attempts import (
-    HANDOVER_TIMEOUT_S,
-    finish_handover,
-    write_peers,
-)
+from exactring.cluster.handover.final_attempts import HANDOVER_TIMEOUT_S, finish_handover
+from exactring.cluster.handover.peer_book import PeerBook, write_peers
 from exactring.cluster.handover.receiver import CopyReceiver
 from exactring.cluster.handover.sender import CopySender
 from exactring.cluster.network.chunk_transfer import DiskRequest, receive_request, send_chunks
+from exactring.cluster.network.handover_messages import PeerNotice
 from exactring.cluster.protocol import DeleteSurplus, Peer, Peers, Promise, SurplusCopy
 from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
@@ -42,13 +40,15 @@ class DataDirectory:
         self.path, history = path, HistoryStore(path)
         self.store, disk_id = history.checkpoints, history.open_for_writing()
         history.store_promise(Promise(1, "leader", "0" * 64))
-        self.receiver = CopyReceiver(path, disk_id)
+        self.receiver, self.peer_book = CopyReceiver(path, disk_id), PeerBook(path, None)
         endpoint = stack.enter_context(closing(Endpoint("127.0.0.1", 0, None, self._serve_request)))
         self.peer = Peer(MachineId(path.name, disk_id), ("127.0.0.1", endpoint.port), zone)
 
     def _serve_request(self, connection):
         if isinstance(request := receive_request(connection), DiskRequest):
             send_chunks(connection, self.store.read_chunks(request.step, request.chunks))
+        elif isinstance(request, PeerNotice):
+            self.peer_book.serve_notice(connection, request)
         else:
             self.receiver.serve_request(connection, request)
 

@@ -2,16 +2,14 @@
 
 import socket
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 
 import pytest
 
-from exactring.cluster.handover.final_attempts import (
-    HANDOVER_TIMEOUT_S,
-    finish_handover,
-    write_peers,
-)
+from exactring.cluster.handover.final_attempts import HANDOVER_TIMEOUT_S, finish_handover
+from exactring.cluster.handover.peer_book import read_peers, write_peers
 from exactring.cluster.protocol import Peer, Peers
+from exactring.cluster.record import MachineId
 from exactring.errors import IncompleteCopyError
 from tests.cluster.test_handover_copies import DataDirectory
 
@@ -37,7 +35,33 @@ def test_silent_peers_are_no_shutdown(tmp_path):
         leave_with_other_addresses(tmp_path, is_listening=True)
 
 
-@pytest.mark.xfail(strict=True, reason="only a leader updates the addresses of the peers")
 def test_peers_with_new_addresses_are_no_shutdown(tmp_path):
     with pytest.raises(IncompleteCopyError):
         leave_with_other_addresses(tmp_path, is_listening=False)
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_notices_show_a_shutdown_until_the_peers_restart(tmp_path, is_silent, has_restarted):
+    with ExitStack() as stack:
+        leaver, *others = (DataDirectory(tmp_path / name, None, stack) for name in "abc")
+        leaver.write_chunk(1, 0)
+        (listener := stack.enter_context(socket.socket())).bind(("127.0.0.1", 0))
+        if is_silent:
+            listener.listen()
+        peers = [Peer(other.peer.machine, listener.getsockname(), None) for other in others]
+        write_peers(leaver.path, Peers(peers, 0, 1.0))
+        for other, peer in zip(others, peers, strict=True):
+            for is_leaving in (True, not has_restarted):
+                other.peer_book.is_leaving = is_leaving
+                assert other.peer_book.send_notices(peer, [leaver.peer], 60) == []
+        with pytest.raises(IncompleteCopyError) if has_restarted else nullcontext():
+            finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)
+
+
+def test_notice_for_another_disk_at_the_same_address_adds_no_peer(tmp_path):
+    with ExitStack() as stack:
+        sender, other = (DataDirectory(tmp_path / name, None, stack) for name in "ab")
+        peers = [Peer(MachineId("b", "another-disk"), other.peer.address, None)]
+        assert sender.peer_book.send_notices(sender.peer, peers, 60) == peers
+        assert read_peers(other.path).machines == []

@@ -387,6 +387,7 @@ class Peers(Message, frozen=True):
     lost_count: Natural  # of the machines that were lost without a notice, and may return
     failure_timeout_s: float
     is_last: bool = False  # the coordinator has received SIGTERM
+    lost_names: tuple[str, ...] = ()  # those of machines that lost_count includes
 
 
 class ConfirmCopies(Message, frozen=True):

@@ -4,21 +4,20 @@ import logging
 import time
 from pathlib import Path
 
-import msgspec
-
+from exactring.cluster.handover.peer_book import (
+    PeerState,
+    confirm_addresses,
+    get_peer_state,
+    read_peers,
+)
 from exactring.cluster.handover.sender import REQUIRED_COPY_COUNT, Confirmation, CopySender
-from exactring.cluster.protocol import Peers
-from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import IncompleteCopyError
-from exactring.files import write_durably
 from exactring.transport.endpoint import TlsContexts
 
 HANDOVER_TIMEOUT_S = 25.0  # within the 30 s of notice that the shortest-lived spot instances get
 HANDOVER_TIMEOUT_FACTOR = 4  # failure timeouts, if that is longer
 RETRY_INTERVAL_S = 0.25
 MAX_NAMED_PART_COUNT = 50
-_PEERS_FILE = "peers.json"
 
 _logger = logging.getLogger(__name__)
 
@@ -26,18 +25,6 @@ _logger = logging.getLogger(__name__)
 def compute_handover_timeout_s(failure_timeout_s: float) -> float:
     """Return for how long a handover goes on without progress."""
     return max(HANDOVER_TIMEOUT_S, HANDOVER_TIMEOUT_FACTOR * failure_timeout_s)
-
-
-def write_peers(directory: Path, peers: Peers) -> None:
-    write_durably(directory / _PEERS_FILE, msgspec.json.encode(peers))
-
-
-def read_peers(directory: Path) -> Peers:
-    """Return the machines that a leader named last."""
-    try:
-        return msgspec.json.decode((directory / _PEERS_FILE).read_bytes(), type=Peers)
-    except (OSError, *DECODE_ERRORS):
-        return Peers([], 0, DEFAULT_FAILURE_TIMEOUT_S)
 
 
 def finish_handover(directory: Path, tls: TlsContexts | None, noticed_at_s: float) -> None:
@@ -52,8 +39,10 @@ def finish_handover(directory: Path, tls: TlsContexts | None, noticed_at_s: floa
         result = sender.confirm_copies(peers.machines, peers.failure_timeout_s)
         if result.is_complete:
             return
-        is_isolated = 0 < result.silent_count == len(peers.machines)
-        running_count = result.staying_count + result.silent_count  # a silent peer may be paused
+        confirm_addresses(directory, result.answering_names)
+        unknown_count = sum(_may_run(directory, p.machine.name, result) for p in peers.machines)
+        is_isolated = 0 < unknown_count == len(peers.machines)
+        running_count = result.staying_count + unknown_count
         is_shutdown = running_count < REQUIRED_COPY_COUNT and not is_isolated
         if is_shutdown and result.staying_count == 0:
             _logger.warning(
@@ -71,6 +60,14 @@ def finish_handover(directory: Path, tls: TlsContexts | None, noticed_at_s: floa
                 "and start this machine again when two others can take its data"
             )
         time.sleep(RETRY_INTERVAL_S)
+
+
+def _may_run(directory: Path, name: str, result: Confirmation) -> bool:
+    """Return whether a peer gave no answer, but may be paused or have a new address."""
+    state = get_peer_state(directory, name)
+    if name in result.refusing_names:
+        return state == PeerState.MAY_RUN
+    return name not in result.answering_names and state != PeerState.HAS_LEFT
 
 
 def describe_shortfall(result: Confirmation) -> str:

@@ -16,6 +16,7 @@ from exactring.cluster.network.handover_messages import (
     HistoryOffer,
     ListingRequest,
     PeerListing,
+    PeerNotice,
     RunKey,
 )
 from exactring.cluster.protocol import Peer
@@ -54,6 +55,12 @@ class PeerClient:
         with self._open_request(ListingRequest(self.peer.machine.disk_id, runs)) as connection:
             return receive_value(connection, PeerListing)
 
+    def send_notice(self, sender: Peer, is_leaving: bool) -> bool:
+        """Return whether the peer is leaving."""
+        notice = PeerNotice(self.peer.machine.disk_id, sender, is_leaving)
+        with self._open_request(notice) as connection:
+            return receive_value(connection, bool)
+
     def offer_chunks(
         self, offer: ChunkOffer, read_states: Callable[[list[ChunkKey]], Iterable[bytes | None]]
     ) -> set[ChunkKey]:
@@ -72,7 +79,7 @@ class PeerClient:
             return receive_value(connection, bool)
 
     @contextmanager
-    def _open_request(self, request: HandoverRequest) -> Iterator[Connection]:
+    def _open_request(self, request: HandoverRequest | PeerNotice) -> Iterator[Connection]:
         peer, timeout_s = self.peer, self._timeout_s
         with closing(open_request_connection(*peer.address, self._tls, timeout_s)) as connection:
             connection.socket.settimeout(REPLY_TIMEOUT_FACTOR * timeout_s)

@@ -42,7 +42,8 @@ class Confirmation:
     copy_counts: dict[str, int] = field(default_factory=dict)  # by the part's description
     machines: set[MachineId] = field(default_factory=set)  # which confirmed those copies
     staying_count: int = 0  # of the peers that answered
-    silent_count: int = 0  # of the peers that neither answered nor refused the connection
+    answering_names: list[str] = field(default_factory=list)
+    refusing_names: list[str] = field(default_factory=list)  # the other peers were silent
 
     def list_parts(self, below_copy_count: int = REQUIRED_COPY_COUNT) -> list[str]:
         return [part for part, count in self.copy_counts.items() if count < below_copy_count]
@@ -86,9 +87,10 @@ class CopySender:
             receivers = [self._create_receiver(*item) for item in listings.items()]
             staying = [item for item in receivers if not listings[item.client].is_leaving]
             result.staying_count = len(staying)
-            result.silent_count = sum(
-                not isinstance(reply, PeerListing | ConnectionError) for reply in replies.values()
-            )
+            result.answering_names = [client.peer.machine.name for client in listings]
+            result.refusing_names = [
+                c.peer.machine.name for c in clients if isinstance(replies[c], ConnectionError)
+            ]
             for path in self._runs:
                 try:
                     known = [summarize_run(path), *(item.runs[path] for item in receivers)]

@@ -8,7 +8,7 @@ import msgspec
 
 from exactring.checkpoint.chunk_file import MAX_CHUNK_BYTES
 from exactring.checkpoint.manifest import HASH_SIZE, hash_chunk_state
-from exactring.cluster.network.handover_messages import HandoverRequest
+from exactring.cluster.network.handover_messages import HandoverRequest, PeerNotice
 from exactring.cluster.record import Natural
 from exactring.decoding import DECODE_ERRORS
 from exactring.transport.connection import Connection
@@ -85,6 +85,7 @@ PeerRequest = (
     | PageRequest
     | DatasetRequest
     | HandoverRequest
+    | PeerNotice
     | RecordRequest
 )
 

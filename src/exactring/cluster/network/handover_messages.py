@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from exactring.cluster.protocol import Peer
 from exactring.cluster.record import Hash, Natural, Retention, VoteTransfer
 
 ChunkKey = tuple[Natural, bytes]  # chunk index and state hash
@@ -59,6 +60,14 @@ class HistoryOffer(Struct, frozen=True, tag=True):
     is_published: bool
     promise: tuple[Natural, str]  # epoch and leader id
     vote_transfers: tuple[VoteTransfer, ...]
+
+
+class PeerNotice(Struct, frozen=True, tag=True):
+    """sender has started or is leaving. The peer answers whether it is leaving."""
+
+    disk_id: str
+    sender: Peer
+    is_leaving: bool
 
 
 HandoverRequest = ListingRequest | ChunkOffer | HistoryOffer

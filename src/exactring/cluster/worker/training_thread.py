@@ -4,6 +4,7 @@ from contextlib import suppress
 
 from exactring import failpoints
 from exactring.cluster import protocol
+from exactring.cluster.handover.peer_book import PeerBook
 from exactring.cluster.handover.receiver import CopyReceiver
 from exactring.cluster.network.chunk_transfer import (
     DatasetRequest,
@@ -16,7 +17,7 @@ from exactring.cluster.network.chunk_transfer import (
     receive_request,
     send_chunks,
 )
-from exactring.cluster.network.handover_messages import HandoverRequest
+from exactring.cluster.network.handover_messages import HandoverRequest, PeerNotice
 from exactring.cluster.worker.checked_records import serve_records
 from exactring.cluster.worker.engine import Engine, create_engine, reopen_records
 from exactring.cluster.worker.generation import WorkerGeneration
@@ -49,6 +50,7 @@ class TrainingThread:
         self.plan_relay = PlanRelay(resources)
         settings = resources.settings
         self.copy_receiver = CopyReceiver(settings.data_directory, resources.history.read_disk_id())
+        self.peer_book = PeerBook(settings.data_directory, resources.tls)
         self.endpoint = self._open_endpoint()
 
     def _open_endpoint(self) -> Endpoint:
@@ -146,6 +148,8 @@ class TrainingThread:
             self.plan_relay.serve_plan(connection, request)
         elif isinstance(request, HandoverRequest):
             self.copy_receiver.serve_request(connection, request)
+        elif isinstance(request, PeerNotice):
+            self.peer_book.serve_notice(connection, request)
         elif isinstance(request, HistoryRequest):
             serve_history(resources, connection, request)
         elif isinstance(request, PageRequest | DatasetRequest):

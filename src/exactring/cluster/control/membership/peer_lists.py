@@ -22,6 +22,12 @@ def describe_peer(machine: Machine) -> Peer:
     return Peer(machine.id, machine.workers[min(machine.workers)].address, machine.zone)
 
 
+def _list_peer_offsets(machine_count: int) -> list[int]:
+    """Two machines list each other or neither does, so each gets the notices of all its peers."""
+    count = max(MIN_PEER_COUNT, TOTAL_PEER_COUNT // max(1, machine_count))
+    return [i for i in range(1, machine_count) if min(i, machine_count - i) <= count // 2]
+
+
 class PeerLists:
     def __init__(self, state: TermState) -> None:
         self._state, self._context, self._roster = state, state.context, state.roster
@@ -51,13 +57,12 @@ class PeerLists:
         self._sent_inputs, self._sent_at_s = inputs, context.now_s
         self._peers = {name: self._peers[name] for name in lost_names if name in self._peers}
         self._peers |= {name: describe_peer(machine) for name, machine in roster.machines.items()}
-        ring = [self._peers[name] for name in sort_into_holder_order(self._peers)] * 2
-        count = max(MIN_PEER_COUNT, TOTAL_PEER_COUNT // max(1, len(self._peers)))
-        count = min(count, len(self._peers) - 1)
-        for index, peer in enumerate(ring[: len(self._peers)], start=1):
-            message = Peers(
-                ring[index : index + count], len(lost_names), context.timeout_s, is_last
-            )
+        ring = [self._peers[name] for name in sort_into_holder_order(self._peers)]
+        offsets, lost = _list_peer_offsets(len(ring)), set(lost_names)
+        for index, peer in enumerate(ring):
+            peers = [ring[(index + offset) % len(ring)] for offset in offsets]
+            names = tuple(p.machine.name for p in peers if p.machine.name in lost) if lost else ()
+            message = Peers(peers, len(lost_names), context.timeout_s, is_last, names)
             machine = roster.machines.get(peer.machine.name)
             for worker in machine.workers.values() if machine else ():
                 if self._sent.get(worker) != message:

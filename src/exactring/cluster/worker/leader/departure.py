@@ -11,12 +11,12 @@ from exactring.cluster.handover.final_attempts import (
     RETRY_INTERVAL_S,
     compute_handover_timeout_s,
     describe_shortfall,
-    read_peers,
-    write_peers,
 )
+from exactring.cluster.handover.peer_book import confirm_addresses, read_peers
 from exactring.cluster.handover.peer_client import PeerClient
 from exactring.cluster.handover.sender import CopySender
 from exactring.cluster.handover.votes import balance_votes
+from exactring.cluster.record import MachineId
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.saving import SaveFlags
 from exactring.cluster.worker.threads import SerialThread
@@ -24,6 +24,7 @@ from exactring.cluster.worker.training_thread import TrainingThread
 
 SAVE_TIMEOUT_IN_TIMEOUTS = 4
 SUCCESSOR_WAIT_IN_TIMEOUTS = 0.4  # for another coordinator, after the leader's planned exit
+NOTICE_RETRY_IN_TIMEOUTS = 0.4
 MAX_DURATION_S = 110.0  # before the supervisor would kill the worker; it copies the rest itself
 _POLL_INTERVAL_S = 0.02
 
@@ -43,7 +44,14 @@ class Departure:
         self._sender = CopySender(self._directory, resources.tls)
         self._is_superseded: threading.Event | None = None  # of the last ConfirmCopies
         self._copy_thread, self._peer_thread = SerialThread("handover"), SerialThread("peers")
-        self._vote_thread = SerialThread("votes")
+        self._vote_thread, self._notice_thread = SerialThread("votes"), SerialThread("notices")
+        self._is_address_known = threading.Event()  # to a leader, or it no longer matters
+        settings = resources.settings
+        machine = MachineId(settings.machine, resources.history.read_disk_id())
+        address = settings.advertised_host, training.endpoint.port
+        self._own_peer = protocol.Peer(machine, address, settings.zone)
+        if settings.worker_index == 0 and self._peers.machines:
+            self._notice_thread.submit(self._send_start_notices)
 
     @property
     def is_handed_over(self) -> bool:
@@ -51,20 +59,26 @@ class Departure:
 
     def announce(self, send: Send) -> None:
         """A worker that exits because the job is done is released already."""
-        self._training.copy_receiver.is_leaving = True
+        self._training.copy_receiver.is_leaving = self._training.peer_book.is_leaving = True
+        self._is_address_known.set()
+        if self._resources.settings.worker_index == 0:
+            self._notice_thread.submit(lambda: self._send_notices(self._list_peers()))
         if not self._is_released:
             self.is_announced = True
             send(protocol.Leaving())
 
     def receive_release(self, release: protocol.Release) -> None:
         self._is_released = True
+        if self.is_announced:  # the leader has sent the address of every machine that runs
+            confirm_addresses(self._directory, (p.machine.name for p in self._peers.machines))
         if release.is_handed_over:
             self._is_handed_over.set()
 
     def receive_peers(self, peers: protocol.Peers) -> None:
         self._peers, self.is_leader_exit_planned = peers, peers.is_last
+        self._is_address_known.set()
         if self._resources.settings.worker_index == 0:
-            self._peer_thread.submit(self._store_peers)
+            self._peer_thread.submit(lambda: self._training.peer_book.store_leader_list(peers))
             self._vote_thread.submit(lambda: self._balance_votes(peers))
 
     def confirm_copies(self, request: protocol.ConfirmCopies, send: Send) -> None:
@@ -77,14 +91,28 @@ class Departure:
         waits = self._wait_for_save_and_leader(), self._is_handed_over.wait()
         await asyncio.wait(list(map(asyncio.create_task, waits)), return_when="FIRST_COMPLETED")
         deadline_s = time.monotonic() + self._resources.failure_timeout_s
-        is_stored = threading.Event()
-        self._peer_thread.submit(is_stored.set)
-        while not is_stored.is_set() and time.monotonic() < deadline_s:
-            await asyncio.sleep(_POLL_INTERVAL_S)  # the supervisor reads the peers from the disk
+        # The supervisor reads the peers from the disk.
+        for thread in (self._peer_thread, self._notice_thread):
+            is_idle = threading.Event()
+            thread.submit(is_idle.set)
+            while not is_idle.is_set() and time.monotonic() < deadline_s:
+                await asyncio.sleep(_POLL_INTERVAL_S)
 
-    def _store_peers(self) -> None:
-        with contextlib.suppress(OSError):  # the previous list stays
-            write_peers(self._directory, self._peers)
+    def _list_peers(self) -> list[protocol.Peer]:
+        return list({*self._peers.machines, *read_peers(self._directory).machines})
+
+    def _send_notices(self, peers: list[protocol.Peer]) -> list[protocol.Peer]:
+        timeout_s = self._peers.failure_timeout_s
+        return self._training.peer_book.send_notices(self._own_peer, peers, timeout_s)
+
+    def _send_start_notices(self) -> None:
+        peers, interval_s = (
+            self._list_peers(),
+            NOTICE_RETRY_IN_TIMEOUTS * self._peers.failure_timeout_s,
+        )
+        while peers := self._send_notices(peers):
+            if self._is_address_known.wait(interval_s):
+                return
 
     def _balance_votes(self, peers: protocol.Peers) -> None:
         resources = self._resources
@@ -104,7 +132,7 @@ class Departure:
             return False if isinstance(error, ConnectionError) else None
 
     def _poll_peers(self) -> None:
-        answers = map(self._is_staying, self._peers.machines)
+        answers = map(self._is_staying, self._list_peers())
         self._has_staying_peer = any(answer is not False for answer in answers)
         if self._has_staying_peer:
             time.sleep(RETRY_INTERVAL_S)

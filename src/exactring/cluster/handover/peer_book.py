@@ -1,0 +1,146 @@
+"""What a machine knows of its peers without a leader: their addresses, and which have left.
+
+A refused connection does not show that a peer has shut down, because it may have a new address.
+So each machine tells its peers when it starts and when it leaves.
+"""
+
+import enum
+import mmap
+import zlib
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.inactive_runs import list_run_directories
+from exactring.cluster.handover.peer_client import PeerClient, send_value
+from exactring.cluster.network.handover_messages import PeerNotice
+from exactring.cluster.protocol import Peer, Peers
+from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S
+from exactring.decoding import DECODE_ERRORS
+from exactring.files import write_durably
+from exactring.locks import wait_for_lock
+from exactring.transport.connection import Connection
+from exactring.transport.endpoint import TlsContexts
+
+MAX_PARALLEL_NOTICES = 64  # so that silent peers delay no other
+_PEERS_FILE, _LOCK_FILE = "peers.json", "peers.lock"
+# One byte for each peer, at the hash of its name. The supervisor shares it with its forks. Unlike a
+# file it works on a full disk, and it lapses when the machine stops, and so may miss a notice.
+_peer_states = mmap.mmap(-1, 1 << 22)
+
+
+class PeerState(enum.IntEnum):
+    MAY_RUN = 0  # even if its last known address refuses connections
+    HAS_CURRENT_ADDRESS = 1  # so it does not run if that address refuses connections
+    HAS_LEFT = 2  # so it does not run unless it answers
+
+
+def write_peers(directory: Path, peers: Peers) -> None:
+    write_durably(directory / _PEERS_FILE, msgspec.json.encode(peers))
+
+
+def read_peers(directory: Path) -> Peers:
+    """Return the machines that a leader named last, and those that have sent a notice since."""
+    try:
+        return msgspec.json.decode((directory / _PEERS_FILE).read_bytes(), type=Peers)
+    except (OSError, *DECODE_ERRORS):
+        return Peers([], 0, DEFAULT_FAILURE_TIMEOUT_S)
+
+
+def get_peer_state(directory: Path, name: str) -> PeerState:
+    return PeerState(_peer_states[_compute_state_index(directory, name)])
+
+
+def confirm_addresses(directory: Path, names: Iterable[str]) -> None:
+    for name in names:
+        if get_peer_state(directory, name) == PeerState.MAY_RUN:
+            _set_peer_state(directory, name, PeerState.HAS_CURRENT_ADDRESS)
+
+
+class PeerBook:
+    """One worker's side of the notices. If a write fails, the previous addresses stay."""
+
+    def __init__(self, directory: Path, tls: TlsContexts | None) -> None:
+        self._directory, self._tls = directory, tls
+        self.is_leaving = False
+
+    def store_leader_list(self, peers: Peers) -> None:
+        """The machines that a shutdown has removed from peers stay, because they may restart."""
+        names = {peer.machine.name for peer in peers.machines}
+
+        def update(previous: Peers) -> Peers:
+            if peers.machines and not self.is_leaving:
+                return peers
+            removed = [peer for peer in previous.machines if peer.machine.name not in names]
+            for peer in removed:
+                _set_peer_state(self._directory, peer.machine.name, PeerState.HAS_LEFT)
+            return replace(peers, machines=[*peers.machines, *removed])
+
+        for name in names:
+            if name in peers.lost_names or get_peer_state(self._directory, name):
+                _set_peer_state(self._directory, name, PeerState.HAS_CURRENT_ADDRESS)
+        self._update_peers(update)
+
+    def send_notices(self, own: Peer, peers: list[Peer], timeout_s: float) -> list[Peer]:
+        """Tell peers that this machine runs at own.address, or leaves. Return those not reached."""
+        is_leaving = self.is_leaving
+
+        def send_notice(peer: Peer) -> bool:
+            try:
+                has_notice = PeerClient(peer, self._tls, timeout_s).send_notice(own, is_leaving)
+            except OSError:
+                return False
+            self._record_contact(peer.machine.name, has_notice)
+            return True
+
+        with ThreadPoolExecutor(MAX_PARALLEL_NOTICES, "notice") as executor:
+            results = zip(peers, executor.map(send_notice, peers), strict=True)
+            return [peer for peer, is_reached in results if not is_reached]
+
+    def serve_notice(self, connection: Connection, notice: PeerNotice) -> None:
+        name = notice.sender.machine.name
+
+        def update(previous: Peers) -> Peers:
+            if notice.is_leaving or notice.sender in previous.machines:
+                return previous
+            others = (peer for peer in previous.machines if peer.machine.name != name)
+            return replace(previous, machines=[*others, notice.sender])
+
+        if self._has_disk_id(notice.disk_id):
+            _set_peer_state(self._directory, name, PeerState.MAY_RUN)
+            self._record_contact(name, notice.is_leaving)
+            send_value(connection, self.is_leaving)
+            self._update_peers(update)
+
+    def _record_contact(self, name: str, is_peer_leaving: bool) -> None:
+        if is_peer_leaving:
+            _set_peer_state(self._directory, name, PeerState.HAS_LEFT)
+        elif self.is_leaving:  # this machine may not be listening for the peer's notice
+            confirm_addresses(self._directory, [name])
+
+    def _has_disk_id(self, disk_id: str) -> bool:
+        """The sender may know this machine from a run that is inactive by now."""
+        for path in (self._directory, *list_run_directories(self._directory)):
+            with suppress(OSError):
+                if HistoryStore(path).read_disk_id() == disk_id:
+                    return True
+        return False
+
+    def _update_peers(self, update: Callable[[Peers], Peers]) -> None:
+        with suppress(OSError), wait_for_lock(self._directory / _LOCK_FILE):
+            previous = read_peers(self._directory)
+            if (peers := update(previous)) != previous:
+                write_peers(self._directory, peers)
+
+
+def _set_peer_state(directory: Path, name: str, state: PeerState) -> None:
+    _peer_states[_compute_state_index(directory, name)] = state
+
+
+def _compute_state_index(directory: Path, name: str) -> int:
+    return zlib.crc32(name.encode(), zlib.crc32(bytes(directory))) % len(_peer_states)

@@ -1,0 +1,60 @@
+"""Machines that restart and leave between two jobs, while no coordinator runs."""
+
+import pytest
+
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.handover.peer_book import read_peers
+from tests.cli.test_run_switching import TIMEOUT_S, weeks  # noqa: F401
+from tests.support.commands import wait_for_status, write_job_file
+from tests.support.ports import find_free_ports
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def cluster(tmp_path, weeks):  # noqa: F811
+    """Only a and b have the first run, and all four know each other from the second."""
+    machines = weeks.start_machines()
+    weeks.run_week(write_job_file(tmp_path / "1.toml"), "first")
+    with weeks.start_week(
+        write_job_file(tmp_path / "2.toml", seed=2), "second", "--min-workers", 4
+    ):
+        machines += weeks.start_machines(names="cd")
+        wait_for_status(weeks.url, lambda status: status.state == "finished")
+        disk_ids = {HistoryStore(tmp_path / name).read_disk_id() for name in "abcd"}
+
+        def count_known_peers(name):
+            return sum(p.machine.disk_id in disk_ids for p in read_peers(tmp_path / name).machines)
+
+        wait_until(lambda: all(count_known_peers(name) == 3 for name in "abcd"), TIMEOUT_S)
+    return weeks, machines
+
+
+def terminate_machines(machines):
+    for machine in machines:
+        machine.terminate()
+    assert [machine.wait(TIMEOUT_S) for machine in machines] == [0] * len(machines)
+
+
+def test_machines_with_new_addresses_take_the_handover(tmp_path, cluster):
+    jobs, machines = cluster
+    ports = find_free_ports(2)
+    for name, machine, port in zip("cd", machines[2:], ports, strict=True):
+        terminate_machines([machine])
+        jobs.start_machines("--listen", f"127.0.0.1:{port}", names=name)
+
+    def has_new_addresses(name):
+        return {peer.address[1] for peer in read_peers(tmp_path / name).machines} >= set(ports)
+
+    wait_until(lambda: all(map(has_new_addresses, "ab")), TIMEOUT_S)
+    terminate_machines(machines[:2])
+    for name in "cd":
+        assert list((tmp_path / name).glob("runs/*/checkpoints/step-*12/*.chunks"))
+
+
+@pytest.mark.parametrize("group_size", [1, 4])
+def test_shutdown_without_a_coordinator_exits_with_0(cluster, group_size):
+    machines = cluster[1]
+    for start in range(0, len(machines), group_size):
+        terminate_machines(machines[start : start + group_size])
