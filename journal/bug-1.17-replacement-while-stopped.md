@@ -4,6 +4,6 @@
 
 **Cause.** An idle run never removed a voter, although the new machines had already become voters.
 
-**Fix.** Votes move if a machine has joined since the last save, or if the remaining voters could not admit a replacement later.
+**Fix.** Votes move if a machine has joined since the last save. Moving them also when most voters leave at once [broke a promise](bug-new-idle-leave-removes-voters.md).
 
 **Test.** `tests/simulation/test_handover.py::test_machines_that_are_replaced_while_the_job_is_stopped_hand_over_their_votes`. The script passes.

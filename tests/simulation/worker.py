@@ -100,7 +100,7 @@ class Worker(Process):
             )
             self._connection.send(hello)
             if self.is_leaving:
-                self._connection.send(protocol.Leaving(is_repeated=True))
+                self._connection.send(protocol.Leaving())
 
     def _describe_generation(self):
         is_ending = self.start and self.start.generation == self.ending_generation

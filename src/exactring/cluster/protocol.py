@@ -581,8 +581,6 @@ class HistoryCopied(Message, frozen=True):
 class Leaving(Message, frozen=True):
     """The worker has received SIGTERM. Answered by Release."""
 
-    is_repeated: bool = False  # the signal came before this connection
-
 
 class CopiesConfirmed(Message, frozen=True):
     number: Natural

@@ -243,7 +243,7 @@ class Leader:
             case protocol.RequestPlan() if self._context.relayed_plan:
                 self._context.send(worker.connection_id, self._context.relayed_plan)
             case protocol.Leaving():
-                self._handover.receive_notice(worker, message)
+                self._handover.receive_notice(worker)
             case protocol.CopiesConfirmed():
                 self._handover.receive_confirmation(machine, message)
             case protocol.ListingChanged():
@@ -420,10 +420,19 @@ class Leader:
             self._logged_state = state, reason
             self._context.log("state_changed", state=state, reason=reason)
         # After a SIGTERM or a refused job file, the workers wait for another coordinator.
-        self.is_done = state in FINAL_STATES and self._is_idle()
-        self.is_done &= not (self._state.is_handing_over and self._handover.is_under_way)
+        self.is_done = state in FINAL_STATES and self._is_idle() and not self._awaits_handover()
         if self.is_done and self._state.publisher:
             self._send_done()
+
+    def _awaits_handover(self) -> bool:
+        """After Done, this coordinator and the receivers of a handover may exit."""
+        if self._state.is_handing_over:
+            return self._handover.is_under_way
+        if self._notified_workers:
+            return False
+        return (
+            self._handover.is_under_way if self._state.is_exiting else self._handover.has_receivers
+        )
 
     def _is_idle(self) -> bool:
         publisher = self._state.publisher

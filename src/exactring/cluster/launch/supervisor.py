@@ -14,7 +14,8 @@ from pathlib import Path
 from typing import NoReturn
 
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.handover.final_attempts import finish_handover, read_peers
+from exactring.cluster.handover.final_attempts import finish_handover
+from exactring.cluster.handover.peer_book import read_peers
 from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
 from exactring.cluster.launch.logs import configure_logging
 from exactring.cluster.launch.paused_workers import PauseMonitor

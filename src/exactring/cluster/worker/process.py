@@ -182,7 +182,7 @@ class _WorkerProcess:
         self._training.cancel_preparation()
         self._uploader.end_upload()
         if self._departure.is_announced:
-            send(protocol.Leaving(is_repeated=True))
+            send(protocol.Leaving())
 
         def receive(message: protocol.CoordinatorMessage) -> None:
             nonlocal entries
@@ -266,7 +266,7 @@ class _WorkerProcess:
                 send(protocol.DoneReceived())
                 self._history_thread.submit(lambda: record_job_end(resources))
                 self._departure.is_leader_exit_planned = True
-                if resources.settings.exit_when_done:
+                if resources.settings.exit_when_done and not self._exit_requested.is_set():
                     self._is_done = True
                     self._departure.receive_release(protocol.Release(is_handed_over=False))
                     loop, request_exit = asyncio.get_running_loop(), self._exit_requested.set

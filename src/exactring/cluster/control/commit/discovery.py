@@ -216,10 +216,13 @@ class Discovery:
             quorum.find_missing_readers(membership, heard, retired, self._has_stored_record)
             for membership in memberships
         )
-        self.missing_machines = sorted(
-            {name for names in missing for name in names}
-            or quorum.find_missing_zone_readers(self.newest, memberships, heard, retired)
-        )
+        missing_names = {name for names in missing for name in names}
+        has_current_zones = not merge_transfers(transfers, [self.newest])
+        if has_current_zones and not missing_names:
+            missing_names.update(
+                quorum.find_missing_zone_readers(self.newest, memberships, heard, retired)
+            )
+        self.missing_machines = sorted(missing_names)
         if self.missing_machines:
             self.reason = describe_missing_quorum(self.missing_machines)
             if backup_record:

@@ -239,6 +239,8 @@ class Publisher:
         retired = self._context.retired_disk_ids
         absent = set(self.known_machines.values()) - {m.id for m in self._roster.list_usable()}
         absent_members = sorted(member for member in absent if member.disk_id not in retired)
+        leaving = self._context.leaving_machines.difference(member.name for member in members)
+        staying = [m for m in self._roster.list_usable() if m.id.name not in leaving]
         record = replace(
             latest.record,
             epoch=self._context.epoch,
@@ -247,7 +249,7 @@ class Publisher:
             is_first=latest.record.is_first and self.published is None,
             predecessors=list_predecessors(self._memberships, members),
             absent=tuple(absent_members[:MAX_RECORDED_ABSENT_COUNT]),
-            zone_members=list_zone_members(self._roster.list_usable(), members),
+            zone_members=list_zone_members(staying, members),
             retired_disk_ids=tuple(sorted(retired)),
         )
         self.check_record()

@@ -40,11 +40,16 @@ def list_held_votes(
 ) -> list[VoteTransfer]:
     """Return the transfers to disk_id, which has records and the merged transfers.
 
-    Its own vote, if it has never moved, is a transfer with number 0.
+    Its own vote, if it has never moved, is a transfer with number 0. A zone member has one too,
+    which only shows a leader that the record's zone_members are outdated.
     """
     votes = [transfer for transfer in transfers if transfer.holder.disk_id == disk_id]
     has_moved = any(t.voter_disk_id == disk_id and t.epoch >= promised_epoch for t in transfers)
-    memberships = (item for record in records for item in (record.members, *record.predecessors))
+    memberships = (
+        item
+        for record in records
+        for item in (record.members, *record.predecessors, *record.zone_members)
+    )
     voter = next((m for members in memberships for m in members if m.disk_id == disk_id), None)
     if voter and not has_moved:
         votes.append(VoteTransfer(disk_id, promised_epoch, 0, voter))

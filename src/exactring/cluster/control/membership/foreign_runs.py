@@ -13,11 +13,13 @@ class ForeignRuns:
         self._settings_hash, self._job_hash = context.run.hash_settings(), hash_job(context.run.job)
         self._ended_runs: set[tuple[str, str | None]] = set()  # settings hash and run id
         self._other_job_run_ids: set[str | None] = set()  # they finished without this revision
+        self._run_id_sets: set[frozenset[str | None]] = set()  # the runs of each machine
         self._first_seen_at_s: dict[MachineId, float] = {}
 
     def record_runs(self, state: protocol.MachineState) -> None:
         """One machine that saw a job end speaks for those that were down at the time."""
         runs = (state.runs.current, *state.runs.inactive)
+        self._run_id_sets.add(frozenset(run.run_id for run in runs if run and run.run_id))
         for run in (run for run in runs if run and run.has_ended):
             self._ended_runs |= {(run.settings_hash, run.run_id), (run.settings_hash, None)}
             if run.finished_job_hashes and self._job_hash not in run.finished_job_hashes:
@@ -54,16 +56,19 @@ class ForeignRuns:
         """
         context, current = self._context, state.runs.current
         runs = self._list_own_runs(state, run_id)
-        has_this_run = run_id is not None and any(run.run_id == run_id for run in runs)
-        is_other_cluster = current and self.is_own_run(current, run_id) and not has_this_run
-        if context.run.expected_machines or not current or is_other_cluster:
+        if context.run.expected_machines or not current:
             self._roster.refuse(machine, refusal)
             return
         waited_s = context.now_s - self._first_seen_at_s.setdefault(machine.id, context.now_s)
-        if runs or (current.settings_hash, current.run_id) in self._ended_runs:
+        # Two runs of one job are of one cluster only if some machine has served both.
+        is_shared = any({run_id, current.run_id} <= run_ids for run_ids in self._run_id_sets)
+        is_other_cluster = self.is_own_run(current, run_id) and not is_shared
+        has_ended = (current.settings_hash, current.run_id) in self._ended_runs
+        if (runs or has_ended) and not is_other_cluster:
             self._request_switch(machine, state, runs[0].name if runs else None)
         elif waited_s > context.timeout_s:
-            self._roster.refuse(machine, f"{refusal}, which has neither finished nor been stopped")
+            suffix = "" if is_other_cluster else ", which has neither finished nor been stopped"
+            self._roster.refuse(machine, refusal + suffix)
         self._disconnect_workers(machine)
 
     def disconnect_run_machines(self, run_id: str | None) -> None:

@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 
 from exactring.cluster import protocol
 from exactring.cluster.control.commit.publisher import Publisher
-from exactring.cluster.control.commit.quorum import count_write_quorum
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.membership.generation import Generation
 from exactring.cluster.control.membership.peer_lists import PeerLists, describe_peer
@@ -47,15 +46,18 @@ class Handover:
         self._noticed_machines: set[MachineId] = set()
         self._numbers = itertools.count()
         self._noticed_at_s = state.context.now_s
-        self._has_earlier_notice = False  # a worker received SIGTERM before it reached this leader
+        self._has_recorded_earlier_losses = False
         self._is_training = False  # or it was, until this coordinator received SIGTERM
         self._ending: tuple[Generation, list[Machine]] | None = None  # its end detaches them
 
     @property
+    def has_receivers(self) -> bool:
+        return bool(self._leaves) and len(self._list_staying()) >= MIN_HOLDER_COUNT
+
+    @property
     def is_under_way(self) -> bool:
         """A coordinator that exits now would leave the votes of leaving machines in place."""
-        has_receivers = self._leaves and len(self._list_staying()) >= MIN_HOLDER_COUNT
-        return bool(has_receivers) and not self._is_overdue()
+        return self.has_receivers and not self._is_overdue()
 
     @property
     def keeps_absent_voters(self) -> bool:
@@ -66,9 +68,8 @@ class Handover:
         absent = {member for member in published.record.members if not roster.find_machine(member)}
         return bool(absent) and absent <= self._noticed_machines
 
-    def receive_notice(self, worker: Worker, notice: protocol.Leaving) -> None:
+    def receive_notice(self, worker: Worker) -> None:
         worker.is_leaving, self._noticed_at_s = True, self._context.now_s
-        self._has_earlier_notice |= notice.is_repeated
         self._workers.add(worker)
         self._noticed_machines.add(worker.hello.machine)
 
@@ -121,13 +122,17 @@ class Handover:
         return context.now_s >= self._noticed_at_s + QUORUM_WAIT_IN_TIMEOUTS * context.timeout_s
 
     def _record_earlier_losses(self) -> None:
-        """The previous leader may have been waiting for the voters that this one has not seen."""
-        if self._has_earlier_notice and self._state.discovery.memberships:
-            self._has_earlier_notice = False
-            for member in self._state.list_known_machines():
-                is_retired = member.disk_id in self._context.retired_disk_ids
-                if not (is_retired or self._roster.find_machine(member)):
-                    self._roster.lost_at_s.setdefault(member.name, self._context.started_at_s)
+        """A machine that this leader has not seen may have been lost just before its term."""
+        newest, context = self._state.discovery.newest, self._context
+        if self._has_recorded_earlier_losses or not (self._workers and newest):
+            return
+        self._has_recorded_earlier_losses = True
+        for member in (*self._state.list_known_machines(), *newest.absent):
+            has_left = (
+                member.disk_id in context.retired_disk_ids or member in self._noticed_machines
+            )
+            if not (has_left or self._roster.find_machine(member)):
+                self._roster.lost_at_s.setdefault(member.name, context.started_at_s)
 
     def _advance_without_holders(self, remaining: list[Machine]) -> None:
         """Fewer than two usable machines stay. It is a shutdown, unless others may come back."""
@@ -190,15 +195,16 @@ class Handover:
         """Return whether no vote is left to move.
 
         An idle run keeps its voters, or a shutdown would leave only two. They go if machines have
-        joined to replace them, or if those that remain could never admit a replacement.
+        joined to replace them (journal/bug-new-idle-leave-removes-voters.md).
         """
         assert publisher.published is not None
         record, names = publisher.published.record, self._context.leaving_machines
-        remaining_count = sum(member.name not in names for member in record.members)
+        is_named = any(
+            m.name in names for m in itertools.chain(record.members, *record.zone_members)
+        )
         is_replacement = len(staying) + len(names) > record.machine_count
-        keeps_quorum = remaining_count >= count_write_quorum(len(record.members))
-        is_due = self._is_training or is_replacement or not keeps_quorum
-        if remaining_count == len(record.members) or not is_due:
+        keeps_voters = {machine.id for machine in staying}.issuperset(record.members)
+        if not (is_named and (self._is_training or is_replacement or keeps_voters)):
             return True
         if publisher.is_caught_up:
             publisher.amend()

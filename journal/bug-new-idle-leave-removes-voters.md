@@ -1,0 +1,14 @@
+# A leave of most voters of an idle job removed them
+
+**Found by** a comparison of the manual with that of the last release. It had promised that a leave from a stopped, finished or paused job removes no voter unless another machine can take its place.
+The [fix for replacements](bug-1.17-replacement-while-stopped.md) also removed voters when most left at once, and weakened that sentence. After a shutdown of five machines in two groups, the last two were then the only voters.
+
+**Can a leave both keep the voters and hand over their votes?** No. Let five of seven voters leave a stopped job, with no replacement. Keeping the voters means that any read quorum
+resumes the job, so the five do. Handing over the votes means that the other two do. With two coordinators, or a lost store, both groups publish without hearing of each other, and a reader's step moves back.
+The released manual decides the case: the rule for idle jobs is its stated exception to the first step of a handover. All data is handed over either way.
+
+**Fix.** The votes of an idle job move only if machines have joined, or if non-voters can take them. The sentence is restored.
+
+**Test.** `tests/simulation/test_overlapping_leaves.py::test_shutdown_of_a_stopped_job_in_two_groups_removes_no_voter`.
+
+**Cost.** As in the last release, an idle job that loses most voters for good needs `retire`, unless their replacements join first.

@@ -1,0 +1,78 @@
+"""Leaves beside the end of the job, a change of leader, and the loss of a zone."""
+
+import pytest
+
+from exactring.cluster import protocol
+from tests.simulation.scaling import count_events, kill_machines
+from tests.simulation.test_correlated_faults import create_world, destroy_machines, run_until_step
+from tests.simulation.test_handover import NOTICE_S, assert_two_copies, terminate_machines
+from tests.simulation.test_large_clusters import list_voters, read_saved_step, restart_coordinator
+from tests.simulation.worker import Connection
+from tests.simulation.world import run_for
+
+
+def create_stopped_world(machine_count, **scenario):
+    world = create_world(machine_count, until_step=20, **scenario)
+    destroy_machines(world, list(world.workers)[machine_count:])
+    world.clock.run_until(60, lambda: world.stopped_status)
+    run_for(world, 15)
+    return world
+
+
+def test_no_worker_is_told_to_exit_during_a_handover(monkeypatch):
+    world, finished_counts = create_world(5, archive_interval=20), []
+    send_to_worker = Connection.send_to_worker
+
+    def delay_copies(connection, message):
+        if isinstance(message, protocol.Done):
+            finished_counts.append(count_events(world, "handover_finished"))
+        if isinstance(message, protocol.ConfirmCopies):
+            world.clock.call_later(2, send_to_worker, connection, message)
+        else:
+            send_to_worker(connection, message)
+
+    run_until_step(world, 25)
+    monkeypatch.setattr(Connection, "send_to_worker", delay_copies)
+    world.clock.call_later(0.1, world.coordinators["coordinator-0"].stop_job)
+    terminate_machines(world, world.list_copies(20, 0)[:2])
+    run_for(world, 2)
+    assert set(finished_counts) == {1}
+
+
+@pytest.mark.parametrize("leader_delay_s", [0, 2])
+def test_new_leader_waits_for_a_machine_that_was_lost_before_its_term(leader_delay_s):
+    world = create_world(5, step_count=2000)
+    run_until_step(world, 10)
+    crashed_name, _, *leaving_names = sorted(world.workers)
+    kill_machines(world, [crashed_name])
+    run_for(world, leader_delay_s)
+    restart_coordinator(world)
+    run_for(world, 4)
+    world.clock.call_later(2.5, world.start_workers, crashed_name)
+    terminate_machines(world, leaving_names)
+    assert count_events(world, "handover_finished") == 1
+    assert_two_copies(world)
+
+
+@pytest.mark.parametrize("are_voters_replaced", [False, True])
+def test_zone_is_lost_after_machines_have_left_a_stopped_job(are_voters_replaced):
+    world = create_stopped_world(3 if are_voters_replaced else 6, zones="abc")
+    voters = list_voters(world)
+    for name in voters * are_voters_replaced:
+        world.add_machine(world.zones[name])
+    run_for(world, 3)
+    terminate_machines(world, [n for n in world.workers if (n in voters) == are_voters_replaced])
+    kill_machines(world, [min(world.workers)])
+    restart_coordinator(world)
+    run_for(world, 5)
+    assert read_saved_step(world) == 20
+
+
+@pytest.mark.parametrize("machine_count", [5, 7])
+def test_shutdown_of_a_stopped_job_in_two_groups_removes_no_voter(machine_count):
+    world = create_stopped_world(machine_count)
+    voters = list_voters(world)
+    assert terminate_machines(world, voters[2:]) < NOTICE_S - 1
+    assert_two_copies(world)
+    run_for(world, 2)
+    assert list_voters(world) == voters
