@@ -9,15 +9,17 @@ import pytest
 
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.storage import CoordinatorStorage
+from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.run_directory import STORE_FILE
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.store.election import ControlStore
 from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.locks import DirectoryLock
+from tests.cluster.test_restored_disk import publish_record
 from tests.support.jobs import build_job
 
 
-async def run_term(directory, publishes=True):
+async def run_term(directory, publishes=True, histories=()):
     """Return is_store_restored of the first term of a new process."""
     run = RunSettings(job=build_job(steps=20))
     settings = CoordinatorSettings(run=run, run_directory=directory, host="", port=0)
@@ -29,6 +31,9 @@ async def run_term(directory, publishes=True):
         store.poll()
         await log.start_term(store.term_id)
         is_restored = log.is_store_restored
+        await storage.open_mirror()
+        for history in histories:
+            await storage.record_history(store.term_id, history, {})
         if publishes:
             await log.record_publication(store.term_id)
         await storage.close()
@@ -48,10 +53,24 @@ def test_store_restored_in_place_counts_as_old_until_a_publication(tmp_path, is_
     assert not asyncio.run(run_term(tmp_path))
 
 
-@pytest.mark.xfail(strict=True, reason="the file's times look like those of a write")
 def test_store_restored_with_a_new_modification_time_counts_as_old(tmp_path):
     asyncio.run(run_term(tmp_path))
     content = (tmp_path / STORE_FILE).read_bytes()
     asyncio.run(run_term(tmp_path))
     (tmp_path / STORE_FILE).write_bytes(content)
     assert asyncio.run(run_term(tmp_path))
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_store_restored_across_a_change_of_voters_in_one_term_counts_as_old(tmp_path, is_restored):
+    path, contents = tmp_path / STORE_FILE, []
+
+    def change_voters():
+        for sequence, names in enumerate(["ab", "ac"], start=1):
+            publish_record(tmp_path / "voter", sequence, names)
+            yield HistoryStore(tmp_path / "voter").read_history(is_published=True)
+            contents.append(path.read_bytes())
+
+    asyncio.run(run_term(tmp_path, publishes=False, histories=change_voters()))
+    path.write_bytes(contents[0 if is_restored else 1])
+    assert asyncio.run(run_term(tmp_path)) == is_restored

@@ -35,6 +35,7 @@ class Configuration(NamedTuple):
     has_revisions: bool = False  # a leader's first record may add an exclusion
     max_retired_count: int = 0  # of machines that are destroyed and retired, all at once
     zones: str = ""  # of each machine; the voters then outlive the loss of any one zone
+    detects_rollback: bool = False  # as after a restore of files, but not of a block device
     transfer_count: int = 0  # of votes, from any machine to any other and at any time
 
 
@@ -80,6 +81,9 @@ class Disk(NamedTuple):
     promise: tuple[int, int] = (0, 0)  # epoch and leader index
     record: Record | None = None
     transfers: tuple[VoteTransfer, ...] = ()
+    is_restored: bool = False
+
+    content = property(lambda self: self._replace(promise=None))  # all that decides the head
 
 
 class Leader(NamedTuple):
@@ -185,7 +189,7 @@ class Model:
         zones = self._configuration.zones
         for lost_zone in set(zones):
             disks = [d for d, zone in zip(state.disks, zones, strict=True) if zone != lost_zone]
-            contents = tuple((disk.machine, disk.record, disk.transfers) for disk in disks)
+            contents = tuple(disk.content for disk in disks)
             head = self._find_head(contents, Knowledge(state.publications[-1], True), frozenset())
             machines = [disk.machine for disk in disks]
             if head is None or any(
@@ -224,7 +228,7 @@ class Model:
         """Yield each read quorum with its knowledge, its head and the lowest possible epoch."""
         for indices in _list_subsets(_exclude_retired(state, groups)):
             heard = [state.disks[index] for index in indices]
-            contents = tuple((disk.machine, disk.record, disk.transfers) for disk in heard)
+            contents = tuple(disk.content for disk in heard)
             for knowledge in knowledge_options:
                 head = self._find_head(contents, knowledge, state.retired_disk_ids)
                 # A store and machines that have all lost the run are outside the fault model.
@@ -316,6 +320,8 @@ class Model:
                 _check_continuation(head, state.publications[-1], "published as", action)
             head = head._replace(memberships=(record.members,), transfers=())
             state = state._replace(publications=(*state.publications, record))
+            if 0 in disks and disks[0].is_restored:
+                state = _replace_disks(state, {0: disks[0]._replace(is_restored=False)})
             successor = _replace_leader(state, leader._replace(head=head, has_published=True))
             yield ("publish", *action), successor
 
@@ -331,6 +337,7 @@ class Model:
             return
         faults = self._configuration.disk_faults
         disks = sorted(state.backups, key=repr) if "rollback" in faults else []
+        disks = [disk._replace(is_restored=self._configuration.detects_rollback) for disk in disks]
         if "wipe" in faults:
             disks.append(Disk(MachineId("m0", "new")))
         for disk in disks:
@@ -419,27 +426,32 @@ def _check_continuation(head, published, *description):
 
 
 def _find_head(heard, knowledge, retired):
-    """Return what a leader adopts from each (machine, record, transfers); None without a quorum."""
+    """Return what a leader adopts after hearing those disks; None without a quorum."""
     published = [knowledge.record] if knowledge.record else []
     stored = [
         record
-        for _, record, _ in heard
+        for record in (disk.record for disk in heard)
         if record and all(_is_adoptable(record, item) for item in published)
     ]
     newest = quorum.choose_newest_record(stored, published)
     if newest is None:
         return Head(0, (), (), None) if len(heard) >= 2 else None
-    transfers = vote_transfers.merge_transfers(item for *_, items in heard for item in items)
+    transfers = vote_transfers.merge_transfers(item for disk in heard for item in disk.transfers)
     memberships = quorum.list_live_memberships(newest, published, transfers)
     if not knowledge.is_stored and quorum.breaks_read_quorum(
         memberships, newest.retired_disk_ids, retired
     ):
         retired = newest.retired_disk_ids
-    machines = [machine for machine, *_ in heard]
+    machines = [disk.machine for disk in heard]
     if any(
         quorum.find_missing_readers(m, machines, retired, knowledge.is_stored) for m in memberships
     ):
         return None
+    restored = {disk.machine.disk_id for disk in heard if disk.is_restored}
+    for arguments in ((members, machines, retired, restored) for members in memberships):
+        is_unreliable = not knowledge.is_stored and quorum.find_unreliable_voter(*arguments)
+        if is_unreliable or quorum.find_missing_witnesses(*arguments):
+            return None
     if quorum.find_missing_zone_readers(newest, memberships, machines, retired):
         return None
     return Head(newest.step, memberships, newest.revisions, newest.run_id, transfers)

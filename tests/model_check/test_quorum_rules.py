@@ -28,6 +28,12 @@ SMALL_CONFIGURATIONS = {
     ),
     "zones": Configuration(5, 3, 0, 2, zones="abcab"),
     "zones_store_and_disk": Configuration(6, 3, 0, 1, True, ROLLBACK, zones="abcabc"),
+    "transfers": Configuration(3, 3, 0, 1, has_faulty_store=True, transfer_count=2),
+    "transfers_and_election": Configuration(3, 3, 1, 1, has_faulty_store=True, transfer_count=1),
+    "store_and_restored_files": Configuration(4, 3, 0, 1, True, ROLLBACK, detects_rollback=True),
+    "lost_store_and_disk_of_2": Configuration(
+        3, 2, 0, 1, False, ROLLBACK + WIPE, has_lost_store=True, detects_rollback=True
+    ),
     "retirement_of_5": Configuration(5, 5, 0, 1, has_lost_store=True, max_retired_count=3),
 }
 LARGE_CONFIGURATIONS = {
@@ -44,6 +50,8 @@ LARGE_CONFIGURATIONS = {
     "revision_and_disk": Configuration(3, 3, 1, 2, disk_faults=ROLLBACK, has_revisions=True),
     "revision_and_store": Configuration(3, 3, 1, 2, has_faulty_store=True, has_revisions=True),
     "zones_and_election": Configuration(5, 3, 1, 2, zones="abcab"),
+    "transfers_to_a_joiner": Configuration(3, 2, 1, 1, has_faulty_store=True, transfer_count=2),
+    "restored_files_2_records": Configuration(4, 3, 0, 2, True, ROLLBACK, 3, detects_rollback=True),
     "retirement_2_records": Configuration(3, 3, 1, 2, max_retired_count=2),
 }
 
@@ -90,6 +98,9 @@ def test_rules_keep_the_invariants_in_a_large_configuration(name):
         ("count_required_readers", count_plain_readers, "lost_store_and_disk", LOST_STEP),
         ("breaks_read_quorum", lambda *_: False, "retirement_and_lost_store", LOST_STEP),
         ("find_missing_zone_readers", lambda *_: [], "zones_store_and_disk", STALE_READ),
+        ("list_holders", lambda *_: (), "transfers", STALE_READ),
+        ("find_missing_witnesses", lambda *_: [], "store_and_restored_files", STALE_READ),
+        ("find_unreliable_voter", lambda *_: None, "lost_store_and_disk_of_2", LOST_STEP),
     ],
 )
 def test_search_catches_a_weakened_rule(monkeypatch, rule, replacement, name, violation):
@@ -127,6 +138,12 @@ def test_read_and_write_quorums_outlive_any_zone_of_any_sizes(zone_count):
 def test_three_equal_zones_have_the_most_voters_that_outlive_one():
     counts = [sum(voters.count_zone_voters([size] * 3)) for size in range(1, 7)]
     assert counts == [3, 3, 9, 12, 15, 15]
+
+
+def test_search_catches_a_leader_that_ignores_a_late_transfer(monkeypatch):
+    monkeypatch.setattr(model, "_ends_term", lambda *_: False)
+    with pytest.raises(InvariantError):
+        search_states(SMALL_CONFIGURATIONS["transfers_and_election"])
 
 
 def test_search_catches_a_membership_of_one_machine(monkeypatch):

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.job.spec import Exclusion
+from tests.simulation.disk import Disk
 from tests.simulation.scaling import kill_machines
 from tests.simulation.test_correlated_faults import create_world, destroy_machines, run_until_step
 from tests.simulation.test_large_clusters import (
@@ -155,6 +156,39 @@ def test_cluster_that_is_restored_whole_shows_no_step_before_that_of_the_backup(
     restore_store(world, store)
     start_machines(world, world.workers)
     run_until_step(world, STEP_COUNT)  # World checks every read
+
+
+def report_restored_disk(world, name):
+    world.disks[name].state = replace(world.disks[name].state, is_restored=True)
+
+
+def test_restored_disk_is_no_part_of_a_majority_beside_an_old_store():
+    world = create_small_world(3)
+    names, store = roll_back_voter_change(world, world.add_machine)
+    report_restored_disk(world, names[0])
+    restore_store(world, store)
+    check_leader_waits(world, names)
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_lost_store_and_one_lost_disk_of_two_show_no_older_step(is_empty):
+    world = create_small_world(2)
+    names, _ = roll_back_voter_change(world, world.add_machine)
+    if is_empty:
+        world.disks[names[0]] = Disk(world.create_id("disk"))
+    else:
+        report_restored_disk(world, names[0])
+    restart_coordinator(world, is_store_lost=True)
+    start_machines(world, names)
+    run_for(world, 20)
+    assert read_saved_step(world) is None
+    assert get_leader(world).get_status(False).missing_machines == (names[0],)
+    start_machines(world, world.workers)
+    run_for(world, 2)
+    coordinator = world.coordinators["coordinator-0"]
+    assert not coordinator.retire_machines(names[:1])
+    assert coordinator.retire_machines(names[:1], accepts_unknown_saves=True)
+    run_until_step(world, STEP_COUNT)
 
 
 @pytest.mark.xfail(strict=True, reason="no reachable process knows of the later steps")

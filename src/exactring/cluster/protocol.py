@@ -146,6 +146,7 @@ class MachineState(Message, frozen=True, kw_only=True):
     is_history_readable: bool = True  # if not, the next Commit must have the job and all entries
     free_byte_count: Natural | None = None  # of the disk; None if unknown
     vote_transfers: tuple[VoteTransfer, ...] = ()
+    is_restored: bool = False  # the directory was copied or restored since its last publication
 
 
 class HistoryReply(Message, frozen=True):

@@ -31,6 +31,13 @@ class VoteTransfer(Struct, frozen=True):
     holder: MachineId
 
 
+class RestoreMarker(Struct, frozen=True):
+    """A file of disk/restore_markers.py."""
+
+    name: str
+    ctime_ns: int
+
+
 class CheckpointId(Struct, frozen=True):
     step: Natural
     manifest_hash: Hash

@@ -10,7 +10,7 @@ from collections.abc import Collection
 from msgspec import Struct
 from msgspec.structs import replace
 
-from exactring.cluster.record import MachineId, Membership
+from exactring.cluster.record import MachineId, Membership, RestoreMarker
 
 
 class Commands(Struct, frozen=True, kw_only=True):
@@ -20,7 +20,7 @@ class Commands(Struct, frozen=True, kw_only=True):
     stop_term_id: str | None = None  # the last term that has kept the job stopped
     retired: Membership = ()
     accepts_unknown_saves: bool = False  # until a record is published
-    directory_ctime_ns: int = 0  # of the marker file beside an exclusive store; a copy has another
+    marker: RestoreMarker | None = None  # beside an exclusive store
 
     def add_stop(self, at_unix_s: float, leader_url: str, term_id: str | None = None) -> "Commands":
         urls = tuple(sorted({*self.stop_leader_urls, leader_url}))

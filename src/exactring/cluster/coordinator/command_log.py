@@ -5,16 +5,15 @@ import math
 import time
 from collections.abc import Callable, Collection
 from contextlib import suppress
-from functools import partial
 
 from msgspec.structs import replace
 
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.coordinator.storage import CoordinatorStorage
-from exactring.cluster.disk.run_directory import STORE_FILE, STORE_MARKER_FILE
-from exactring.cluster.record import MachineId
+from exactring.cluster.disk.restore_markers import create_marker, delete_markers, is_restored
+from exactring.cluster.disk.run_directory import STORE_FILE
+from exactring.cluster.record import CommitRecord, MachineId, Membership
 from exactring.cluster.settings import CoordinatorSettings
-from exactring.files import write_durably
 
 MAX_CTIME_LAG_S = 2.0  # after a write; it allows for file systems with coarse timestamps
 
@@ -32,15 +31,13 @@ class CommandLog:
         self._has_read_stops = self._is_exclusive
         self._has_attempted_read = False
         self._lock = asyncio.Lock()
-        self._marker_path = settings.run_directory / STORE_MARKER_FILE
-        self._directory_ctime_ns = 0
+        self._directory = settings.run_directory
+        # The directory was copied since its last publication, so its store may be old.
+        self.is_store_restored = False
+        self._marked_voters: tuple[Membership, tuple[str, ...]] | None = None  # and retired disks
         if self._is_exclusive:
             self._mark_restored_store()
-
-    @property
-    def is_store_restored(self) -> bool:
-        """The directory was copied since its last publication, so its store may be old."""
-        return self._commands.directory_ctime_ns not in (0, self._directory_ctime_ns)
+            storage.record_listener = self._mark_voter_change
 
     @property
     def retired_names(self) -> set[str]:
@@ -75,9 +72,12 @@ class CommandLog:
                 commands = replace(commands, stopped_at_unix_s=self._commands.stopped_at_unix_s)
             self._commands = commands
         if self._is_exclusive:
-            self._directory_ctime_ns = ctime_ns = await asyncio.to_thread(self._read_marker_ctime)
-            if commands.directory_ctime_ns == 0:
-                await self._update_commands(term_id, partial(replace, directory_ctime_ns=ctime_ns))
+            self.is_store_restored = await asyncio.to_thread(
+                is_restored, self._directory, commands.marker
+            )
+            self._marked_voters = None
+            if not self.is_store_restored:
+                await self._renew_marker(term_id)
         commands = commands.remove_stops(self.earlier_stops)
         if commands.stopped_at_unix_s is not None:
             await self.record_stop(term_id, commands.stopped_at_unix_s)
@@ -98,29 +98,35 @@ class CommandLog:
 
     async def record_publication(self, term_id: str) -> None:
         """A resume counts only now, so that a refused job file leaves the job stopped."""
-        stops, ctime_ns = self.earlier_stops, self._directory_ctime_ns
+        stops = self.earlier_stops
         await self._update_commands(
-            term_id,
-            lambda item: replace(
-                item.remove_stops(stops), accepts_unknown_saves=False, directory_ctime_ns=ctime_ns
-            ),
+            term_id, lambda item: replace(item.remove_stops(stops), accepts_unknown_saves=False)
         )
+        if self.is_store_restored:
+            await self._renew_marker(term_id)
+
+    async def _mark_voter_change(self, term_id: str, record: CommitRecord) -> None:
+        if (voters := (record.members, record.retired_disk_ids)) != self._marked_voters:
+            await self._renew_marker(term_id)
+            self._marked_voters = voters
+
+    async def _renew_marker(self, term_id: str) -> None:
+        """The store's thread keeps the deletion of an ended term before the next creation."""
+        marker = await self._storage.call_store(lambda: create_marker(self._directory))
+        await self._update_commands(term_id, lambda item: replace(item, marker=marker))
+        self.is_store_restored = False
+        await self._storage.call_store(lambda: delete_markers(self._directory, marker))
 
     def _mark_restored_store(self) -> None:
-        """Rewrite the marker if an incremental restore, which skips it, has replaced the store.
+        """Delete the marker if a restore has replaced the store with one of the same voters.
 
         A write sets both ctime and mtime, but such a restore sets the backup's mtime. The first
         write of the lease erases that difference.
         """
         with suppress(OSError):  # a new directory has no store; the first poll reports other errors
-            stat = self._marker_path.with_name(STORE_FILE).stat()
+            stat = (self._directory / STORE_FILE).stat()
             if stat.st_ctime - stat.st_mtime > MAX_CTIME_LAG_S:
-                write_durably(self._marker_path, b"")
-
-    def _read_marker_ctime(self) -> int:
-        if not self._marker_path.exists():
-            write_durably(self._marker_path, b"")
-        return self._marker_path.stat().st_ctime_ns
+                delete_markers(self._directory, kept=None)
 
     async def _read_commands(self) -> Commands:
         stored, empty = await self._storage.read_commands(), self._no_commands

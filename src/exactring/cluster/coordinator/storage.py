@@ -5,7 +5,7 @@ import logging
 import os
 import time
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -67,6 +67,8 @@ class CoordinatorStorage:
 
     def __init__(self, store: ControlStore, lock: DirectoryLock) -> None:
         self.store = store
+        # Called with the term id once the store has a record, and before readers may see it.
+        self.record_listener: Callable[[str, CommitRecord], Awaitable[None]] | None = None
         self._lock = lock
         self._mirror = HistoryStore(lock.directory)
         self._stored_files: tuple[str, set[str]] | None = None  # a term id, and their hashes
@@ -146,6 +148,8 @@ class CoordinatorStorage:
             self._disk_thread.submit(failpoints.hit, "coordinator.before_record")
         )
         await self._write_value(term_id, RECORD_KEY, value)
+        if self.record_listener:
+            await self.record_listener(term_id, history.record)
 
         def write_mirror() -> None:
             if self._is_mirror_damaged:

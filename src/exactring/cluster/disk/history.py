@@ -34,6 +34,7 @@ from exactring.cluster.disk.blobs import (
     write_blob,
 )
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
+from exactring.cluster.disk.restore_markers import create_marker, delete_markers, is_restored
 from exactring.cluster.disk.revision_files import REVISION_FILES_NAME, RevisionFileStore
 from exactring.cluster.protocol import (
     ENTRIES_PER_PAGE,
@@ -47,6 +48,8 @@ from exactring.cluster.protocol import (
 from exactring.cluster.record import (
     CommitRecord,
     History,
+    Membership,
+    RestoreMarker,
     Retention,
     VoteTransfer,
     continues_record,
@@ -86,6 +89,7 @@ class _State(msgspec.Struct, frozen=True, kw_only=True):
     job: Blob | None = None
     ledger: Blob | None = None
     vote_transfers: tuple[VoteTransfer, ...] = ()
+    marker: RestoreMarker | None = None
 
 
 class _Envelope(msgspec.Struct, frozen=True):
@@ -163,6 +167,7 @@ class HistoryStore:
             file_hashes=self.revision_files.list_intact_hashes(),
             partial_file_sizes=self.revision_files.list_partial_sizes(),
             is_history_readable=self._is_readable(state),
+            is_restored=self._is_restored(state),
             listing=listing,
             free_byte_count=shutil.disk_usage(self._directory).free,
         )
@@ -264,8 +269,8 @@ class HistoryStore:
             if defect := find_commit_defect(state.record, commit, entries):
                 return defect
             if accepts_commit(_describe_state(state), commit, entries):
-                self._write_state(
-                    self._extend(state, commit.record, commit.job, entries, commit.manifests)
+                self._write_records(
+                    state, self._extend(state, commit.record, commit.job, entries, commit.manifests)
                 )
                 self._delete_superseded_manifests(commit.record, state.published)
         return None
@@ -273,13 +278,13 @@ class HistoryStore:
     def mark_published(self, order: tuple[int, int], frees_checkpoints: bool = True) -> None:
         with wait_for_lock(self._lock_path):
             state = self._read_state()
-            if state.record and state.record.order == order:
-                self._write_state(replace(state, published=state.record))
+            if (record := state.record) and record.order == order:
+                state = self._write_records(state, replace(state, published=record))
                 self._delete_unused_files(state)
                 if frees_checkpoints:
-                    self.delete_checkpoints(state.record.retention)
+                    self.delete_checkpoints(record.retention)
                 else:
-                    self._delete_superseded_manifests(state.record, state.record)
+                    self._delete_superseded_manifests(record, record)
 
     def store_delta(
         self, delta: HistoryDelta, leader_id: str, later_blocks: Iterable[bytes] = ()
@@ -302,13 +307,13 @@ class HistoryStore:
             return False
         commit = Commit(record, leader_id, delta.job, delta.manifests)
         with wait_for_lock(self._lock_path):
-            state = self._read_state()
+            previous = state = self._read_state()
             if state.record != record:
                 if not accepts_commit(_describe_state(state), commit, entries):
                     return False
                 state = self._extend(state, record, delta.job, entries, delta.manifests)
             self.revision_files.store_files(delta.files)
-            self._write_state(replace(state, published=record))
+            state = self._write_records(previous, replace(state, published=record))
             self._delete_unused_files(state)
             self._delete_superseded_manifests(record, record)
         return True
@@ -442,7 +447,10 @@ class HistoryStore:
         self.checkpoints.delete_lone_manifests(record.retention.first_step, kept_steps)
 
     def _delete_unused_files(self, state: _State) -> None:
-        used_names = {"state.json", *(blob.name for blob in (state.job, state.ledger) if blob)}
+        used_names = {
+            "state.json",
+            *(item.name for item in (state.job, state.ledger, state.marker) if item),
+        }
         for path in self._directory.iterdir():
             if path.name not in used_names and path.name != REVISION_FILES_NAME:
                 path.unlink()
@@ -460,6 +468,25 @@ class HistoryStore:
             raise DamagedHistoryError(f"{path} is unreadable: {error}") from error
         if self._disk_id not in (None, state.disk_id):
             raise DamagedHistoryError(f"{path} has been replaced by that of another disk")
+        return state
+
+    def _is_restored(self, state: _State) -> bool:
+        """Without the lock, another thread may have replaced the marker of state."""
+        return (
+            is_restored(self._directory, state.marker) and self._read_state().marker == state.marker
+        )
+
+    def _write_records(self, previous: _State, state: _State) -> _State:
+        """Renew the marker if the voters change, or once a restored disk has a new publication."""
+        if is_restored(self._directory, previous.marker):
+            is_due = state.published != previous.published
+        else:
+            is_due = previous.marker is None or _get_members(state) != _get_members(previous)
+        if is_due:
+            state = replace(state, marker=create_marker(self._directory))
+        self._write_state(state)
+        if is_due:
+            delete_markers(self._directory, kept=state.marker)
         return state
 
     def _write_state(self, state: _State) -> None:
@@ -526,6 +553,10 @@ def _spool_linked_entries(blocks: Iterable[bytes], last_step: int, spool: Ledger
         if not page or (previous := page[-1]).step == last_step:
             break
     return True
+
+
+def _get_members(state: _State) -> Membership:
+    return state.record.members if state.record else ()
 
 
 def _add_transfers(state: _State, transfers: Iterable[VoteTransfer]) -> _State:

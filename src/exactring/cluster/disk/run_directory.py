@@ -15,7 +15,6 @@ EVENTS_FILE = "events.jsonl"
 INTERVALS_FILE = "intervals.msgpack"
 LOG_FILE = "log.jsonl"
 STORE_FILE = "store.sqlite"
-STORE_MARKER_FILE = "store.marker"
 COORDINATOR_DIRECTORY = "coordinator"
 MACHINES_DIRECTORY = "machines"
 

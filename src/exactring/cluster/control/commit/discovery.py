@@ -212,8 +212,10 @@ class Discovery:
         ):
             retired |= self._context.retired_disk_ids
         heard = [machine.id for machine in machines]
+        restored = {m.id.disk_id for m in machines if m.state and m.state.is_restored}
         missing = (
             quorum.find_missing_readers(membership, heard, retired, self._has_stored_record)
+            + quorum.find_missing_witnesses(membership, heard, retired, restored)
             for membership in memberships
         )
         missing_names = {name for names in missing for name in names}
@@ -231,7 +233,23 @@ class Discovery:
                     "if they are all lost, resume from it"
                 )
             return None
+        names = (quorum.find_unreliable_voter(m, heard, retired, restored) for m in memberships)
+        if self._may_have_unknown_voters(self.newest) and (name := next(filter(None, names), None)):
+            self.missing_machines = [name]
+            self.reason = (
+                f"the control store and the disk of {name} are both empty or may be old, so other "
+                f"machines may have later saves. Start them, or declare {name} gone with "
+                "`exactring retire --accept-unknown-saves`"
+            )
+            return None
         return memberships
+
+    def _may_have_unknown_voters(self, newest: CommitRecord) -> bool:
+        """Return whether a machine that neither the store nor newest names may have voted since."""
+        if self._has_stored_record or self.accepts_unknown_saves:
+            return False
+        is_started = bool(self._published) or not newest.is_first
+        return is_started and not self._context.run.expected_machines
 
     def _find_later_backup_record(self) -> CommitRecord | None:
         """Return the backup's record if neither the store nor a machine has reached its step."""

@@ -52,6 +52,39 @@ def find_missing_readers(
     return _list_absent(members, heard)
 
 
+def find_missing_witnesses(
+    membership: Membership,
+    heard: Collection[MachineId],
+    retired_disk_ids: Collection[str],
+    restored_disk_ids: Collection[str],
+) -> list[str]:
+    """Return the absent members of a small membership in which one has a restored disk.
+
+    That one may have forgotten a change of voters, and the store may be old without a sign.
+    """
+    members = _exclude_retired(membership, retired_disk_ids)
+    is_small = len(set(members)) < ROLLBACK_TOLERANT_MEMBER_COUNT
+    has_restored = any(member.disk_id in restored_disk_ids for member in members)
+    return _list_absent(members, heard) if is_small and has_restored else []
+
+
+def find_unreliable_voter(
+    membership: Membership,
+    heard: Collection[MachineId],
+    retired_disk_ids: Collection[str],
+    restored_disk_ids: Collection[str],
+) -> str | None:
+    """Return the one of two members that has answered with a new or restored disk.
+
+    It was a write quorum, so only the store's record shows whether the other was replaced. Two
+    restored disks are a cluster that was moved.
+    """
+    intact = {machine.disk_id for machine in heard}.difference(restored_disk_ids)
+    members = _exclude_retired(membership, retired_disk_ids)
+    names = [member.name for member in members if member.disk_id not in intact]
+    return names[0] if (len(members), len(names)) == (2, 1) else None
+
+
 def find_missing_zone_readers(
     record: CommitRecord,
     memberships: Iterable[Membership],
