@@ -1,10 +1,13 @@
 """Machines that restart and leave between two jobs, while no coordinator runs."""
 
+import sys
+
 import pytest
 
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.handover.peer_book import read_peers
 from tests.cli.test_run_switching import TIMEOUT_S, weeks  # noqa: F401
+from tests.support import commands
 from tests.support.commands import wait_for_status, write_job_file
 from tests.support.ports import find_free_ports
 from tests.support.waiting import wait_until
@@ -58,3 +61,28 @@ def test_shutdown_without_a_coordinator_exits_with_0(cluster, group_size):
     machines = cluster[1]
     for start in range(0, len(machines), group_size):
         terminate_machines(machines[start : start + group_size])
+
+
+def test_machine_that_gets_sigterm_during_its_start_asks_the_coordinator(
+    tmp_path,
+    weeks,  # noqa: F811
+    monkeypatch,
+):
+    program = (
+        "import signal; from exactring.cluster.launch import supervisor as module;"
+        "load = module.load_worker;"
+        "module.load_worker = lambda: signal.raise_signal(signal.SIGTERM) or load();"
+        "from exactring.cli.main import main; main()"
+    )
+    machines = weeks.start_machines()
+    with weeks.start_week(write_job_file(tmp_path / "1.toml"), "first"):
+        wait_for_status(weeks.url, lambda status: status.state == "finished")
+        for machine in machines:
+            machine.kill()
+        wait_for_status(weeks.url, lambda status: len(status.missing_machines) == 2)
+        weeks.start_machines(names="cd")
+        wait_until(lambda: all(read_peers(tmp_path / name).machines for name in "cd"), TIMEOUT_S)
+        monkeypatch.setattr(commands, "COMMAND", [sys.executable, "-c", program])
+        assert weeks.start_machines(names="a")[0].wait(TIMEOUT_S) == 0
+    for name in "cd":
+        assert list((tmp_path / name).glob("checkpoints/step-*12/*.chunks"))

@@ -3,11 +3,16 @@
 import socket
 import time
 from contextlib import ExitStack, nullcontext
+from types import SimpleNamespace
 
 import pytest
 
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.inactive_runs import finish_switch, request_switch
+from exactring.cluster.handover import final_attempts
 from exactring.cluster.handover.final_attempts import HANDOVER_TIMEOUT_S, finish_handover
 from exactring.cluster.handover.peer_book import read_peers, write_peers
+from exactring.cluster.handover.receiver import CopyReceiver
 from exactring.cluster.protocol import Peer, Peers
 from exactring.cluster.record import MachineId
 from exactring.errors import IncompleteCopyError
@@ -65,3 +70,28 @@ def test_notice_for_another_disk_at_the_same_address_adds_no_peer(tmp_path):
         peers = [Peer(MachineId("b", "another-disk"), other.peer.address, None)]
         assert sender.peer_book.send_notices(sender.peer, peers, 60) == peers
         assert read_peers(other.path).machines == []
+
+
+def test_handover_continues_after_its_receivers_switch_runs(tmp_path, monkeypatch):
+    with ExitStack() as stack:
+        leaver, *others = (DataDirectory(tmp_path / name, None, stack) for name in "abc")
+        leaver.write_chunk(1, 0)
+        write_peers(leaver.path, Peers(peers := [other.peer for other in others], 0, 60.0))
+        leaver.peer_book.is_leaving = True
+        assert leaver.peer_book.send_notices(leaver.peer, peers, 60) == []
+        for other in others:
+            other.receiver.serve_request = lambda *_: None  # it closes the connection
+
+        def finish_restarts(_duration_s):
+            for other in others:
+                request_switch(other.path, other.peer.machine.disk_id, None)
+                finish_switch(other.path)
+                other.receiver = CopyReceiver(
+                    other.path, HistoryStore(other.path).open_for_writing()
+                )
+            monkeypatch.undo()
+
+        clock = SimpleNamespace(monotonic=time.monotonic, sleep=finish_restarts)
+        monkeypatch.setattr(final_attempts, "time", clock)
+        finish_handover(leaver.path, None, time.monotonic())
+        assert len(list(tmp_path.glob("[bc]/runs/*/checkpoints/step-*1/*.chunks"))) == 2

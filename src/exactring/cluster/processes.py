@@ -36,6 +36,7 @@ class Child:
     prepare: Callable[[], None] = lambda: None  # runs in the parent before each fork
     # Given its pid and whether it has been sent SIGTERM, whether others wait for it without end.
     is_blocking: Callable[[int, bool], bool] = lambda *_: False
+    defers_sigterm: bool = False  # run unblocks the signal once it can handle it
     pid: int | None = None
     start_time_s: float | None = 0.0  # of the running or next process; None: not scheduled
     crash_count: int = 0  # consecutive failures without a stable uptime
@@ -63,7 +64,7 @@ class ProcessGroup:
             child.start_time_s = time.monotonic()
             try:
                 child.prepare()
-                child.pid = _fork(child.run)
+                child.pid = _fork(child)
                 self._running[child.pid] = child
             except OSError as error:
                 _logger.error("cannot start %s: %s", child.name, error)
@@ -178,7 +179,7 @@ def raise_open_file_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
-def _fork(run: Callable[[], int]) -> int:
+def _fork(child: Child) -> int:
     parent_pid = os.getpid()
     for stream in (sys.stdout, sys.stderr):
         with suppress(OSError):  # a log that cannot be written must not prevent a restart
@@ -190,8 +191,9 @@ def _fork(run: Callable[[], int]) -> int:
         exit_with_parent(parent_pid)
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent decides what Ctrl-C does
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, _HANDLED_SIGNALS)
-        exit_code = run()
+        deferred = {signal.SIGTERM} if child.defers_sigterm else set()
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, _HANDLED_SIGNALS - deferred)
+        exit_code = child.run()
     except BaseException:
         _logger.exception("process %d failed", os.getpid())
     finally:

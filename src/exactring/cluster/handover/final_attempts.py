@@ -9,6 +9,7 @@ from exactring.cluster.handover.peer_book import (
     confirm_addresses,
     get_peer_state,
     read_peers,
+    record_leaves,
 )
 from exactring.cluster.handover.sender import REQUIRED_COPY_COUNT, Confirmation, CopySender
 from exactring.errors import IncompleteCopyError
@@ -27,23 +28,37 @@ def compute_handover_timeout_s(failure_timeout_s: float) -> float:
     return max(HANDOVER_TIMEOUT_S, HANDOVER_TIMEOUT_FACTOR * failure_timeout_s)
 
 
+def attempt_handover(directory: Path, tls: TlsContexts | None) -> bool:
+    peers, sender = read_peers(directory), CopySender(directory, tls)
+    return sender.confirm_copies(peers.machines, peers.failure_timeout_s).is_complete
+
+
 def finish_handover(directory: Path, tls: TlsContexts | None, noticed_at_s: float) -> None:
     """Return once the copies are confirmed, or the whole cluster shuts down.
 
     A shutdown of one machine after the other ends with one peer, which then gets everything.
     """
     peers, sender = read_peers(directory), CopySender(directory, tls)
-    deadline_s = noticed_at_s + compute_handover_timeout_s(peers.failure_timeout_s)
+    timeout_s = compute_handover_timeout_s(peers.failure_timeout_s)
+    names = {peer.machine.name for peer in peers.machines}.difference(peers.lost_names)
+    seen_at_s = dict.fromkeys(names, noticed_at_s)
     while True:
         started_at_s = time.monotonic()
         result = sender.confirm_copies(peers.machines, peers.failure_timeout_s)
         if result.is_complete:
             return
         confirm_addresses(directory, result.answering_names)
+        record_leaves(directory, result.leaving_names)
+        seen_at_s |= dict.fromkeys(result.answering_names, time.monotonic())
+        awaits_restart = any(
+            get_peer_state(directory, name) == PeerState.HAS_CURRENT_ADDRESS
+            and started_at_s < seen_at_s[name] + timeout_s
+            for name in seen_at_s.keys() & result.refusing_names
+        )
         unknown_count = sum(_may_run(directory, p.machine.name, result) for p in peers.machines)
         is_isolated = 0 < unknown_count == len(peers.machines)
         running_count = result.staying_count + unknown_count
-        is_shutdown = running_count < REQUIRED_COPY_COUNT and not is_isolated
+        is_shutdown = running_count < REQUIRED_COPY_COUNT and not (is_isolated or awaits_restart)
         if is_shutdown and result.staying_count == 0:
             _logger.warning(
                 "no other machine runs; keep %s, which has %s",
@@ -54,7 +69,8 @@ def finish_handover(directory: Path, tls: TlsContexts | None, noticed_at_s: floa
         if is_shutdown and not (result.list_parts(1) or peers.lost_count):
             _logger.warning("only one other machine runs, and has copies of %s", directory)
             return
-        if time.monotonic() >= deadline_s and sender.advanced_at_s < started_at_s:
+        is_overdue = time.monotonic() >= noticed_at_s + timeout_s and not awaits_restart
+        if is_overdue and sender.advanced_at_s < started_at_s:
             raise IncompleteCopyError(
                 f"the handover is incomplete: {describe_shortfall(result)}. Keep {directory}, "
                 "and start this machine again when two others can take its data"

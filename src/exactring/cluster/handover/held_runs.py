@@ -1,5 +1,6 @@
 """The runs of a data directory, current and inactive, as both sides of a handover see them."""
 
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -24,6 +25,15 @@ def map_run_directories(directory: Path) -> dict[Path, RunKey]:
         elif settings_hash:
             runs[path] = RunKey(settings_hash, None, path == directory)
     return runs
+
+
+def has_disk_id(directory: Path, disk_id: str) -> bool:
+    """A peer may know this machine from a run that is inactive by now."""
+    for path in (directory, *list_run_directories(directory)):
+        with suppress(OSError):
+            if HistoryStore(path).read_disk_id() == disk_id:
+                return True
+    return False
 
 
 def find_run_directory(directory: Path, run: RunKey) -> Path | None:

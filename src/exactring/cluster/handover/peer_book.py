@@ -15,8 +15,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import list_run_directories
+from exactring.cluster.handover.held_runs import has_disk_id
 from exactring.cluster.handover.peer_client import PeerClient, send_value
 from exactring.cluster.network.handover_messages import PeerNotice
 from exactring.cluster.protocol import Peer, Peers
@@ -36,7 +35,7 @@ _peer_states = mmap.mmap(-1, 1 << 22)
 
 class PeerState(enum.IntEnum):
     MAY_RUN = 0  # even if its last known address refuses connections
-    HAS_CURRENT_ADDRESS = 1  # so it does not run if that address refuses connections
+    HAS_CURRENT_ADDRESS = 1  # so it has ended or is restarting if that address refuses
     HAS_LEFT = 2  # so it does not run unless it answers
 
 
@@ -62,6 +61,11 @@ def confirm_addresses(directory: Path, names: Iterable[str]) -> None:
             _set_peer_state(directory, name, PeerState.HAS_CURRENT_ADDRESS)
 
 
+def record_leaves(directory: Path, names: Iterable[str]) -> None:
+    for name in names:
+        _set_peer_state(directory, name, PeerState.HAS_LEFT)
+
+
 class PeerBook:
     """One worker's side of the notices. If a write fails, the previous addresses stay."""
 
@@ -74,16 +78,18 @@ class PeerBook:
         names = {peer.machine.name for peer in peers.machines}
 
         def update(previous: Peers) -> Peers:
+            for peer in filter(self._has_left, set(peers.machines).difference(previous.machines)):
+                _set_peer_state(self._directory, peer.machine.name, PeerState.MAY_RUN)
             if peers.machines and not self.is_leaving:
                 return peers
             removed = [peer for peer in previous.machines if peer.machine.name not in names]
-            for peer in removed:
-                _set_peer_state(self._directory, peer.machine.name, PeerState.HAS_LEFT)
+            if self.is_leaving:
+                confirm_addresses(self._directory, (peer.machine.name for peer in removed))
+            else:
+                removed = list(filter(self._has_left, removed))
             return replace(peers, machines=[*peers.machines, *removed])
 
-        for name in names:
-            if name in peers.lost_names or get_peer_state(self._directory, name):
-                _set_peer_state(self._directory, name, PeerState.HAS_CURRENT_ADDRESS)
+        confirm_addresses(self._directory, peers.lost_names)
         self._update_peers(update)
 
     def send_notices(self, own: Peer, peers: list[Peer], timeout_s: float) -> list[Peer]:
@@ -111,25 +117,20 @@ class PeerBook:
             others = (peer for peer in previous.machines if peer.machine.name != name)
             return replace(previous, machines=[*others, notice.sender])
 
-        if self._has_disk_id(notice.disk_id):
+        if has_disk_id(self._directory, notice.disk_id):
             _set_peer_state(self._directory, name, PeerState.MAY_RUN)
             self._record_contact(name, notice.is_leaving)
             send_value(connection, self.is_leaving)
             self._update_peers(update)
+
+    def _has_left(self, peer: Peer) -> bool:
+        return get_peer_state(self._directory, peer.machine.name) == PeerState.HAS_LEFT
 
     def _record_contact(self, name: str, is_peer_leaving: bool) -> None:
         if is_peer_leaving:
             _set_peer_state(self._directory, name, PeerState.HAS_LEFT)
         elif self.is_leaving:  # this machine may not be listening for the peer's notice
             confirm_addresses(self._directory, [name])
-
-    def _has_disk_id(self, disk_id: str) -> bool:
-        """The sender may know this machine from a run that is inactive by now."""
-        for path in (self._directory, *list_run_directories(self._directory)):
-            with suppress(OSError):
-                if HistoryStore(path).read_disk_id() == disk_id:
-                    return True
-        return False
 
     def _update_peers(self, update: Callable[[Peers], Peers]) -> None:
         with suppress(OSError), wait_for_lock(self._directory / _LOCK_FILE):

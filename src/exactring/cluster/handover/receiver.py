@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.cluster.disk.history import HistoryDelta, HistoryStore
 from exactring.cluster.disk.inactive_runs import RUNS_DIRECTORY, format_run_name
-from exactring.cluster.handover.held_runs import find_run_directory, summarize_run
+from exactring.cluster.handover.held_runs import find_run_directory, has_disk_id, summarize_run
 from exactring.cluster.handover.peer_client import HistoryWithFiles, receive_value, send_value
 from exactring.cluster.network.chunk_transfer import receive_chunks
 from exactring.cluster.network.handover_messages import (
@@ -39,7 +39,9 @@ class CopyReceiver:
 
     def serve_request(self, connection: Connection, request: HandoverRequest) -> None:
         if request.disk_id != self._disk_id:
-            return
+            if not has_disk_id(self._directory, request.disk_id):
+                return
+            request = _mark_runs_inactive(request)
         if isinstance(request, ListingRequest):
             free_byte_count = shutil.disk_usage(self._directory).free
             runs = list(map(self._list_run, request.runs))
@@ -119,6 +121,13 @@ class CopyReceiver:
         """After this machine's own notice, its handover may have listed the disk already."""
         if not self.is_leaving:
             send_value(connection, reply)
+
+
+def _mark_runs_inactive(request: HandoverRequest) -> HandoverRequest:
+    """This machine has switched runs, so its empty directory is not the sender's current run."""
+    if isinstance(request, ListingRequest):
+        return replace(request, runs=[replace(run, is_current=False) for run in request.runs])
+    return replace(request, run=replace(request.run, is_current=False))
 
 
 def _has_intact_history(store: HistoryStore, order: tuple[int, int]) -> bool:

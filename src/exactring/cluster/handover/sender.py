@@ -43,6 +43,7 @@ class Confirmation:
     machines: set[MachineId] = field(default_factory=set)  # which confirmed those copies
     staying_count: int = 0  # of the peers that answered
     answering_names: list[str] = field(default_factory=list)
+    leaving_names: list[str] = field(default_factory=list)  # of those
     refusing_names: list[str] = field(default_factory=list)  # the other peers were silent
 
     def list_parts(self, below_copy_count: int = REQUIRED_COPY_COUNT) -> list[str]:
@@ -88,6 +89,7 @@ class CopySender:
             staying = [item for item in receivers if not listings[item.client].is_leaving]
             result.staying_count = len(staying)
             result.answering_names = [client.peer.machine.name for client in listings]
+            result.leaving_names = [c.peer.machine.name for c in listings if listings[c].is_leaving]
             result.refusing_names = [
                 c.peer.machine.name for c in clients if isinstance(replies[c], ConnectionError)
             ]

@@ -11,10 +11,9 @@ from contextlib import closing
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import NoReturn
 
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.handover.final_attempts import finish_handover
+from exactring.cluster.handover.final_attempts import attempt_handover, finish_handover
 from exactring.cluster.handover.peer_book import read_peers
 from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
 from exactring.cluster.launch.logs import configure_logging
@@ -56,7 +55,7 @@ def run_supervisor(settings: WorkerSettings) -> None:
     _check_settings(settings)
     with closing(_lock_worker_directory(settings.data_directory)) as lock:
         # Until a ProcessGroup takes the signal over.
-        signal.signal(signal.SIGTERM, lambda *_: _exit_before_start(settings))
+        signal.signal(signal.SIGTERM, lambda *_: _leave_before_start(settings))
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})  # see cli/__init__.py
         run_worker = load_worker()
         for item in list_worker_settings(settings):
@@ -76,9 +75,12 @@ def run_supervisor(settings: WorkerSettings) -> None:
                     partial(run_child, item),
                     lock.refresh,
                     PauseMonitor(item.data_directory, read_timeout_s).is_blocking,
+                    defers_sigterm=True,
                 )
                 for item in list_worker_settings(settings)
             )
+            if signal.signal(signal.SIGTERM, signal.SIG_DFL) == signal.SIG_IGN:
+                signal.raise_signal(signal.SIGTERM)  # group receives it after its first forks
             try:
                 is_interval_replay = _supervise_workers(group)
             finally:
@@ -106,14 +108,11 @@ def _finish_handover(settings: WorkerSettings, noticed_at_s: float) -> None:
     finish_handover(settings.data_directory, load_tls_contexts(settings.credentials), noticed_at_s)
 
 
-def _exit_before_start(settings: WorkerSettings) -> NoReturn:
+def _leave_before_start(settings: WorkerSettings) -> None:
+    """Exit if the known peers confirm everything. Otherwise workers must start, to ask a leader."""
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    try:
-        _finish_handover(settings, time.monotonic())
-    except ExactringError as error:
-        _print_error(error)
-        os._exit(error.exit_code)
-    os._exit(0)
+    if attempt_handover(settings.data_directory, load_tls_contexts(settings.credentials)):
+        os._exit(0)
 
 
 def _replay_intervals(settings: WorkerSettings) -> bool:

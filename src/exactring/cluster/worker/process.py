@@ -86,6 +86,7 @@ class _WorkerProcess:
 
     async def run(self) -> int:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self._exit_requested.set)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
         signal.signal(signal.SIGALRM, self._count_loop_alarm)
         connection = maintain_connection(
             self._resources,

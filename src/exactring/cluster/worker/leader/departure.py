@@ -25,6 +25,8 @@ from exactring.cluster.worker.training_thread import TrainingThread
 SAVE_TIMEOUT_IN_TIMEOUTS = 4
 SUCCESSOR_WAIT_IN_TIMEOUTS = 0.4  # for another coordinator, after the leader's planned exit
 NOTICE_RETRY_IN_TIMEOUTS = 0.4
+FIRST_CONNECTION_WAIT_IN_TIMEOUTS = 0.4  # for each coordinator, after the start of the worker
+LISTING_WAIT_S = 4 * RETRY_INTERVAL_S  # for a peer's supervisor, which polls and gets no notice
 MAX_DURATION_S = 110.0  # before the supervisor would kill the worker; it copies the rest itself
 _POLL_INTERVAL_S = 0.02
 
@@ -38,6 +40,7 @@ class Departure:
         self.is_announced = False  # each leader is sent a Leaving message
         self.is_leader_exit_planned = False
         self._is_released = False
+        self._started_at_s = time.monotonic()
         self._is_handed_over = asyncio.Event()
         self._peers = read_peers(self._directory)
         self._has_staying_peer = True
@@ -62,7 +65,7 @@ class Departure:
         self._training.copy_receiver.is_leaving = self._training.peer_book.is_leaving = True
         self._is_address_known.set()
         if self._resources.settings.worker_index == 0:
-            self._notice_thread.submit(lambda: self._send_notices(self._list_peers()))
+            self._notice_thread.submit(self._send_leave_notices)
         if not self._is_released:
             self.is_announced = True
             send(protocol.Leaving())
@@ -105,11 +108,13 @@ class Departure:
         timeout_s = self._peers.failure_timeout_s
         return self._training.peer_book.send_notices(self._own_peer, peers, timeout_s)
 
+    def _send_leave_notices(self) -> None:
+        if self._send_notices(self._list_peers()):
+            time.sleep(LISTING_WAIT_S)
+
     def _send_start_notices(self) -> None:
-        peers, interval_s = (
-            self._list_peers(),
-            NOTICE_RETRY_IN_TIMEOUTS * self._peers.failure_timeout_s,
-        )
+        peers = self._list_peers()
+        interval_s = NOTICE_RETRY_IN_TIMEOUTS * self._peers.failure_timeout_s
         while peers := self._send_notices(peers):
             if self._is_address_known.wait(interval_s):
                 return
@@ -155,7 +160,13 @@ class Departure:
     def _expects_leader(self) -> bool:
         """While there is no leader, copy without one. Return whether one may still come."""
         resources, timeout_s = self._resources, self._resources.failure_timeout_s
-        if resources.is_connected:
+        first_wait_s = (
+            FIRST_CONNECTION_WAIT_IN_TIMEOUTS * timeout_s * len(resources.settings.coordinator_urls)
+        )
+        is_starting = (
+            resources.contacted_at_s < self._started_at_s > time.monotonic() - first_wait_s
+        )
+        if resources.is_connected or is_starting:
             return True
         wait_s = compute_handover_timeout_s(timeout_s)
         if self.is_leader_exit_planned:
