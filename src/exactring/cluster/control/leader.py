@@ -9,7 +9,7 @@ from weakref import WeakSet
 
 from exactring.cluster import protocol
 from exactring.cluster.control import events, reporting
-from exactring.cluster.control.commit.discovery import Head
+from exactring.cluster.control.commit.discovery import Head, has_longer_ledger
 from exactring.cluster.control.commit.file_transfer import FileLoader
 from exactring.cluster.control.commit.history_copies import HistoryCopies
 from exactring.cluster.control.commit.history_repair import HistoryRepair
@@ -43,6 +43,7 @@ EDIT_ISOLATION_LIMIT = 24
 MAX_EAGER_WORKER_COUNT = 32
 # Beyond 200 workers, passes are further apart than ticks, which keeps their share of a core fixed.
 PASS_INTERVAL_PER_WORKER_S = 0.00025
+_LONGER_LEDGER_REASON = "its ledger is ahead of the one being recomputed"
 _PASS_EVENTS = events.Tick, events.StopRequested, events.RetireRequested
 
 
@@ -268,10 +269,9 @@ class Leader:
             return
         latest = self._state.publisher.latest
         entries = latest.entries if latest else []
-        is_ahead = latest and latest.record.step < state.published.step <= latest.record.head_step
+        is_ahead = latest and has_longer_ledger(state, latest.record)
         if is_ahead and state.published.step >= len(self._context.run.expected_ledger):
-            reason = "its ledger is ahead of the one being recomputed"
-            self._roster.report_finding(Finding(machine.id, "unusable", reason))
+            self._roster.report_finding(Finding(machine.id, "unusable", _LONGER_LEDGER_REASON))
         elif state.published.step >= len(entries):
             # Only faults beyond the fault model lead here. The next term adopts that record.
             self._context.actions.append(events.Resign(f"{machine.id.name} knows a later step"))
@@ -331,7 +331,18 @@ class Leader:
             self._discovery.request_promises()
         context.is_pass_due = False
         self._announce_state()
-        self._resign_if_isolated()
+        if self._needs_longer_ledger():
+            context.actions.append(events.Resign("a machine has a longer copy of the ledger"))
+        else:
+            self._resign_if_isolated()
+
+    def _needs_longer_ledger(self) -> bool:
+        """Return whether the job is paused without a machine whose copy only a new term adopts."""
+        latest = self._state.publisher.latest if self._state.publisher else None
+        if self._logged_state[0] != "paused" or not (latest and latest.record.lost_head):
+            return False
+        reasons = map(self._roster.find_quarantine, self._roster.machines.values())
+        return _LONGER_LEDGER_REASON in reasons
 
     def _resign_if_isolated(self) -> None:
         """Yield to a coordinator that may have the machines or the ledger that this one lacks."""

@@ -29,6 +29,7 @@ from exactring.ledger.entry import find_broken_link
 # Durations, as multiples of the failure timeout.
 NEW_RUN_QUIET_PERIOD = 0.2
 EXPECTED_MACHINE_WAIT = 12
+LEDGER_COPY_WAIT = 1
 
 
 @dataclass(frozen=True)
@@ -293,9 +294,15 @@ class Discovery:
         history = self._load_history(newest, machines)
         disk_ids = {machine.id.disk_id for machine in machines}
         has_member = any(member.disk_id in disk_ids for member in newest.members)
-        if not self.lacks_ledger or (has_member and newest is not self._context.term.backup_record):
-            return history
         context, mirror = self._context, self._context.term.mirror
+        is_lost = self.lacks_ledger and (not has_member or newest is context.term.backup_record)
+        if not (is_lost or newest.lost_head):
+            return history
+        if context.now_s < context.started_at_s + LEDGER_COPY_WAIT * context.timeout_s:
+            self.reason = "checking the machines for the longest copy of the ledger"
+            return None
+        if not (is_lost or any(has_longer_ledger(m.state, newest) for m in machines if m.state)):
+            return history
         records = [machine.state.record for machine in machines if machine.state]
         # Training is deterministic, so even an unpublished record has a prefix of the ledger.
         copies = [
@@ -304,7 +311,13 @@ class Discovery:
             if record.run_id == newest.run_id and record not in self._abandoned
             if record.job_hashes == newest.job_hashes[: len(record.job_hashes)]
         ]
-        copy = max(copies, key=lambda record: (len(record.job_hashes), record.step), default=None)
+        has_job = hash_job(context.run.job) == newest.job_hashes[-1]
+
+        def rank_copy(record: CommitRecord) -> tuple[bool, int, int]:
+            is_job_known = has_job or record.job_hashes == newest.job_hashes
+            return is_job_known, record.step, len(record.job_hashes)
+
+        copy = max(copies, key=rank_copy, default=None)
         if copy is None or (history := self._load_history(copy, machines)) is None:
             return None
         job = history.job if copy.job_hashes == newest.job_hashes else context.run.job
@@ -346,6 +359,11 @@ def describe_missing_quorum(machine_names: list[str]) -> str:
         f"too few machines of the last membership answer; missing: {', '.join(machine_names)}. "
         "Start them, or declare them gone with `exactring retire`"
     )
+
+
+def has_longer_ledger(state: MachineState, record: CommitRecord) -> bool:
+    """Return whether state has published steps that record has yet to recompute."""
+    return state.published is not None and record.step < state.published.step <= record.head_step
 
 
 def _rewind_record(newest: CommitRecord, copy: CommitRecord) -> CommitRecord:
