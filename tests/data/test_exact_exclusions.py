@@ -267,7 +267,12 @@ def test_file_named_like_a_bundle_summary_does_not_hide_the_exclusions(preparer)
 
 @pytest.mark.parametrize(
     "spellings",
-    [("12345007-1", "000012345007-1"), ("12-3456007", "123456007"), ("7-1", "0000000007-1")],
+    [
+        ("12345007-1", "000012345007-1"),
+        ("12-3456007", "123456007"),
+        ("7-1", "0000000007-1"),
+        ("0000-1234567", "00001234567"),
+    ],
 )
 def test_variant_does_not_depend_on_the_length_of_the_key(preparer, spellings):
     for key, variant in (spellings, spellings[::-1]):

@@ -175,3 +175,29 @@ def test_preprocessing_refuses_a_copy_without_the_notation_file(preparer):
     (preparer.output / "notation.json").unlink()
     with pytest.raises(InputError, match=r"has no notation\.json"):
         select_rows(preparer, cells, preprocessing=preparer.output)
+
+
+@pytest.mark.parametrize("has_notation", [True, False])
+def test_job_refuses_a_date_among_text_keys_of_another_format(preparer, has_notation):
+    options = {"keys": ["id"], "categorical": ["id"], "date_format": "id=%m.%d.%Y"}
+    select_rows(preparer, ["03.01.2020", "01.03.2020", "pending"], **options)
+    if not has_notation:
+        (preparer.output / "notation.json").unlink()
+    assert list_job_excluded(preparer.output, 'column = "id"\nvalues = ["03.01.2020"]') == [0]
+    with pytest.raises(InputError, match="whose date depends on --date-format"):
+        list_job_excluded(preparer.output, 'column = "id"\nvalues = [2020-03-01]')
+
+
+def test_range_with_packed_ends_compares_dates(preparer):
+    cells, bounds = [f"20200{month}15" for month in range(4, 8)], ("202005", "20200615")
+    options = {"date_format": ["%Y%m", "%Y%m%d"]}
+    assert select_rows(preparer, cells, exclude_range("id", *bounds), **options) == [1, 2]
+    days, options = ["2020-04-30", "2020-05-01", "2020-06-16"], {"preprocessing": preparer.output}
+    assert select_rows(preparer, days, **options) == [1]
+    assert not select_rows(preparer, days, lifted_exclusions=["id=202005..20200615"], **options)
+
+
+def test_empty_value_excludes_a_padded_code_of_a_numeric_key(preparer):
+    options = {"numeric": ["id"], "keys": ["id"], "missing_values": ["id=999"]}
+    cells = ["00001", "00999", "", "00002"]
+    assert select_rows(preparer, cells, exclude_values("id", ""), **options) == [1, 2]

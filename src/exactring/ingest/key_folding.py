@@ -94,6 +94,14 @@ def list_folded_forms(keys: pa.Array, has_second_forms: bool = True) -> tuple[pa
     folded, rows = fold_keys(keys), np.arange(len(keys))
     if not (has_second_forms and _IS_SEPARATOR[get_text_buffers(keys)[1]].any()):
         return folded, rows
+    folded, rows = _add_separator_forms(keys, folded)
+    # A zero before a separator stays, so without that separator 0-12 has new padding.
+    padded = np.flatnonzero(pc.match_substring_regex(folded, r"^[^\d.]*0\d"))
+    return pa.concat_arrays([folded, fold_keys(folded.take(padded))]), np.append(rows, rows[padded])
+
+
+def _add_separator_forms(keys: pa.Array, folded: pa.Array) -> tuple[pa.Array, Int64Array]:
+    rows = np.arange(len(keys))
     separated, joined = fold_keys(keys, sys.maxsize), fold_keys(keys, 0)
     is_short = pc.less(pc.binary_length(separated), _MIN_SEGMENTED_BYTES)
     others = np.flatnonzero(pc.and_(is_short, pc.not_equal(separated, joined)))

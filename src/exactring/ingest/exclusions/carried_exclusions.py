@@ -269,6 +269,8 @@ def match_missing(column: Column) -> Mask:
     texts, codes = encode_texts(column)
     is_missing: Mask = convert_to_mask(texts.is_null())[codes]
     kind = column.notation.get_kind(column.name)
+    if kind == "text":  # a numeric feature like 00999 is a code only as a key
+        kind = column.notation.get_feature_kind(column.name) or kind
     if column.notation.reader_version > 3 and column.rules.missing_values:
         if kind in ("number", None):
             is_missing |= match_valid_cells(column, lambda part: np.isnan(parse_numbers(part)))[0]

@@ -13,6 +13,7 @@ from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_notation import NOTATION_NAME, StoredNotation, read_notation
 from exactring.errors import InputError
 from exactring.ingest.exclusions.cell_readings import list_value_readings, refuse_rounded_keys
+from exactring.ingest.exclusions.filters import classify_values, is_date_bound
 from exactring.ingest.exclusions.option_values import (
     build_value_column,
     list_ambiguous_numbers,
@@ -21,7 +22,13 @@ from exactring.ingest.exclusions.option_values import (
 )
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.tables.chunk import Column
-from exactring.ingest.tables.values.dates import count_period_days, list_date_formats
+from exactring.ingest.tables.values.dates import (
+    DateRules,
+    count_period_days,
+    has_date_format,
+    list_date_formats,
+    parse_date,
+)
 from exactring.ingest.tables.values.notation import FixedNotation, Notation
 from exactring.ingest.tables.values.text import (
     build_text_array,
@@ -74,7 +81,7 @@ def _read_period(spelling: str, text: str, rules: ValueRules) -> tuple[float, in
 class JobValueCheck:
     """Refuses a value of column_filter that a key file may have in another form. Thread-safe."""
 
-    def __init__(self, column_filter: ColumnFilter, notation: Notation) -> None:
+    def __init__(self, directory: Path, column_filter: ColumnFilter, notation: Notation) -> None:
         self._filter, name = column_filter, normalize_name(column_filter.column)
         values = [text.strip() for text in column_filter.values or ()]
         rules, kind = ValueRules(canonical_form=2), notation.get_kind(name)
@@ -90,10 +97,17 @@ class JobValueCheck:
         }
         self._keys = build_text_array([*self._grouped, *self._fractions, *self._fractions.values()])
         self._found_keys: set[str] = set()
+        compares_dates = any(classify_values([text]) == "date" for text in values)
+        if column_filter.values is None:
+            compares_dates = all(map(is_date_bound, list_filter_texts(column_filter)))
+        # A key file of text has its dates as the input spelled them.
+        self._notation = read_notation(directory) if compares_dates and kind == "text" else None
 
     def check_keys(self, column: Column) -> None:
         """Check one block of the key file."""
         refuse_rounded_keys(column, self._shapes)
+        if self._notation is not None:
+            _check_date_keys(column, self._notation)
         if len(self._keys) > 0:
             found = pc.unique(column.cells.filter(pc.is_in(column.cells, self._keys)))
             self._found_keys.update(found.to_pylist())
@@ -108,6 +122,22 @@ class JobValueCheck:
                     f"which matches no record, but the dataset has the number {key}; write that "
                     "number without quotes, or pass the exclusion to `prepare`"
                 )
+
+
+def _check_date_keys(column: Column, notation: StoredNotation) -> None:
+    """Refuse a text key that --date-format may make another date than a job reads."""
+    formats = list_date_formats(notation.date_rules or ValueRules(), column.name)
+    rules, is_missing = DateRules(formats, reads_weeks=True), notation == StoredNotation()
+    for text in pc.unique(column.cells).to_pylist() if formats or is_missing else ():
+        if (is_missing and _FORMAT_DEPENDENT.fullmatch(text)) or (
+            has_date_format(text, formats)
+            and parse_date(text, rules) != parse_date(text, DateRules())
+        ):
+            raise InputError(
+                f"column {column.name!r} has the key {text!r}, whose date depends on "
+                "--date-format, which a job does not apply; list the keys as they are written, or "
+                "pass the exclusion to `prepare`"
+            )
 
 
 def _build_ambiguity_error(column_filter: ColumnFilter, text: str) -> InputError:

@@ -179,7 +179,7 @@ def find_matching_records(
             f"{directory} is of an earlier release, so the exclusion on column {name!r} is still "
             "compared as floats or as text; run `prepare` again for the exact comparison"
         )
-    value_check = JobValueCheck(column_filter, notation) if is_exact else None
+    value_check = JobValueCheck(directory, column_filter, notation) if is_exact else None
     search = VariantSearch(FoldedIndex(reporter.text_keys, is_exact))
 
     def match_block(block: tuple[int, bytes]) -> tuple[int, Mask]:

@@ -62,9 +62,9 @@ class ValueRange:
         self.kind: ColumnKind = "date"
         name = normalize_name(column_filter.column)
         if column_filter.minimum is not None:
-            texts[0] = _convert_period(texts[0], rules, name)[0]
+            texts[0] = _convert_period(texts[0], rules, name, notation.kind)[0]
         if column_filter.maximum is not None:
-            texts[-1] = _convert_period(texts[-1], rules, name)[1]
+            texts[-1] = _convert_period(texts[-1], rules, name, notation.kind)[1]
         if not all(map(is_date_bound, texts)):
             self.kind, texts = self._read_ends(column_filter.column, texts, rules, notation)
         self.minimum = None if column_filter.minimum is None else texts[0]
@@ -101,8 +101,7 @@ class ValueRange:
         keys = encode_keys(column)
         ends = keys.get_keys().take(keys.codes)
         are_numbers = bool(match_pattern(ends, _NUMBER).all())
-        # As numbers, 20200131 and 202001 have the order of their dates, and 31012020 has not.
-        if are_numbers and (notation.kind != "date" or _start_with_year(column, texts)):
+        if are_numbers and notation.kind != "date":
             return "number", ends.to_pylist()
         date_pattern = f"^{build_date_like_pattern(column.notation.reader_version)}$"
         is_date = match_pattern(column.cells, date_pattern).any()
@@ -127,14 +126,23 @@ class ValueRange:
             )
 
 
-def _convert_period(text: str, rules: ValueRules, name: str) -> tuple[str, str]:
-    """Return the first and last ISO day of a week or quarter of --date-format, else text twice."""
-    formats = tuple(filter(is_period_format, list_date_formats(rules, name)))
-    if not has_date_format(text, formats) or math.isnan(
-        start := read_date(name, text, rules, None)
-    ):
+def _convert_period(
+    text: str, rules: ValueRules, name: str, kind: ColumnKind | None
+) -> tuple[str, str]:
+    """Return the first and last ISO date of text, or else text twice.
+
+    It converts a week or quarter of --date-format, and in a column of dates a number like 202001.
+    """
+    formats = list_date_formats(rules, name)
+    is_packed = kind == "date" and text.isdecimal()
+    formats = tuple(x for x in formats if is_period_format(x) or (is_packed and x.startswith("%Y")))
+    start = read_date(name, text, rules, None) if has_date_format(text, formats) else math.nan
+    if math.isnan(start):
         return text, text
-    first = np.datetime64(int(start), "s").astype("datetime64[D]")
+    first = np.datetime64(int(start), "s")
+    if has_date_format(text, tuple(item for item in formats if "%H" in item)):
+        return str(first), str(first)
+    first = first.astype("datetime64[D]")
     return str(first), str(first + np.timedelta64(count_period_days(text, start, formats) - 1, "D"))
 
 
@@ -147,14 +155,6 @@ def _build_code_pattern(ends: list[str]) -> str | None:
     if not are_codes or len(set(map(len, ends))) > 1 or all(end[-1] in "KMB" for end in ends):
         return None
     return rf"^\d{{{len(ends[0]) - 1}}}[A-Z]*$"
-
-
-def _start_with_year(column: Column, texts: list[str]) -> bool:
-    for text in texts:
-        seconds = read_date(column.spelling, text, column.rules, None)
-        if math.isnan(seconds) or not text.startswith(str(np.datetime64(int(seconds), "s"))[:4]):
-            return False
-    return all(map(str.isdecimal, texts))
 
 
 def _compare_instants(column: Column, name: str, end: str) -> Mask:
