@@ -35,6 +35,7 @@ class CopyReceiver:
         self._directory, self._disk_id = directory, disk_id
         self._history_lock = threading.Lock()
         self.is_leaving = False
+        self.expects_leader = True  # which makes a run the current one of an empty directory
         self.write_count = 0  # only its changes matter, so a lost increment is harmless
 
     def serve_request(self, connection: Connection, request: HandoverRequest) -> None:
@@ -52,8 +53,12 @@ class CopyReceiver:
         elif request.vote_transfers or not self.is_leaving:  # a transfer cannot be taken back
             self._receive_history(connection, request)
 
+    def _find_run(self, run: RunKey) -> Path | None:
+        key = replace(run, is_current=run.is_current and self.expects_leader)
+        return find_run_directory(self._directory, key)
+
     def _list_run(self, run: RunKey) -> RunListing:
-        if (path := find_run_directory(self._directory, run)) is None:
+        if (path := self._find_run(run)) is None:
             return RunListing()
         states = HistoryStore(path).checkpoints.list_states()
         return replace(summarize_run(path), chunks={s: set(keys) for s, keys in states.items()})
@@ -61,7 +66,7 @@ class CopyReceiver:
     def _open_run(self, run: RunKey) -> Path:
         """Return run's directory, which is created as an inactive run if there is none."""
         with self._history_lock:
-            if path := find_run_directory(self._directory, run):
+            if path := self._find_run(run):
                 return path
             path = (
                 self._directory / RUNS_DIRECTORY / format_run_name(run.run_id, secrets.token_hex(4))

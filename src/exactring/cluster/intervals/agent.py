@@ -4,7 +4,6 @@ import logging
 import multiprocessing
 import os
 import signal
-import threading
 import time
 from contextlib import suppress
 from dataclasses import dataclass
@@ -15,13 +14,19 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from exactring import failpoints
+import exactring.cluster.intervals.runner  # noqa: F401 (the forks share its kernels)
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.client import UnavailableError
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.intervals.client import IntervalClient
+from exactring.cluster.intervals.handover_service import HandoverService
 from exactring.cluster.intervals.messages import Assignment, MachineReport, Reply, Task, TaskReport
-from exactring.cluster.intervals.runner import IntervalRunner
+from exactring.cluster.intervals.runner_process import (
+    MAX_SILENT_TIME_S,
+    RunnerArguments,
+    execute_new_interpreter,
+    run_assignment,
+)
 from exactring.cluster.processes import Child, ProcessGroup
 from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
@@ -31,7 +36,6 @@ from exactring.resources import read_available_memory_bytes
 REPORT_TIMEOUT_S = 5.0
 RETRY_INTERVAL_S = 0.2
 LEAVE_TIMEOUT_S = 60.0  # for the runners' snapshots after SIGTERM
-MAX_SILENT_TIME_S = 60.0  # of a runner's heartbeats
 MAX_CRASH_COUNT = 8  # without a step that no earlier runner has reached
 
 _logger = logging.getLogger(__name__)
@@ -52,7 +56,12 @@ class _Runner:
 
 
 class Agent:
-    def __init__(self, settings: WorkerSettings, snapshot_directory: Path) -> None:
+    def __init__(
+        self,
+        settings: WorkerSettings,
+        snapshot_directory: Path,
+        service: HandoverService | None = None,
+    ) -> None:
         """Call it in a process that has one thread. It deletes files in snapshot_directory."""
         self._settings, self._store = settings, CheckpointStore(snapshot_directory)
         disk_id = HistoryStore(settings.data_directory).open_for_writing()
@@ -60,7 +69,8 @@ class Agent:
         self._memory_bytes = read_available_memory_bytes()
         self._urls = list(settings.coordinator_urls)
         self._client = self._create_client()
-        self._group = ProcessGroup(())
+        self._service, self._service_children = service, [service.child] if service else []
+        self._group = ProcessGroup(self._service_children)
         self._runners: dict[Task, _Runner] = {}
         self._highest_steps: dict[Task, int] = {}
         self._crash_count = 0
@@ -74,6 +84,8 @@ class Agent:
                 if self._group.stop_signals:
                     deadline_s = min(deadline_s, time.monotonic() + LEAVE_TIMEOUT_S)
                     self._signal_runners(signal.SIGTERM)
+                    self._request_service_exit()
+                self._group.start_due_children()
                 reply = self._send_report()
                 if reply is not None:
                     self._apply_reply(reply)
@@ -91,10 +103,25 @@ class Agent:
             raise
         finally:
             self._signal_runners(signal.SIGKILL)
+            self._wait_for_service()
             self._group.terminate_children(0.0)
 
-    def _create_client(self, timeout_s: float = REPORT_TIMEOUT_S) -> IntervalClient:
-        return IntervalClient(self._urls[0], self._settings.credentials, timeout_s)
+    def _request_service_exit(self) -> None:
+        if self._service:
+            self._service.request_exit(needs_handover=bool(self._group.stop_signals))
+
+    def _wait_for_service(self) -> None:
+        """A handover has its own timeout, and another Ctrl-C interrupts it."""
+        signals, deadline_s = self._group.stop_signals, time.monotonic() + LEAVE_TIMEOUT_S
+        self._request_service_exit()
+        while self._service and self._service.child.pid and signal.SIGINT not in signals[1:]:
+            if not signals and time.monotonic() >= deadline_s:
+                return
+            self._group.wait_for_exits()
+            self._request_service_exit()
+
+    def _create_client(self) -> IntervalClient:
+        return IntervalClient(self._urls[0], self._settings.credentials, REPORT_TIMEOUT_S)
 
     def _send_report(self, input_error: str | None = None) -> Reply | None:
         settings = self._settings
@@ -129,6 +156,7 @@ class Agent:
                 runner.connection.close()
                 del self._runners[task]
         self._group.children = [runner.child for runner in self._runners.values()]
+        self._group.children += self._service_children
         for task, assignment in assignments.items():
             if task in self._runners:
                 self._runners[task].thread_count.value = assignment.thread_count
@@ -140,22 +168,15 @@ class Agent:
     def _start_runner(self, assignment: Assignment) -> None:
         receiver, sender = multiprocessing.Pipe(duplex=False)
         thread_count = multiprocessing.RawValue("i", assignment.thread_count)
-        task, snapshot_id, lock = assignment.task, assignment.snapshot_id, threading.Lock()
-
-        def send_message(message: TaskReport | str) -> None:
-            with lock:
-                sender.send_bytes(msgspec.msgpack.encode(message))
+        task, snapshot_id = assignment.task, assignment.snapshot_id
+        arguments = RunnerArguments(
+            self._settings, assignment, self._urls[0], self._store.directory
+        )
 
         def run_child() -> int:
-            failpoints.set_scope(self._settings.machine, 0)
-            client = self._create_client(MAX_SILENT_TIME_S)
-            try:
-                IntervalRunner(
-                    assignment, client, self._store, send_message, lambda: thread_count.value
-                ).run_interval(self._settings)
-            except InputError as error:
-                send_message(str(error))
-            return 0
+            if task.attempt:
+                execute_new_interpreter(arguments, sender)
+            return run_assignment(arguments, sender, thread_count)
 
         child = Child(f"interval {task.start_step} to {task.stop_step}", run_child)
         self._group.children.append(child)
@@ -170,6 +191,9 @@ class Agent:
     def _wait_for_runners(self, timeout_s: float) -> None:
         """Wait for timeout_s or the exit of a runner, and update the runners' reports."""
         exit_codes = dict(self._group.wait_for_exits(timeout_s))
+        for child in exit_codes.keys() & self._service_children:
+            if not self._group.stop_signals:
+                self._group.schedule_restart(child, exit_codes[child])
         for task, runner in self._runners.items():
             runner.silent_time_s += timeout_s  # not the clock, which runs on during a suspension
             self._receive_messages(runner)

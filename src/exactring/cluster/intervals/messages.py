@@ -8,6 +8,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from exactring.cluster.protocol import Peer, Peers
 from exactring.cluster.record import CheckpointId, Hash, MachineId, Natural
 from exactring.job.spec import Job
 from exactring.ledger.entry import LedgerEntry
@@ -15,6 +16,7 @@ from exactring.ledger.entry import LedgerEntry
 REPORT_PATH = "/v1/intervals/report"
 INPUT_PATH = "/v1/intervals/input"
 CHUNKS_PATH = "/v1/intervals/chunks"
+PEERS_PATH = "/v1/intervals/peers"
 CHUNKS_PER_REQUEST = 32  # at most 16 MiB
 
 
@@ -70,6 +72,16 @@ class Reply(Struct, frozen=True, kw_only=True):
     poll_interval_s: float
     is_stopping: bool  # every runner writes a snapshot and exits
     is_done: bool
+
+
+class PeerReport(Struct, frozen=True):
+    peer: Peer
+    is_leaving: bool
+
+
+class PeerReply(Struct, frozen=True):
+    peers: Peers | None  # None until every running machine has had time to report
+    report_interval_s: float
 
 
 class TaskInput(Struct, frozen=True, kw_only=True):

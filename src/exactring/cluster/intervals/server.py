@@ -25,6 +25,7 @@ from exactring.cluster.coordinator.server import SHUTDOWN_TIMEOUT_S, open_coordi
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.intervals import messages
+from exactring.cluster.intervals.peer_directory import PeerDirectory
 from exactring.cluster.intervals.progress import ProgressStore
 from exactring.cluster.intervals.scheduler import Scheduler
 from exactring.cluster.network.credentials import load_http_server_context
@@ -65,6 +66,7 @@ class _Server:
         self._lock = asyncio.Lock()  # readers see no progress before it is stored
         self._step_counts: deque[tuple[float, int]] = deque()  # times and computed steps
         self._scheduler.advance_clock(time.monotonic())
+        self._peer_directory = PeerDirectory(run.options.failure_timeout_s)
         self._store_error: OSError | None = None
         self._is_interrupted = False  # by a signal, after which the machines wait for a successor
 
@@ -119,6 +121,7 @@ class _Server:
                 web.post("/v1/stop", self._post_stop),
                 web.get(WORKER_PATH, _refuse_ring_worker),
                 web.post(messages.REPORT_PATH, self._post_report),
+                web.post(messages.PEERS_PATH, self._post_peer_report),
                 web.post(messages.INPUT_PATH, self._post_input),
                 web.get(messages.CHUNKS_PATH, self._get_chunks),
             ]
@@ -183,6 +186,11 @@ class _Server:
                 self._step_counts.popleft()
         if self._is_interrupted or self._scheduler.has_bad_input:
             reply = msgspec.structs.replace(reply, is_done=False)
+        return web.Response(body=msgspec.msgpack.encode(reply))
+
+    async def _post_peer_report(self, request: web.Request) -> web.Response:
+        report = await _decode_body(request, messages.PeerReport)
+        reply = self._peer_directory.handle_report(report, time.monotonic())
         return web.Response(body=msgspec.msgpack.encode(reply))
 
     async def _post_input(self, request: web.Request) -> web.Response:

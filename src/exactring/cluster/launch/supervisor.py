@@ -1,13 +1,13 @@
 """One machine's workers: compile once, fork them, and restart those that die."""
 
-import errno
 import gc
+import logging
 import os
 import signal
 import sys
 import time
 from collections.abc import Callable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -37,7 +37,7 @@ from exactring.errors import ExactringError, InputError
 from exactring.files import TEMPORARY_SUFFIX
 from exactring.locks import LOCK_TIMEOUT_S, DirectoryLock
 from exactring.object_store import RequestRefusedError, StoreUnavailableError
-from exactring.transient_errors import is_transient_error
+from exactring.transient_errors import reclassify_disk_faults
 
 STOP_TIMEOUT_S = 120.0
 SNAPSHOT_DIRECTORY = "intervals"
@@ -53,7 +53,9 @@ def run_supervisor(settings: WorkerSettings) -> None:
     Worker i listens on settings.port + i. Call this in a process that has only one thread.
     """
     _check_settings(settings)
-    with closing(_lock_worker_directory(settings.data_directory)) as lock:
+    with reclassify_disk_faults():
+        lock = lock_data_directory(settings.data_directory)
+    with closing(lock):
         # Until a ProcessGroup takes the signal over.
         signal.signal(signal.SIGTERM, lambda *_: _leave_before_start(settings))
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})  # see cli/__init__.py
@@ -87,20 +89,11 @@ def run_supervisor(settings: WorkerSettings) -> None:
                 noticed_at_s = time.monotonic()
                 group.terminate_children(STOP_TIMEOUT_S)
             exit_codes = {child.exit_code for child in group.children}
-            if not is_interval_replay and exit_codes.isdisjoint((0, HANDED_OVER_EXIT_CODE)):
+            is_exiting = not is_interval_replay or group.stop_signals
+            if is_exiting and exit_codes.isdisjoint((0, HANDED_OVER_EXIT_CODE)):
                 _finish_handover(settings, noticed_at_s)
-            if not is_interval_replay or group.stop_signals or _replay_intervals(settings):
+            if is_exiting or _replay_intervals(settings):
                 return
-
-
-def _lock_worker_directory(directory: Path) -> DirectoryLock:
-    """A failed, full or read-only disk is no usage error, so that systemd restarts `worker`."""
-    try:
-        return lock_data_directory(directory)
-    except InputError as error:
-        if is_transient_error(error) or getattr(error.__cause__, "errno", None) == errno.EROFS:
-            raise ExactringError(str(error)) from error
-        raise
 
 
 def _finish_handover(settings: WorkerSettings, noticed_at_s: float) -> None:
@@ -118,11 +111,16 @@ def _leave_before_start(settings: WorkerSettings) -> None:
 def _replay_intervals(settings: WorkerSettings) -> bool:
     """Return False if the coordinator is replaced by one that needs the workers again."""
     from exactring.cluster.intervals.agent import Agent, NotIntervalReplayError
+    from exactring.cluster.intervals.handover_service import HandoverService
 
-    try:
-        Agent(settings, settings.data_directory / SNAPSHOT_DIRECTORY).run_assignments()
-    except NotIntervalReplayError:
-        return False
+    service, is_done = HandoverService(settings), False
+    with suppress(NotIntervalReplayError):
+        Agent(settings, settings.data_directory / SNAPSHOT_DIRECTORY, service).run_assignments()
+        is_done = True
+    if service.noticed_at_s is None:
+        return is_done
+    if service.child.exit_code != HANDED_OVER_EXIT_CODE:
+        _finish_handover(settings, service.noticed_at_s)
     return True
 
 
@@ -171,6 +169,9 @@ def run_named_worker(
     except InputError as error:
         report(error)
         return error.exit_code
+    except OSError as error:  # such as a full disk; the worker is restarted
+        logging.getLogger(__name__).error("the worker failed: %s", error)
+        return ExactringError.exit_code
 
 
 def _supervise_workers(group: ProcessGroup) -> bool:

@@ -22,7 +22,7 @@ def describe_peer(machine: Machine) -> Peer:
     return Peer(machine.id, machine.workers[min(machine.workers)].address, machine.zone)
 
 
-def _list_peer_offsets(machine_count: int) -> list[int]:
+def list_peer_offsets(machine_count: int) -> list[int]:
     """Two machines list each other or neither does, so each gets the notices of all its peers."""
     count = max(MIN_PEER_COUNT, TOTAL_PEER_COUNT // max(1, machine_count))
     return [i for i in range(1, machine_count) if min(i, machine_count - i) <= count // 2]
@@ -58,7 +58,7 @@ class PeerLists:
         self._peers = {name: self._peers[name] for name in lost_names if name in self._peers}
         self._peers |= {name: describe_peer(machine) for name, machine in roster.machines.items()}
         ring = [self._peers[name] for name in sort_into_holder_order(self._peers)]
-        offsets, lost = _list_peer_offsets(len(ring)), set(lost_names)
+        offsets, lost = list_peer_offsets(len(ring)), set(lost_names)
         for index, peer in enumerate(ring):
             peers = [ring[(index + offset) % len(ring)] for offset in offsets]
             names = tuple(p.machine.name for p in peers if p.machine.name in lost) if lost else ()

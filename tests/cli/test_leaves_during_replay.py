@@ -1,0 +1,60 @@
+"""Machines that serve a parallel replay hand over the training run that is on their disks."""
+
+from contextlib import ExitStack
+
+import pytest
+
+from exactring.cluster.handover.peer_book import read_peers
+from exactring.cluster.intervals.messages import PeerReport
+from exactring.cluster.intervals.peer_directory import PeerDirectory
+from exactring.cluster.protocol import Peer
+from exactring.cluster.record import MachineId
+from tests.cli.test_planned_leaves import ProcessCluster, terminate_process
+from tests.support.commands import (
+    run_command,
+    start_command,
+    start_machine,
+    wait_for_status,
+    write_job_file,
+)
+from tests.support.waiting import wait_until
+
+
+@pytest.mark.slow
+def test_unexported_run_outlives_all_its_machines_during_a_parallel_replay(tmp_path):
+    job, run, bundle = write_job_file(tmp_path / "old.toml"), tmp_path / "old", tmp_path / "audited"
+    run_command("train", job, "--run-dir", run, "--archive-interval", 4, "--threads", 1)
+    run_command("export", run, "--output", bundle)
+    with ExitStack() as stack:
+        cluster = ProcessCluster(tmp_path, stack)
+        terminate_process(cluster.train_until_step(25, "abc"))
+        options = "--listen", cluster.url.removeprefix("http://"), "--parallel-intervals", 3
+        with start_command("coordinator", bundle, "--run-dir", tmp_path / "audit", *options):
+            for name in "de":
+                cluster.machines[name] = start_machine(stack, cluster.url, tmp_path / name)
+            wait_for_status(cluster.url, lambda s: (s.state, s.machine_count) == ("finished", 5))
+            wait_until(lambda: len(read_peers(tmp_path / "a").machines) == 4)
+            for names in ("a", "bc"):
+                cluster.remove_machines(names)
+            cluster.terminate_machines("de")  # a shutdown of the whole cluster
+        cluster.start_coordinator("--until-step", 25, "--archive-interval", 10)
+        cluster.start_machines("de")
+        wait_for_status(cluster.url, lambda status: status.missing_machines)
+        run_command("retire", cluster.url, *"abc")
+        wait_for_status(cluster.url, lambda status: status.saved_step == 25)
+        assert cluster.export_steps() == [10, 20, 25]
+
+
+def test_peer_lists_wait_for_all_reports_and_name_silent_machines_but_no_leavers():
+    directory = PeerDirectory(failure_timeout_s=5.0)
+
+    def send_report(name, now_s, is_leaving=False):
+        report = PeerReport(Peer(MachineId(name, name), (name, 1), None), is_leaving)
+        peers = directory.handle_report(report, now_s).peers
+        return peers and ({peer.machine.name for peer in peers.machines}, peers.lost_names)
+
+    assert [send_report(name, 100.0) for name in "abc"] == [None] * 3
+    assert send_report("a", 105.0) == ({"b", "c"}, ())
+    assert send_report("b", 107.0, is_leaving=True) == ({"a", "c"}, ("c",))
+    assert send_report("a", 110.0) == ({"c"}, ("c",))
+    assert send_report("a", 170.0) == (set(), ())
