@@ -45,7 +45,9 @@ class FailurePolicy:
         transient error only quarantines, so the job pauses while too many machines have it.
         """
         machine = self._roster.get_machine(worker)
-        if failure.exit_code == os.EX_TEMPFAIL:
+        if failure.exit_code == os.EX_TEMPFAIL or (
+            failure.exit_code == InputError.exit_code and self._can_wait_for_holders()
+        ):
             self._roster.report_finding(Finding(machine.id, "unusable", failure.message))
             return
         self._failed_generations.add(generation)
@@ -58,6 +60,12 @@ class FailurePolicy:
             is_fatal = (is_short and is_local) or len(self._input_error_machines) >= 2
         if is_fatal:
             self._context.fail(failure.exit_code, failure.message)
+
+    def _can_wait_for_holders(self) -> bool:
+        """A run that has saved its last step reads data only to recompute absent chunks."""
+        run = self._context.run
+        last_step = min(run.job.steps, run.options.until_step or run.job.steps)
+        return self._saved_step >= last_step and not run.expected_machines
 
     def record_machine_error(self, worker: Worker, failure: Failure, generation: int) -> None:
         """Quarantine the machine. The job fails only if most machines keep having errors."""
