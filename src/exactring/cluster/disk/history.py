@@ -8,7 +8,7 @@ import itertools
 import secrets
 import shutil
 import zlib
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -287,16 +287,22 @@ class HistoryStore:
                     self._delete_superseded_manifests(record, record)
 
     def store_delta(
-        self, delta: HistoryDelta, leader_id: str, later_blocks: Iterable[bytes] = ()
+        self,
+        delta: HistoryDelta,
+        leader_id: str,
+        later_blocks: Iterable[bytes] = (),
+        record_progress: Callable[[], None] = lambda: None,
     ) -> bool:
         """Store a published record as leader_id's commit would; return whether it was accepted.
 
         later_blocks continue delta.ledger, and are consumed only as far as the record needs them.
         It deletes no chunks, because it may arrive long after the record's publication.
+        record_progress is called for each page of entries that is processed under the lock.
         """
         with closing(LedgerSpool(self._directory.parent)) as entries:
             blocks = itertools.chain([delta.ledger], later_blocks)
             is_linked = _spool_linked_entries(blocks, delta.record.step, entries)
+            entries.record_progress = record_progress
             return is_linked and self._store_copy(delta, leader_id, entries)
 
     def _store_copy(

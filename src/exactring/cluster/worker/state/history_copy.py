@@ -37,7 +37,9 @@ def copy_history(resources: Resources, request: protocol.CopyHistory, send: Send
             if delta is None:
                 break
             later_blocks = _fetch_later_blocks(resources, request.source, delta, offset)
-            if store.store_delta(delta, request.leader_id, later_blocks):
+            # The leader's requests wait for the history's lock meanwhile, but not for a stuck disk.
+            record_progress = resources.watchdog.restart_timers
+            if store.store_delta(delta, request.leader_id, later_blocks, record_progress):
                 break
         published = store.read_published_record()
         order = published.order if published else order
