@@ -81,7 +81,8 @@ def test_damaged_best_record_blocks_only_the_best_step_until_the_next_validation
         )
 
     train_week(1, "--until-step", 10, "--archive-interval", 5)
-    os.truncate(tmp_path / "run/best/best.json", 20)
+    for path in tmp_path.glob("run/best/**/best.json"):
+        os.truncate(path, 20)
     export_step(5)
     assert "best.json" in export_step("best", exit_code=2).stderr
     train_week(1)

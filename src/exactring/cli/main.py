@@ -22,6 +22,7 @@ from exactring.cli import (
     operator_commands,
     plan_command,
 )
+from exactring.cli.error_stream import ignore_log_write_errors
 from exactring.errors import ExactringError
 from exactring.object_store import parse_path
 
@@ -92,6 +93,7 @@ def main() -> None:
         # Under PYTHONUNBUFFERED, a write to a full disk would be cut without an error.
         settings = sys.stdout.encoding, sys.stdout.errors
         sys.stdout = io.TextIOWrapper(io.BufferedWriter(raw), *settings, line_buffering=True)
+    ignore_log_write_errors()
     try:
         app(prog_name="exactring")
     except ExactringError as error:

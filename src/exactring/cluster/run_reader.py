@@ -264,8 +264,19 @@ class DirectoryReader:
         """A running coordinator stores a record before it publishes it, and so do its voters."""
         stored = None if self._is_coordinator_running() else self._read_files(is_head_only, False)
         if stored is None or self._is_coordinator_running():
-            return self._read_files(is_head_only, self._is_coordinator_running())
+            stored = self._read_files(is_head_only, self._is_coordinator_running())
+        if stored and not is_head_only:
+            self._add_missing_manifests(stored.history)
         return stored
+
+    def _add_missing_manifests(self, history: History) -> None:
+        stores = [HistoryStore(path).checkpoints for path in self.list_store_directories()]
+        for item in history.record.checkpoints:
+            copies = (store.read_manifest(item.step, item.manifest_hash) for store in stores)
+            if item.manifest_hash not in history.manifests and (
+                manifest := next(filter(None, copies), None)
+            ):
+                history.manifests[item.manifest_hash] = manifest
 
     def _read_files(self, is_head_only: bool, is_running: bool) -> _StoredHistory | None:
         skipped = self._coordinator_directory if is_running else None

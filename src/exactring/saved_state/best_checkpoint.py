@@ -4,13 +4,14 @@ It is a copy beside the machines' directories, so retention and recovery know no
 """
 
 import sys
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
 import msgspec
 
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.record import CheckpointId
+from exactring.cluster.store.values import decode_value, encode_value
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.files import create_directory, write_durably
@@ -38,12 +39,15 @@ class BestCheckpoint:
         return wait_for_lock(self._record_path.parent / LOCK_FILE)
 
     def read_record(self, is_required: bool = False) -> BestRecord | None:
-        """A damaged record counts as none, unless is_required."""
+        """A damaged record without an intact copy counts as none, unless is_required."""
         try:
-            return msgspec.json.decode(self._record_path.read_bytes(), type=BestRecord)
+            return _decode_record(self._record_path)
         except FileNotFoundError:
             return None
         except (OSError, *DECODE_ERRORS) as error:
+            for directory in sorted(self.store.list_step_directories(), reverse=True):
+                with suppress(OSError, *DECODE_ERRORS):
+                    return _decode_record(directory / _RECORD_NAME)
             if not (is_required or isinstance(error, OSError)):
                 return None
             raise InputError(f"cannot read {self._record_path}: {error}") from error
@@ -52,10 +56,18 @@ class BestCheckpoint:
         """Keep record, whose checkpoint is in store, unless the best is as good on its rows."""
         best = self.read_record()
         if best is None or best.rows_hash != record.rows_hash or record.log_loss < best.log_loss:
-            write_durably(self._record_path, msgspec.json.encode(record) + b"\n")
+            copy_path = self.store.directory / f"step-{record.checkpoint.step:09d}" / _RECORD_NAME
+            create_directory(copy_path.parent)
+            for path in (copy_path, self._record_path):
+                write_durably(path, encode_value(record) + b"\n")
 
     def delete_candidates(self) -> None:
         """Delete every checkpoint in store but the best one."""
         record = self.read_record()
         if record or not self._record_path.exists():  # a damaged record may name any of them
             self.store.delete_steps(sys.maxsize, [record.checkpoint.step] if record else [])
+
+
+def _decode_record(path: Path) -> BestRecord:
+    record: BestRecord = decode_value(path.read_bytes().removesuffix(b"\n"), BestRecord)
+    return record
