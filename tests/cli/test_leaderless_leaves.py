@@ -22,7 +22,7 @@ def cluster(tmp_path, weeks):  # noqa: F811
     weeks.run_week(write_job_file(tmp_path / "1.toml"), "first")
     with weeks.start_week(
         write_job_file(tmp_path / "2.toml", seed=2), "second", "--min-workers", 4
-    ):
+    ) as coordinator:
         machines += weeks.start_machines(names="cd")
         wait_for_status(weeks.url, lambda status: status.state == "finished")
         disk_ids = {HistoryStore(tmp_path / name).read_disk_id() for name in "abcd"}
@@ -31,6 +31,8 @@ def cluster(tmp_path, weeks):  # noqa: F811
             return sum(p.machine.disk_id in disk_ids for p in read_peers(tmp_path / name).machines)
 
         wait_until(lambda: all(count_known_peers(name) == 3 for name in "abcd"), TIMEOUT_S)
+        coordinator.terminate()
+        coordinator.wait(TIMEOUT_S)
     return weeks, machines
 
 

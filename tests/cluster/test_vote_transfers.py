@@ -10,13 +10,13 @@ import pytest
 from exactring.cluster.control.commit import quorum
 from exactring.cluster.control.commit.vote_transfers import list_holders
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import list_run_directories
+from exactring.cluster.disk.inactive_runs import describe_runs, list_run_directories
 from exactring.cluster.handover.peer_client import PeerClient
 from exactring.cluster.handover.sender import CopySender
 from exactring.cluster.handover.votes import balance_votes
 from exactring.cluster.protocol import Promise
 from exactring.cluster.record import MachineId
-from tests.cluster.test_handover_copies import TIMEOUT_S, DataDirectory
+from tests.cluster.test_handover_copies import TIMEOUT_S, DataDirectory, build_chunk
 from tests.cluster.test_history_store import LEDGER, commit_entries
 
 
@@ -114,3 +114,10 @@ def test_record_that_may_be_published_moves_with_the_votes(create_cluster):
     assert find_head_step(read_states(cluster.machines[2:])) == 8
     assert find_head_step(read_states(cluster.machines[:2])) is None
     assert not commit_entries(cluster.stores[0], 3, LEDGER[9:10], members=cluster.members)
+
+
+def test_every_receiver_of_a_chunk_knows_its_run(create_cluster):
+    cluster = create_cluster([None] * 7, 2)
+    cluster.stores[0].checkpoints.write_chunks(4, [build_chunk(4, index) for index in range(32)])
+    cluster.hand_over(cluster.machines[:1], staying := cluster.machines[2:])
+    assert [run.run_id for m in staying for run in describe_runs(m.path).inactive] == ["run"] * 5

@@ -217,10 +217,17 @@ class CopySender:
     def _send_offers(self, path: Path, receiver: _Receiver, offers: list[ChunkOffer]) -> None:
         """Each failure rules out a chunk, a receiver or its free space, so that planning ends."""
         try:
+            self._identify_run(path, receiver)
             for offer in offers:
                 self._send_offer(path, receiver, offer)
         except OSError:
             receiver.has_failed = True
+
+    def _identify_run(self, path: Path, receiver: _Receiver) -> None:
+        """Without a record, any job with equal settings could take the receiver's directory."""
+        run, listing = self._runs[path], receiver.runs[path]
+        if not (run.is_current or listing.retention) and summarize_run(path).retention:
+            offer_history(path, run, receiver.client)
 
     def _send_offer(self, path: Path, receiver: _Receiver, offer: ChunkOffer) -> None:
         def read_states(keys: list[ChunkKey]) -> Iterator[bytes | None]:
