@@ -5,7 +5,8 @@
 **How it showed.** The run went on to step 20 on the new machines. The old machines alone, with an empty store, then answered step 10.
 
 **Cause.** An inactive run has no leader, so only the receivers noted that a vote was gone, and a later leader dropped that voter. The old machines were still a quorum.
-So was each receiver by itself, once all voters had left.
+So was each receiver by itself, once all voters had left, which the independent test of the cluster showed as step 507 and then 73.
+That test's set-up, a resume on one receiver, now waits for the other; a property test checks instead that any two read quorums overlap.
 
 **Fix.** A vote is never dropped: it moves to exactly one machine.
 
@@ -21,4 +22,4 @@ returns or joins, so a rolling restart leaves one on each. With fewer than two r
 
 **Tests.** `test_machines_that_handed_over_an_inactive_run_answer_no_older_step`, `tests/cluster/test_vote_transfers.py`, and the model check's `transfers` configurations.
 
-**Cost.** Resuming such a run needs a read quorum of the new holders, where any one sufficed. A holder that crashes counts like a crashed voter.
+**Cost.** Resuming such a run needs a read quorum of the new holders, where any one sufficed. A holder that crashes counts like a crashed voter, and so does a leaver whose disk is too full to store the transfer.

@@ -1,5 +1,6 @@
 """The votes of an inactive run move between data directories, and each has one holder."""
 
+import errno
 import itertools
 from collections import Counter
 from contextlib import ExitStack
@@ -9,6 +10,7 @@ import pytest
 
 from exactring.cluster.control.commit import quorum
 from exactring.cluster.control.commit.vote_transfers import list_holders
+from exactring.cluster.disk import history
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.inactive_runs import describe_runs, list_run_directories
 from exactring.cluster.handover.peer_client import PeerClient
@@ -121,3 +123,17 @@ def test_every_receiver_of_a_chunk_knows_its_run(create_cluster):
     cluster.stores[0].checkpoints.write_chunks(4, [build_chunk(4, index) for index in range(32)])
     cluster.hand_over(cluster.machines[:1], staying := cluster.machines[2:])
     assert [run.run_id for m in staying for run in describe_runs(m.path).inactive] == ["run"] * 5
+
+
+def test_full_disk_keeps_its_vote_and_hands_over_its_data(create_cluster, monkeypatch):
+    cluster, write_durably = create_cluster([None] * 4, 2), history.write_durably
+
+    def write_or_fail(path, content):
+        if path.is_relative_to(cluster.machines[0].path):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_durably(path, content)
+
+    monkeypatch.setattr(history, "write_durably", write_or_fail)
+    cluster.hand_over(cluster.machines[:1], cluster.machines[2:])
+    assert len(read_states(cluster.machines[2:])) == 2
+    assert cluster.count_votes() == {"m0": 1, "m1": 1}

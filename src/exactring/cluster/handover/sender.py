@@ -5,6 +5,7 @@ history of each run. That needs no leader, so it is the same in every state of t
 """
 
 import itertools
+import logging
 import math
 import time
 import zlib
@@ -33,6 +34,8 @@ REQUIRED_COPY_COUNT = 2
 MAX_OFFER_BYTES = 8 << 20
 MAX_PARALLEL_REQUESTS = 16
 RESERVED_BYTES = 1 << 20  # of a receiver's disk, for its commit records
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -151,7 +154,11 @@ class CopySender:
         if self._runs[path].is_current or len(receivers) < REQUIRED_COPY_COUNT:
             return True
         listings = {item.client: item.runs[path] for item in receivers if not item.has_failed}
-        is_complete = VoteSender(path, self._runs[path], listings).transfer_all_votes()
+        try:
+            is_complete = VoteSender(path, self._runs[path], listings).transfer_all_votes()
+        except OSError as error:  # of this disk, whose data must still be copied
+            _logger.warning("the votes of %s stay until this machine is retired: %s", path, error)
+            is_complete = True
         for receiver in receivers:
             receiver.runs[path] = listings.get(receiver.client, receiver.runs[path])
         return is_complete
