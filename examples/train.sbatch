@@ -32,12 +32,28 @@ stop_processes() {
   done
 }
 
+# Prints the checksums of the bundle $1, without the files that differ between two exports.
+list_stable_checksums() {
+  grep --invert-match --extended-regexp '  (bundle\.json|events\.jsonl|signer\.pem)$' "$1/SHA256SUMS"
+}
+
+# The chain hash covers neither the excluded values nor the archives, so the files are compared.
 export_finished_run() {
+  local new_bundle=$bundle.new-$SLURM_JOB_ID-$$ exit_code=0
+  exactring export "$url" --credentials "$credentials" --output "$new_bundle" > /dev/null ||
+    exit_code=$?
+  [ -e "$new_bundle" ] || return "$exit_code"
   if [ -e "$bundle" ]; then
-    exactring verify "$bundle" --expect "$(get_status_field chain_hash)" && return
+    if cmp --quiet <(list_stable_checksums "$bundle") <(list_stable_checksums "$new_bundle") &&
+      exactring verify "$bundle"; then
+      rm --recursive "$new_bundle"
+      return "$exit_code"
+    fi
     mv --no-target-directory "$bundle" "$bundle.before-$SLURM_JOB_ID"
   fi
-  exactring export "$url" --credentials "$credentials" --output "$bundle"
+  mv --no-target-directory "$new_bundle" "$bundle"
+  exactring verify "$bundle"
+  return "$exit_code"
 }
 
 exactring coordinator "$job" --run-dir "$directory/coordinator" --credentials "$credentials" \

@@ -6,8 +6,8 @@
 
 **Cause.** Only input, job and exclusion files were downloaded until two copies agree. No hash covers most of a dataset's JSON files either.
 
-**Fix.** Every file of a dataset, bundle or backup that `read_regular_file` reads whole is confirmed in that way.
+**Fix.** Every object that is opened as a file is confirmed in that way.
 
 **Test.** `test_damaged_download_drops_no_carried_exclusion`; seen to fail without the fix. The tester's script passes.
 
-**Cost.** Those files are downloaded twice. That includes the shards of a backup when their content is checked.
+**Cost.** Those files are downloaded twice.

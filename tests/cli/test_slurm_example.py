@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from exactring.saved_state.checksums import write_checksums
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     ENDLESS_STEP_COUNT,
@@ -94,3 +95,17 @@ def test_the_allocation_ends_without_workers(tmp_path, capfd, srun_script, cause
 def test_slurm_script_has_the_exit_code_of_a_refused_job(tmp_path):
     with submit_job(tmp_path, 0, "exec sleep 900") as process:
         assert process.wait(COMMAND_TIMEOUT_S) == 2
+
+
+def test_a_bundle_with_the_same_chain_and_other_content_is_replaced(tmp_path):
+    job, bundle = write_job_file(tmp_path / "job.toml", 12), tmp_path / "bundle"
+    run_command("train", job, "--run-dir", tmp_path / "earlier")
+    run_command("export", tmp_path / "earlier", "--output", bundle)
+    (bundle / "lineage.json").write_text('{"exclusions": {"lifted_columns": ["id"]}}')
+    write_checksums(bundle)
+    expected = run_json_command("verify", bundle)
+    with submit_job(tmp_path, 12) as process:
+        assert process.wait(COMMAND_TIMEOUT_S) == 0
+    assert not (bundle / "lineage.json").exists()
+    assert run_json_command("verify", bundle)["chain_hash"] == expected["chain_hash"]
+    assert run_json_command("verify", tmp_path / "bundle.before-7") == expected

@@ -283,14 +283,15 @@ def test_an_interrupted_dataset_can_be_replaced_by_another(server):
     assert names[0] == names[1]
 
 
-def test_a_model_is_downloaded_once(server, run_directory):
+def test_a_model_is_downloaded_and_confirmed_once(server, run_directory):
     api.export(run_directory, f"{URL}/model")
     bundle = Bundle(parse_path(f"{URL}/model"))
     layout = Layout(bundle.job)
     server.reset_faults()
     list(ModelFile(bundle.directory, layout).read_chunks(range(layout.chunk_count)))
-    assert len(server.requests) < layout.chunk_count
-    assert server.count_read_bytes(MODEL_FILE_NAME) == len(
+    confirmation_count = sum(request.kind == "GET" for request in server.requests) // 2
+    assert len(server.requests) - confirmation_count < layout.chunk_count
+    assert server.count_read_bytes(MODEL_FILE_NAME) == 2 * len(
         server.read_object(f"model/{MODEL_FILE_NAME}")
     )
 

@@ -77,6 +77,10 @@ class _ProxyHandler(BaseHTTPRequestHandler):
             content = f"<Error><Code>{fault[1]}</Code><Message>Injected.</Message></Error>".encode()
             content = content if fault[1] else b"page not found"  # as from a gateway
             return self._send_response(fault[0], {"Content-Length": len(content)}, content)
+        if fault == "maintenance_page":
+            content = b"<html>Down for maintenance</html>"
+            headers = {"Content-Type": "text/html", "Content-Length": len(content), "ETag": '"1"'}
+            return self._send_response(200, headers, content)
         if fault == "empty_response":  # the connection closes after headers without a length
             self._send_response(200, {"Connection": "close"}, b"")
         elif fault != "drop_request":
@@ -123,7 +127,8 @@ class S3Server:
         self.throttle_interval = 0  # each request with a multiple of this number gets SlowDown
         self.allowed_prefix = ""  # as in a policy: other keys and listings are denied
         # From a Request to None, (HTTP status, error code), "drop_request", "drop_response",
-        # "truncate_body", "empty_response", or a function that alters the response's body.
+        # "truncate_body", "empty_response", "maintenance_page", or a function that alters the
+        # response's body.
         self.inject_fault = lambda request: None
         self.requests = []
 

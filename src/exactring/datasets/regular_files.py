@@ -24,24 +24,18 @@ def check_regular_file(path: Path, max_bytes: int | None = None) -> int:
     return status.st_size
 
 
-def open_regular_file(
-    path: Path, max_bytes: int | None = None, confirms_reads: bool = False
-) -> tuple[BinaryIO, int]:
+def open_regular_file(path: Path, max_bytes: int | None = None) -> tuple[BinaryIO, int]:
     """Return the open file and its size, beyond which the caller must not read."""
     if isinstance(path, S3Path):
         path = path.pin_version()
-        file = cast(BinaryIO, path.open("rb", confirms_reads=confirms_reads))
-        return file, check_regular_file(path, max_bytes)
+        return cast(BinaryIO, path.open("rb")), check_regular_file(path, max_bytes)
     byte_count = check_regular_file(path, max_bytes)
     return open(path, "rb", opener=_open_without_blocking), byte_count
 
 
 def read_regular_file(path: Path, max_bytes: int = MAX_DOCUMENT_BYTES) -> bytes:
-    """Raises OSError as Path.read_bytes does, and its subclass InvalidFileError.
-
-    An object is downloaded until two copies agree, because no hash may cover it.
-    """
-    file, byte_count = open_regular_file(path, max_bytes, confirms_reads=True)
+    """Raises OSError as Path.read_bytes does, and its subclass InvalidFileError."""
+    file, byte_count = open_regular_file(path, max_bytes)
     with file:
         return file.read(byte_count) or b""
 

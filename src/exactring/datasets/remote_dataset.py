@@ -40,7 +40,15 @@ class RemoteDataset:
         return self.reader.read_batch(table, indices, thread_state_address, self.records_path)
 
     def fill_table(self, table: PageTable) -> None:
-        """Read and verify the pages of table."""
+        """Read and verify the pages of table. Only a page that is bad again counts as altered."""
+        bad_pages: set[int] = set()
+        while (bad_page := self._download_pages(table)) is not None:
+            if bad_page in bad_pages:
+                raise self.reader.build_page_error(self.records_path, bad_page)
+            bad_pages.add(bad_page)
+
+    def _download_pages(self, table: PageTable) -> int | None:
+        """Fill table, and return the first page that differs from its hash."""
         offsets = table.page_numbers * self.reader.layout.stored_page_bytes
         is_cut = (np.diff(offsets) > _MAX_GAP_BYTES) | (np.diff(offsets // MAX_REQUEST_BYTES) > 0)
         cuts = np.flatnonzero(is_cut) + 1
@@ -48,8 +56,7 @@ class RemoteDataset:
         groups = [parts[start::_REQUEST_THREAD_COUNT] for start in range(_REQUEST_THREAD_COUNT)]
         with ThreadExecutor(_REQUEST_THREAD_COUNT) as executor:
             list(executor.map(self._read_ranges, filter(None, groups) if len(offsets) else ()))
-        if (bad_page := self.reader.find_bad_page(table)) is not None:
-            raise self.reader.build_page_error(self.records_path, bad_page)
+        return self.reader.find_bad_page(table)
 
     def check_records(self, limits: RequestLimits = READ_LIMITS) -> ObjectVersion:
         """Ask the store for the records' object, which must have the expected size."""

@@ -173,6 +173,23 @@ def _reject_cut_response(operation_model: Any, response_dict: dict[str, Any], **
         response_dict["status_code"] = 500
 
 
+def _reject_gateway_page(response_dict: dict[str, Any], **_: Any) -> None:
+    """Make a gateway's own page with status 200 a server error, and not an object or a receipt."""
+    headers = {name.lower(): value for name, value in response_dict["headers"].items()}
+    if response_dict["status_code"] != 200 or any(name.startswith("x-amz-") for name in headers):
+        return
+    content_type = headers.get("content-type", "").partition(";")[0].lower()
+    is_message = content_type in ("text/plain", "application/json")
+    is_message &= not headers.keys() & {"etag", "last-modified"}
+    body = response_dict["body"]
+    is_result = isinstance(body, bytes) and any(tag.search(body) for tag in _RESULT_TAGS.values())
+    is_empty = headers.get("content-length") == "0"
+    if (is_message or content_type == "text/html") and not (is_result or is_empty):
+        if not isinstance(body, bytes):
+            body.close()
+        response_dict.update(status_code=500, body=b"")
+
+
 def _create_client(limits: RequestLimits) -> Any:
     import boto3
     from botocore import UNSIGNED
@@ -180,6 +197,7 @@ def _create_client(limits: RequestLimits) -> Any:
 
     session = boto3.Session(region_name=os.environ.get("AWS_REGION") or None)
     session.events.register("before-parse.s3", _reject_cut_response)
+    session.events.register("before-parse.s3", _reject_gateway_page)
     config = Config(
         connect_timeout=limits.connect_timeout_s,
         read_timeout=limits.read_timeout_s,

@@ -136,16 +136,15 @@ class S3Path(PosixPath):
         mode: str = "r",
         buffering: int = -1,
         *arguments: Any,
-        confirms_reads: bool = False,
         **options: Any,
     ) -> Any:
         """Open the object for reading. With buffering=0, a read requests only its own range.
 
-        With confirms_reads, and in text mode, each range is downloaded twice and compared.
+        Each range is downloaded twice and compared, so a wrong hash means a damaged object.
         """
         if mode not in ("r", "rb"):
             raise InputError(f"{self} is in an object store, and cannot be opened in mode {mode}")
-        file: Any = ObjectReader(self.stat(), buffering != 0, confirms_reads or mode == "r")
+        file: Any = ObjectReader(self.stat(), buffering != 0)
         return file if mode == "rb" else io.TextIOWrapper(file, *arguments, **options)
 
     def read_bytes(self) -> bytes:

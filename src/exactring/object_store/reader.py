@@ -4,7 +4,7 @@ import errno
 import io
 import os
 
-from exactring.object_store.operations import ObjectVersion, read_confirmed_range, read_range
+from exactring.object_store.operations import ObjectVersion, read_confirmed_range
 
 _MIN_REQUEST_BYTES = 64 << 10
 _MAX_READ_AHEAD_BYTES = 16 << 20
@@ -16,8 +16,7 @@ class ObjectReader(io.BufferedIOBase):
     So a random read downloads little more than it needs, and a scan takes few requests.
     """
 
-    def __init__(self, version: ObjectVersion, has_read_ahead: bool, confirms_reads: bool) -> None:
-        self._read_range = read_confirmed_range if confirms_reads else read_range
+    def __init__(self, version: ObjectVersion, has_read_ahead: bool) -> None:
         self._version, self._has_read_ahead = version, has_read_ahead
         self._offset = self._scan_offset = self._buffer_offset = 0
         self._buffer = b""
@@ -60,6 +59,6 @@ class ObjectReader(io.BufferedIOBase):
                 scanned_bytes = min(self._offset - self._scan_offset, _MAX_READ_AHEAD_BYTES)
                 request_bytes = max(request_bytes, scanned_bytes, _MIN_REQUEST_BYTES)
             request_bytes = min(request_bytes, self._version.st_size - offset)
-            self._buffer = buffered + self._read_range(self._version, offset, request_bytes)
+            self._buffer = buffered + read_confirmed_range(self._version, offset, request_bytes)
             self._buffer_offset, start = self._offset, 0
         return self._buffer[start : start + byte_count]

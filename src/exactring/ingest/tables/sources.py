@@ -47,10 +47,7 @@ class Source:
         return self.version if isinstance(self.version, S3Path) else parse_path(self.name)
 
     def open_file(self, buffering: int = -1) -> Any:
-        """Open the file's bytes. No hash is known that would reveal a damaged download."""
-        if isinstance(path := self.path, S3Path):
-            return path.open("rb", buffering, confirms_reads=True)
-        return path.open("rb", buffering)
+        return self.path.open("rb", buffering)
 
     def check_version(self) -> None:
         """Raise InputError if a local file has changed. Each read of an object checks that."""
