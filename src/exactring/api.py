@@ -24,7 +24,7 @@ from exactring.cluster.launch.local_cluster import LocalClusterSettings
 from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION, RunOptions
 from exactring.cluster.status import Status, check_final_status
 from exactring.errors import MismatchError
-from exactring.ingest.options import Dialect, PrepareOptions
+from exactring.ingest.options import Dialect, PrepareOptions, convert_to_builtin
 from exactring.ingest.prepare import PrepareResult, prepare_dataset
 from exactring.ingest.tables.sources import Inputs
 from exactring.object_store import parse_path
@@ -135,7 +135,8 @@ def train(
     cluster; calling train again resumes from the saved step.
     """
     directory, options = parse_path(run_directory), options or RunOptions()
-    options = dataclasses.replace(options, backup_path=_to_path(options.backup_path))
+    values = {name: convert_to_builtin(value) for name, value in vars(options).items()}
+    options = dataclasses.replace(RunOptions(**values), backup_path=_to_path(options.backup_path))
     run = load_run_settings(parse_path(job), options, directory, dataset=_to_path(dataset))
     settings = LocalClusterSettings(
         run=run,

@@ -52,7 +52,6 @@ def test_parquet_copy_of_a_csv_file_does_not_double_the_records(preparer):
         assert preparer.prepare_inputs(source.parent).manifest.record_count == len(table)
 
 
-@expect_failure("a model of an earlier release has sampled histograms and ranges", InputError)
 def test_released_model_accepts_a_training_value_that_its_sample_lacks(preparer, monkeypatch):
     monkeypatch.setattr("exactring.ingest.fitting.quantiles.MAX_SAMPLE_SIZE", 100)
     rows = np.arange(60_000)

@@ -123,7 +123,6 @@ def test_range_that_was_allowed_in_training_is_accepted(preparer):
     assert_accepted(preparer, table)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="excluded keys count as unknown ones")
 def test_training_file_with_a_frequent_excluded_category_is_accepted(preparer):
     table = build_table(home=["RENT", "OWN", "MORTGAGE"] * 200)
     preparer.prepare_inputs(table, excluded_filters=[ColumnFilter(column="home", values=["OWN"])])

@@ -29,6 +29,7 @@ from exactring.datasets.stored_notation import StoredNotation, copy_date_rules, 
 from exactring.errors import InputError
 from exactring.ingest.distributions.drift import DriftCheck
 from exactring.ingest.distributions.histograms import read_histograms
+from exactring.ingest.distributions.training_rows import TrainingRowsCheck
 from exactring.ingest.distributions.training_statistics import TrainingStatistics
 from exactring.ingest.features import FeatureParser, Features
 from exactring.ingest.fitting.quantiles import LevelTables
@@ -52,6 +53,7 @@ from exactring.ingest.tables.values.text import (
 )
 from exactring.ingest.training_profile import TrainingProfile
 from exactring.job.arrays import Batch
+from exactring.numerics.sampling.excluded_records import ExcludedRecords
 
 _logger = logging.getLogger(__name__)
 
@@ -179,6 +181,8 @@ class InputEncoder:
         self._pool, self._notation = pool, _fix_text_marks(read_notation(directory), preprocessing)
         self._rules = get_reading_rules(preprocessing, manifest.format_version, self._notation)
         self.profile = TrainingProfile(manifest, read_histograms(directory, manifest))
+        # A run's preprocessing has no bitmap. With one, only `Model` recognizes the source files.
+        self._excluded = ExcludedRecords(manifest.record_count, manifest.excluded_ranges)
         self._encoder = load_encoder(
             preprocessing,
             manifest.format_version,
@@ -230,9 +234,12 @@ class InputEncoder:
             missing_values=rules.missing_values,
         )
 
+        training_check = TrainingRowsCheck(self.profile, self._excluded)
+
         def encode_chunk(chunk: Chunk) -> EncodedRows:
             chunk.refuse_footer()
             batch = encoder.encode_features(self._parser.parse_chunk(chunk))
+            training_check.add_rows(chunk.first_index, batch)
             for name in label:
                 column = chunk.get_column(name, rules)
                 batch.labels[:], _ = parse_labels(
@@ -252,7 +259,7 @@ class InputEncoder:
             get_feature_kinds(preprocessing) | dict.fromkeys(weight, "number")
         )
         yield from self._pool.map_items(encode_chunk, reader.read_chunks())
-        drift_check.report_findings(warn)
+        training_check.report_findings(drift_check, warn)
 
 
 def read_vocabulary(path: Path, column: CategoricalColumn) -> pa.Array:

@@ -6,8 +6,10 @@ import itertools
 import math
 import unicodedata
 from collections.abc import Iterable, Mapping, Sequence, Set
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field, fields, replace
+from numbers import Number
 from pathlib import Path
+from typing import Any
 
 from exactring.datasets.manifest import DATASET_FORMAT_VERSIONS, PercentMode
 from exactring.errors import InputError
@@ -43,7 +45,7 @@ class Dialect:
     reader_version: int = DEFAULT_READER_VERSION  # others rebuild datasets; see docs/data.md
 
     def __post_init__(self) -> None:
-        _convert_to_lists(self, ["column_names"])
+        _convert_to_lists(self, ["column_names", "header_rows", "footer_rows", "reader_version"])
         if self.column_names is not None and (
             isinstance(self.column_names, str) or not self.column_names
         ):
@@ -129,9 +131,12 @@ class PrepareOptions:
 
     def __post_init__(self) -> None:
         _convert_to_lists(self, list(vars(self)))
+        if isinstance(self.preprocessing, str):
+            object.__setattr__(self, "preprocessing", Path(self.preprocessing))
         for name, value in vars(self).items():
             if isinstance(value, str) and name not in ("label", "weight", "percent", "date_format"):
                 raise InputError(f"{name} = {value!r} must not be a single string")
+        self._check_texts()
         if self.percent not in (None, "points", "fraction"):
             raise InputError(f"--percent {self.percent!r} must be 'points' or 'fraction'")
         if self.format_version not in (None, *DATASET_FORMAT_VERSIONS):
@@ -162,6 +167,20 @@ class PrepareOptions:
         filtered = [column_filter.column for column_filter in self.excluded_filters]
         return [self.label, *weight, *self.categorical, *self.numeric, *self.keys, *filtered]
 
+    def _check_texts(self) -> None:
+        """Convert the numbers that stand for cells to their texts, and refuse other types."""
+        for name in ("positive_labels", "missing_values", "literal_values"):
+            if any(isinstance(item, Number) for item in getattr(self, name)):
+                texts = [str(x) if isinstance(x, Number) else x for x in getattr(self, name)]
+                object.__setattr__(self, name, texts)
+        lists = {x.name: getattr(self, x.name) for x in fields(self) if x.type == Sequence[str]}
+        for name, items in (lists | {"label": [self.label], "weight": [self.weight or ""]}).items():
+            if not isinstance(items, Iterable):
+                raise InputError(f"{name} = {items!r} must be a list of strings")
+            for item in items:
+                if not isinstance(item, str):
+                    raise InputError(f"{name} has {item!r}, which is not a string")
+
     def _check_roles(self) -> None:
         roles: dict[str, str] = {}
         for option, names in {
@@ -187,15 +206,19 @@ def resolve_dialect(dialect: Dialect | None, options: PrepareOptions) -> Dialect
     return dialect
 
 
+def convert_to_builtin(value: Any) -> Any:
+    """Return an iterator, a set or an array as a list, and a NumPy scalar as a Python one."""
+    if hasattr(value, "tolist"):
+        return value.tolist()
+    if isinstance(value, Iterable) and not isinstance(value, Sequence):
+        return sorted(value, key=str) if isinstance(value, Set) else list(value)
+    return value
+
+
 def _convert_to_lists(options: object, names: Sequence[str]) -> None:
-    """Replace each of these fields that is an iterator, a set or an array, since it is reread."""
+    """Apply convert_to_builtin to these fields, since they are read repeatedly and stored."""
     for name in names:
-        value = getattr(options, name)
-        if isinstance(value, Iterable) and not isinstance(value, Sequence):
-            items = value.tolist() if hasattr(value, "tolist") else list(value)
-            object.__setattr__(
-                options, name, sorted(items, key=str) if isinstance(value, Set) else items
-            )
+        object.__setattr__(options, name, convert_to_builtin(getattr(options, name)))
 
 
 def _is_valid_separator(separator: str) -> bool:

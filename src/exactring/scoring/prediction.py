@@ -2,15 +2,21 @@
 
 import logging
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from typing import Any, Self
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from exactring.errors import InputError
+from exactring.datasets.stored_exclusions import BundleLineage
+from exactring.decoding import DECODE_ERRORS
+from exactring.errors import ExactringError, InputError
+from exactring.ingest.distributions.drift import DriftError
 from exactring.ingest.encoding import EncodedRows, InputEncoder
-from exactring.ingest.options import Dialect, normalize_name
+from exactring.ingest.lineage import hash_sources
+from exactring.ingest.options import Dialect, convert_to_builtin, normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import Column
 from exactring.ingest.tables.sources import Inputs, list_sources
@@ -50,6 +56,10 @@ class Model:
         self._table_pool = OrderedPool()
         with source.open_preprocessing(self._saved.job) as directory:
             self._encoder = InputEncoder(directory, dataset_hash, self._table_pool)
+        self._lineage = None
+        with suppress(ExactringError, OSError, *DECODE_ERRORS):  # scores do not depend on it
+            content = source.read_lineage(self._saved.job) or b"{}"
+            self._lineage = msgspec.json.decode(content, type=BundleLineage).dataset
         self.preprocessing = self._encoder.profile.preprocessing
         self.training_histograms = self._encoder.profile.histograms
         self._scorer = Scorer(self._saved, thread_count)
@@ -144,7 +154,8 @@ class Model:
         """
         if weighted and not self._saved.job.data.has_weights:
             raise InputError("weighted metrics need a run whose dataset was prepared with --weight")
-        evaluator = Evaluator(by)
+        evaluator = Evaluator(convert_to_builtin(by))
+        allow_unknown = convert_to_builtin(allow_unknown)
         if against is not None:  # both models read the same versions of the files
             inputs = list_sources(inputs, _logger.warning)
         streams = [against._stream_scores(inputs, dialect, allow_unknown)] if against else []
@@ -194,5 +205,21 @@ class Model:
         self, inputs: Inputs, **options: Any
     ) -> Iterator[tuple[EncodedRows, Float64Array]]:
         """Yield the rows with their probabilities. options are those of encode_rows."""
-        for rows in self._encoder.encode_rows(inputs, **options):
-            yield rows, self._scorer.score_batch(rows.batch)
+        try:
+            for rows in self._encoder.encode_rows(inputs, **options):
+                yield rows, self._scorer.score_batch(rows.batch)
+        except DriftError as error:  # raised after the last row
+            if not self._are_training_files(inputs, options.get("dialect") or Dialect()):
+                raise
+            for problem in error.problems:
+                options.get("warn", _logger.warning)(problem)
+
+    def _are_training_files(self, inputs: Inputs, dialect: Dialect) -> bool:
+        """Return whether each of inputs is a source file of the dataset, and is read as it was."""
+        if (lineage := self._lineage) is None or any(
+            getattr(dialect, name) not in (getattr(Dialect(), name), lineage.dialect.get(name))
+            for name in ("decimal_mark", "column_decimal_marks", "column_names", "encoding")
+        ):
+            return False
+        expected = {item.sha256 for item in lineage.sources} - {None}
+        return bool(expected) and {item.sha256 for item in hash_sources(inputs)} <= expected

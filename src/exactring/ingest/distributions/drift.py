@@ -34,7 +34,7 @@ from exactring.ingest.distributions.value_statistics import (
 )
 from exactring.ingest.features import Features, Float32Array
 from exactring.ingest.fitting.checks.sentinels import find_outside_code
-from exactring.ingest.options import normalize_name
+from exactring.ingest.options import convert_to_builtin, normalize_name
 from exactring.ingest.tables.request import build_missing_column_error
 from exactring.ingest.tables.sources import Warn
 from exactring.ingest.training_profile import MAX_CHECKED_SHARE, TrainingProfile
@@ -51,6 +51,14 @@ _MIN_DIVERGENCE = math.log(1000)  # by Chernoff's bound, chance then explains un
 _MIN_UNIT_OCTAVES = 3  # a factor of 8: a month for a year has 12
 _MIN_ESTIMATED_UNIT_OCTAVES = 5  # without histograms, the magnitude of training is approximate
 _MAX_INSPECTED_KEY_COUNT = 64
+
+
+class DriftError(InputError):
+    """problems describes each refused column."""
+
+    def __init__(self, message: str, problems: Sequence[str] = ()) -> None:
+        super().__init__(message)
+        self.problems = problems
 
 
 class _Finding(NamedTuple):
@@ -88,6 +96,7 @@ class DriftCheck:
         names = [preprocessing.label, *profile.names]
         if isinstance(allowed_names, str):
             raise InputError(f"allow_unknown = {allowed_names!r} must not be a single string")
+        allowed_names = convert_to_builtin(allowed_names)
         for name in allowed_names or ():
             if normalize_name(name) not in names:
                 source_name = "--allow-unknown: the model"
@@ -156,9 +165,10 @@ class DriftCheck:
             else:
                 warn(f"column {name!r}: {text}")
         if problems:
-            raise InputError(
+            raise DriftError(
                 f"{'. '.join(problems)}. Check the spelling, type and unit against the training "
-                "files, or pass --allow-unknown COLUMN"
+                "files, or pass --allow-unknown COLUMN",
+                problems,
             )
 
     def _count_extremes(self, column: np.intp, values: Float32Array) -> None:
