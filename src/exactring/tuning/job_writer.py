@@ -1,6 +1,7 @@
 """Writing the job file of `exactring init`."""
 
 import json
+import math
 import os
 from collections.abc import Callable, Sequence
 from decimal import Decimal
@@ -15,7 +16,7 @@ from exactring.datasets.manifest import read_data_summary, read_manifest
 from exactring.datasets.source import open_source
 from exactring.errors import InputError
 from exactring.ingest.options import normalize_name
-from exactring.job.arrays import Batch
+from exactring.job.arrays import UNIT_SAMPLE_WEIGHT, Batch
 from exactring.job.column_selection import list_selected_names
 from exactring.job.constraints import describe_constraints, resolve_constraints
 from exactring.job.layout import Layout
@@ -26,7 +27,7 @@ from exactring.saved_state.outputs import write_output_file
 from exactring.tuning.large_batch import choose_batch_factor, scale_job
 from exactring.tuning.search import MAX_UNSELECTED_COLUMN_COUNT, LocalSearch
 from exactring.tuning.settings import LARGE_RECORD_COUNT, Settings, build_job, choose_settings
-from exactring.tuning.trials import FOLD_COUNT, CrossValidation, Score
+from exactring.tuning.trials import FOLD_COUNT, CrossValidation, Score, find_overflow
 
 DEFAULT_TRIAL_COUNT = 20
 WIDE_TRIAL_COUNT = 30  # with the trials that select columns
@@ -35,6 +36,8 @@ WIDE_TRIAL_COUNT = 30  # with the trials that select columns
 # at most 0.001 AUC (journal/init.md); with 400, about 0.003 (journal/column-selection.md).
 _MAX_UNTUNED_COLUMN_COUNT = 100
 _MAX_CONFIRMATION_COUNT = 4
+_MAX_HALVING_COUNT = 8
+_MAX_UNCHECKED_WEIGHT = 4 * UNIT_SAMPLE_WEIGHT
 _MAX_TRIAL_BYTES = 1 << 30  # of records; each running fold holds a copy
 _MIN_CLASS_COUNT = 2 * FOLD_COUNT  # with fewer records of a class, trials would compare noise
 
@@ -77,13 +80,20 @@ def write_job_file(
         if report_trial is not None:
             report_trial(len(scores), score)
 
-    if trial_count := _choose_trial_count(job, trial_count):
+    trial_count = _choose_trial_count(job, trial_count)
+    if has_large_weights := _has_large_weights(job, dataset):
+        settings, job = _avoid_overflow(settings, job, dataset, 1)
+    start_job = job
+    if trial_count:
         validation = CrossValidation(data, _read_included_records(job, dataset))
         search = LocalSearch(validation, trial_count, record_trial)
         settings = search.find_settings(settings, data)
         if scores:
             settings, job = _confirm_settings(settings, scores, validation, dataset)
-    job = scale_job(job, target_worker_count)
+    if has_large_weights and scale_job(job, target_worker_count) != start_job:
+        settings, job = _avoid_overflow(settings, job, dataset, target_worker_count)
+    job, score = scale_job(job, target_worker_count), scores.get(settings)
+    score = score if score and math.isfinite(score.log_loss) else None
     with write_output_file(output_path, is_exclusive=True) as file:
         file.write(_format_job(job, settings, format_relative_path(dataset, output_path)).encode())
     return InitResult(
@@ -92,9 +102,38 @@ def write_job_file(
         global_batch_size=job.global_batch_size,
         parameter_count=Layout(job).parameter_count,
         trial_count=len(scores),
-        validation_log_loss=scores[settings].log_loss if scores else None,
-        validation_auc=scores[settings].auc if scores else None,
+        validation_log_loss=score.log_loss if score else None,
+        validation_auc=score.auc if score else None,
     )
+
+
+def _has_large_weights(job: Job, dataset: Path) -> bool:
+    """Return false also for a dataset that is too large to train on here."""
+    if not job.data.has_weights or _count_record_bytes(job) > _MAX_TRIAL_BYTES:
+        return False
+    return bool(_read_included_records(job, dataset).weights.max() > _MAX_UNCHECKED_WEIGHT)
+
+
+def _avoid_overflow(
+    settings: Settings, job: Job, dataset: Path, worker_count: int
+) -> tuple[Settings, Job]:
+    """Halve the learning rate until job, scaled to worker_count, trains to its last step.
+
+    A delta is a sample's weight times a product of the model's weights, which grow with the rate.
+    """
+    columns = {item.column: item.index for item in job.model.columns or ()}
+    source, bitmaps = open_source(job, dataset), open_bitmaps(job, JobPaths(dataset))
+    for _ in range(_MAX_HALVING_COUNT):
+        if (error := find_overflow(scale_job(job, worker_count), source, bitmaps)) is None:
+            return settings, job
+        settings = settings._replace(learning_rate=settings.learning_rate / 2)
+        job = build_job(settings, job.data, columns)
+    raise InputError(f"no learning rate suits the weights; lower --weight-scale: {error}")
+
+
+def _count_record_bytes(job: Job) -> int:
+    data = job.data
+    return data.included_count * (data.numeric_column_count + 4 * len(data.categorical_names) + 5)
 
 
 def _confirm_settings(
@@ -156,7 +195,7 @@ def check_output_path(output_path: Path, input_directory: Path, input_kind: str)
 def _choose_trial_count(job: Job, requested_count: int | None) -> int:
     data = job.data
     count = data.included_count
-    byte_count = count * (data.numeric_column_count + 4 * len(data.categorical_names) + 5)
+    byte_count = _count_record_bytes(job)
     if requested_count is not None and requested_count < 0:
         raise InputError(f"--trials {requested_count} must be at least 0")
     if requested_count and byte_count > _MAX_TRIAL_BYTES:
