@@ -34,6 +34,7 @@ class BlockRecords:
 
     def __init__(self, block: Block, separator: str, field_count: int) -> None:
         self.block, self._separator, self._field_count = block, separator, field_count
+        self._usual_gap_bytes = 0  # of the blank line after every record, as CR CR LF gives one
 
     @functools.cached_property
     def spans(self) -> np.ndarray:
@@ -55,6 +56,8 @@ class BlockRecords:
         Return the number of the first one, and the count of those that were not empty.
         """
         row_count = len(self.spans)
+        if dialect.reader_version > 3 and row_count > 2:
+            self._usual_gap_bytes = int((self.spans[1:, 0] - self.spans[:-1, 1]).min())
         if dialect.footer_rows is None:
             first_row = row_count - self._count_notes(bool(dialect.keeps_padded_notes))
             if first_row == row_count - 1 and dialect.reader_version > 3:
@@ -88,6 +91,9 @@ class BlockRecords:
         self._blank_rows(rows)
         return lines
 
+    def _follows_blank_line(self, row: int) -> bool:
+        return row > 0 and self.spans[row, 0] - self.spans[row - 1, 1] > self._usual_gap_bytes
+
     def _count_notes(self, keeps_padded_notes: bool) -> int:
         """Count the records from the first note on. A truncated record must not pass for one."""
         row_count, tail = len(self.spans), []
@@ -100,9 +106,7 @@ class BlockRecords:
             tail.append((row, fields, text, is_padded))
         is_detached = False
         for row, fields, text, is_padded in reversed(tail):
-            is_detached |= not any(fields) or (
-                row > 0 and self.spans[row, 0] > self.spans[row - 1, 1]
-            )
+            is_detached |= not any(fields) or self._follows_blank_line(row)
             is_identifier = bool(re.fullmatch(r"\S*\d\S*", text or ""))  # such as #1234
             if text and not is_identifier and _NOTE_PATTERN.fullmatch(text):
                 # In a narrow table, one cell beside empty ones is a plausible record.
@@ -119,7 +123,7 @@ class BlockRecords:
     def _is_truncated_record(self, row: int) -> bool:
         """Return whether a short line directly below the records starts as one of them does."""
         start, stop = self.spans[row]
-        is_attached = row > 0 and start == self.spans[row - 1, 1]
+        is_attached = row > 0 and not self._follows_blank_line(row)
         if not is_attached or len(self.read_fields(row)) >= self._field_count:
             return False
         line = self.block.content[start:stop].tobytes().rstrip(b"\r\n")
@@ -142,7 +146,7 @@ class BlockRecords:
         # As in "Printed on May 5, 2024" and "Total funded: $1,250,000".
         prose = re.sub(r"(?<=[:=] )\D?\d{1,3}(,\d{3})+\b|[,;] ", "", line)
         has_only_words = all(has_word(cell) for cell in fields if cell)
-        follows_blank_line = row > 0 and start > self.spans[row - 1, 1]
+        follows_blank_line = self._follows_blank_line(row)
         is_record = len(fields) == self._field_count and not (has_only_words and follows_blank_line)
         is_prose = self._separator not in prose and not is_record
         return line if is_prose and fields[0].count(" ") > 0 else None
