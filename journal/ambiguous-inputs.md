@@ -5,7 +5,7 @@ If so, any refusal also refuses ordinary use, and no heuristic was added.
 
 ## Fixed
 
-Identical files, and `_temporary` beside `_SUCCESS`, are refused (bug-4.29-copies-and-failed-jobs.md).
+Identical files, and `_temporary` beside `_SUCCESS`, are refused (bug-4.29-copies-and-failed-jobs.md). So is a copy in another format (bug-4.28-compressed-copy.md).
 
 ## A correct input has the same bytes
 
@@ -19,7 +19,14 @@ Identical files, and `_temporary` beside `_SUCCESS`, are refused (bug-4.29-copie
 | Sentinels near other values, small ones, a single one, open dates | The ages 97, 98 and 99; -2 days overdue; one loan of 9999; a contract that ends on `9999-12-31` |
 | Fewer than 10 bad values, a small rise, a stability index | Nine applications from a new branch; the applications of one region |
 | `--validate` refuses no feature; later times | A later period, which is what validation and scoring are for |
-| Equal rows in a CSV and a Parquet file | Two parts with equal records. Their bytes differ, and the split into files must not matter. |
+| Equal rows in two files of under 32 rows, with other names | `part-0.csv` and `part-1.parquet`, each with the one loan `RENT,36,0` |
+| Personal data | A column `phone` with the number of the lender's branch |
+| A column that predicts the label | `days_overdue` at the start of the period, in a model of default within the next month |
+| A holdout that is a source file | A report on the training fit, which the page labels as such |
+| A code that is declared for another column | `score,balance` with `-999,-999` and `--missing-value score=-999`: an overdraft of 999 |
+| No limit if over 90% were missing or unknown in training | 100 applicants without a bankruptcy date, which 99% lacked in training |
+| Format 1 refuses nothing; a unit below a factor of 32 without histograms | The smallest loans of a skewed portfolio, or a region whose employers were all too rare for the vocabulary |
+| The raw-column graph needs canonical keys | `Rent` after training on `RENT`, as a product that is really new |
 | Dates as spreadsheet serials | 45000 as an amount. The levels have the same order either way. |
 
 ## The information does not exist

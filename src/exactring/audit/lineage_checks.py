@@ -36,10 +36,12 @@ class LineageChecker:
         skipped: ExcludedRecords,
         are_rows_deleted: bool,
         job_columns: Collection[str],
+        point_range_columns: Collection[str] = (),
     ) -> None:
         """excluded has the records that `prepare` excluded, and skipped also those of the job.
 
-        job_columns are the columns on which the job may have one of exclusions.
+        job_columns are the columns on which the job may have one of exclusions. On
+        point_range_columns, a stored value may have been applied as a range, without its variants.
         """
         self._pairing, self._options = pairing, options
         self._excluded, self._skipped, self._are_rows_deleted = excluded, skipped, are_rows_deleted
@@ -56,6 +58,8 @@ class LineageChecker:
         # For each chunk's first index, a bitmap of the trained records that its cells select.
         self._job_matches: dict[str, dict[int, bytes]] = {name: {} for name in job_columns}
         self._visited_ranges: set[tuple[int, int]] = set()
+        self._point_range_columns = point_range_columns
+        self.variant_records: dict[str, int] = {}  # by such a column, its first trained variant
         self._editable_names: set[str] = set()  # of the sources that had an excluded record
         self._visited_names: set[str] = set()
 
@@ -96,6 +100,9 @@ class LineageChecker:
                 is_skipped = self._skipped.build_mask(start, start + len(is_match))
                 self._add_retained_record(column, start, is_match & ~is_skipped)
         for index, column in sorted(self._retained_records):
+            if column in self._point_range_columns:
+                self.variant_records.setdefault(column, index)
+                continue
             raise FalseLineageError(
                 f"{LINEAGE_NAME} has an exclusion on column {column!r} that selects record "
                 f"{index}, but neither the dataset nor the job excludes it"

@@ -1,6 +1,7 @@
 """`rebuild`: a bundle's dataset from its source files."""
 
 import dataclasses
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple, get_args
@@ -131,6 +132,7 @@ class _DatasetBuilder:
             self._skipped,
             form == "absent",
             self._unattributed_columns | {item.column for item in self._exclusions.job_items or ()},
+            self._list_point_range_columns(),
         )
         exclusions = self._remove_job_items()
         readings = read_notation(self._bundle.directory / PREPROCESSING_NAME).cell_readings or None
@@ -158,8 +160,24 @@ class _DatasetBuilder:
             "a job compares the dataset's keys; that record is not excluded"
             for name, index in checker.missed_records.items()
         ]
+        warnings += [
+            f"an excluded value of column {name!r} selects record {index}, but may have been "
+            "given as a range, which selects no variants; that record is not excluded"
+            for name, index in checker.variant_records.items()
+        ]
         names = [item.record.name for item in edited]
         return RebuildResult(result.dataset_hash, result.manifest, names, warnings)
+
+    def _list_point_range_columns(self) -> set[str]:
+        """Reader version 3 applied a range like AB..AB as a range, but stored it as a value."""
+        items = self._exclusions.items
+        if self._dialect.reader_version > 3:
+            return set()
+        if self._options.preprocessing is None and self._is_rebuilt():  # its filters are unknown
+            return {item.column for item in items}
+        filters = decode_exclusion_options(self._lineage).excluded_filters
+        counts = Counter(normalize_name(x.column) for x in filters if x.value_count is None)
+        return set(counts - Counter(item.column for item in items if item.kind == "range"))
 
     def _is_rebuilt(self) -> bool:
         """The lineage of a dataset from `rebuild` names no exclusion for its excluded records."""
