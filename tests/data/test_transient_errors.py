@@ -11,6 +11,9 @@ import pyarrow as pa
 import pytest
 
 from exactring import api
+from exactring.audit.run_settings import load_run_settings
+from exactring.cluster.disk.resolved_job import store_job_inputs
+from exactring.cluster.settings import RunOptions
 from exactring.datasets.dataset import DatasetSource
 from exactring.object_store import RequestRefusedError, StoreUnavailableError, parse_path
 from tests.support import commands
@@ -74,6 +77,32 @@ def test_a_gateways_404_is_an_outage(running_server, monkeypatch):
         assert not isinstance(raised.value, RequestRefusedError)
     server.inject_fault = lambda request: (404, "") if request.kind == "HEAD" else None
     assert path.read_bytes() == b"content"
+
+
+@requires_s3
+def test_a_gateways_page_with_status_200_is_an_outage(running_server, monkeypatch):
+    server = running_server.configure_clients(monkeypatch)
+    server.inject_fault = lambda request: (404 if request.kind == "LIST" else 200, "")
+    with pytest.raises(StoreUnavailableError):
+        parse_path(f"s3://{BUCKET}/object").stat()
+    server.inject_fault = lambda request: None if request.kind == "LIST" else (200, "")
+    with pytest.raises(StoreUnavailableError):
+        parse_path(f"s3://{BUCKET}/object").stat()
+
+
+@requires_s3
+@pytest.mark.parametrize("refusal", [(400, "ExpiredToken"), (403, "InvalidAccessKeyId")])
+def test_a_job_is_restored_while_credentials_are_expired(
+    running_server, monkeypatch, tmp_path, refusal
+):
+    server, dataset = running_server.configure_clients(monkeypatch), f"s3://{BUCKET}/{refusal[1]}"
+    api.prepare(pa.table(build_loan_columns(500)), dataset, label="default")
+    (job := tmp_path / "job.toml").write_text(
+        f'steps = 10\nglobal_batch_size = 64\ndata.path = "{dataset}"\nmodel.hidden_sizes = [16]\n'
+    )
+    store_job_inputs(load_run_settings(job, RunOptions(), tmp_path / "run"), tmp_path / "run")
+    server.inject_fault = lambda _: refusal
+    assert load_run_settings(job, RunOptions(), tmp_path / "run").is_restored
 
 
 @requires_s3

@@ -25,8 +25,8 @@ from exactring.ingest.job_loading import collect_value_exclusions, load_job
 from exactring.ingest.training_counts import count_training_records
 from exactring.job.job_file import parse_job_file
 from exactring.job.spec import Job, JobPaths, hash_json
-from exactring.object_store import RequestRefusedError, S3Path, StoreUnavailableError, parse_path
-from exactring.object_store.client import PROBE_LIMITS
+from exactring.object_store import AccessDeniedError, S3Path, StoreUnavailableError, parse_path
+from exactring.object_store.client import PROBE_LIMITS, AccessDeniedError
 from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
 from exactring.saved_state.checksums import hash_file
 
@@ -132,8 +132,8 @@ def _load_job_file_settings(
         job_file_hash = hash_json([hash_file(path), *locations])
         for directory in _list_coordinator_directories(run_directory):
             restored = restore_run_settings(directory, job_file_hash, options)
-            if restored and _is_store_down(location):
-                _logger.warning("%s does not answer; the job is that of the last start", location)
+            if restored and (error := _find_store_error(location)):
+                _logger.warning("the job is that of the last start, because %s", error)
                 return restored
     job, paths, exclusions = _load_job_file(path, dataset)
     lineage = collect_lineage(job, paths, exclusions)
@@ -147,12 +147,15 @@ def _load_job_file_settings(
     )
 
 
-def _is_store_down(dataset: S3Path) -> bool:
+def _find_store_error(dataset: S3Path) -> StoreUnavailableError | None:
+    """Expired credentials have various error codes, so only a denial by policy is no outage."""
     try:
         read_records_version(dataset, PROBE_LIMITS)
-    except (StoreUnavailableError, InputError) as error:
-        return not isinstance(error, RequestRefusedError | InputError)
-    return False
+    except (AccessDeniedError, InputError):
+        return None
+    except StoreUnavailableError as error:
+        return error
+    return None
 
 
 def _limit_to_ledger(options: RunOptions, bundle: Bundle, from_step: int) -> RunOptions:

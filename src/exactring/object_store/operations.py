@@ -4,6 +4,7 @@ import functools
 import threading
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -54,7 +55,6 @@ def read_version(name: ObjectName, limits: RequestLimits = READ_LIMITS) -> Objec
     try:
         with open_client(str(name), limits) as client:
             response = client.head_object(Bucket=name.bucket, Key=name.key)
-        return _build_version(name, response["ContentLength"], response)
     except FileNotFoundError:
         return _confirm_absence(name, limits)
     except RequestRefusedError:
@@ -63,6 +63,23 @@ def read_version(name: ObjectName, limits: RequestLimits = READ_LIMITS) -> Objec
         if _find_listed_version(name):
             raise
         return None
+    return _confirm_version(name, response)
+
+
+def _may_be_gateway_page(response: dict[str, Any]) -> bool:
+    """A gateway may answer every request with status 200 and a maintenance page."""
+    is_html = str(response.get("ContentType", "")).startswith("text/html")
+    return is_html or not (response.get("ETag") or response.get("LastModified"))
+
+
+def _confirm_version(name: ObjectName, response: dict[str, Any]) -> ObjectVersion:
+    version = _build_version(name, response.get("ContentLength", -1), response)
+    if _may_be_gateway_page(response):
+        with suppress(RequestRefusedError):  # only the store itself refuses a listing
+            listed = _find_listed_version(name)
+            if listed is None or listed.st_size != version.st_size:
+                raise StoreUnavailableError(f"the response for {name} differs from its listing")
+    return version
 
 
 def _find_listed_version(name: ObjectName) -> ObjectVersion | None:
@@ -80,7 +97,7 @@ def _confirm_absence(name: ObjectName, limits: RequestLimits) -> ObjectVersion |
         return None
     except AmbiguousNotFoundError:
         return _find_listed_version(name)  # a gateway without a store fails this too
-    return _build_version(name, response["ContentLength"], response)
+    return _confirm_version(name, response)
 
 
 def list_objects(
@@ -111,6 +128,8 @@ def read_range(version: ObjectVersion, offset: int, byte_count: int) -> bytes:
             )
             with response["Body"]:
                 if version.etag and _get_etag(response) not in ("", version.etag):
+                    if "ContentRange" not in response:
+                        _confirm_version(name, response)
                     raise PreconditionError(str(name))  # the store ignores If-Match
                 try:
                     content = bytes(response["Body"].read())
