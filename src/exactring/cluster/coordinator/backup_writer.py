@@ -17,6 +17,7 @@ from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.checkpoint_upload import CheckpointUpload, SendToWorker
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.storage import EventLog
+from exactring.cluster.coordinator.store_probe import StoreProbe
 from exactring.cluster.disk.preprocessing_files import PREPROCESSING_DIRECTORY, check_sidecars
 from exactring.cluster.record import CheckpointId, CommitRecord, History
 from exactring.cluster.settings import CoordinatorSettings
@@ -42,6 +43,7 @@ class BackupWriter:
     ) -> None:
         self._store, self._settings, self._leader = store, settings, leader
         self._ledger_check, self._event_log, self._send = ledger_check, event_log, send
+        self.probe = StoreProbe(store.directory, settings.run.options.failure_timeout_s)
         self._connection_ids: dict[tuple[str, int], int] = {}  # by worker address
         self._upload: CheckpointUpload | None = None
         self._failed_machines: set[str] = set()  # in the previous upload

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import time
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -247,9 +248,9 @@ class BackupScheduler:
     async def _try_backup(self, writer: BackupWriter, record: CommitRecord) -> bool:
         try:
             if self._leader.published:
-                record = await writer.write_backup()
+                record = await writer.probe.run_attempt(writer.write_backup)
             else:
-                await writer.check_backup(record)
+                await writer.probe.run_attempt(partial(writer.check_backup, record))
         except Exception as error:
             if not isinstance(error, OSError | ExactringError):
                 _logger.exception("the backup failed")
