@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from exactring.background import start_daemon_call
-from exactring.cluster.backup.store import MARKER_NAME
+from exactring.cluster.backup.shards import MARKER_NAME
 from exactring.errors import ExactringError
 
 PROBE_TIMEOUT_FACTOR = 3  # failure timeouts
