@@ -26,7 +26,7 @@ from exactring.ingest.training_counts import count_training_records
 from exactring.job.job_file import parse_job_file
 from exactring.job.spec import Job, JobPaths, hash_json
 from exactring.object_store import AccessDeniedError, S3Path, StoreUnavailableError, parse_path
-from exactring.object_store.client import PROBE_LIMITS, AccessDeniedError
+from exactring.object_store.client import PROBE_LIMITS
 from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
 from exactring.saved_state.checksums import hash_file
 
