@@ -12,7 +12,8 @@
 4. The newest record of `--backup` counts as published. If it is ahead, the leader waits for its voters, and shows no earlier step.
 5. Each data directory has a [marker](bug-new-store-restored-with-new-time.md) too, and reports a restore until it has a later publication. If one of fewer than five voters does, the leader waits for all of them, with any store.
 6. One of two voters is a write quorum. If its disk is restored or empty, and the store is too, nothing shows whether the other was replaced. The leader waits for `retire --accept-unknown-saves`.
-   `train` is exempt, because it knows all its machines.
+   `train` is exempt, because it knows all its machines. So is a cluster in which a machine has a record with more voters: the manual promises that three machines, of which
+   one has left, survive a lost store and an old disk. The first form of this rule blocked that, and a fault test showed it.
 
 **What failed.** The first form of rule 3 looked only at the newest record's voters. The model check found an abandoned record whose voters all answer, while a voter of its
 predecessor is absent. The rule now covers all live memberships. A majority of the machine count was rejected on paper: a non-voter's copy may be 2T old, and unequal zones would not survive the largest one.

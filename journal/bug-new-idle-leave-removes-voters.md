@@ -9,6 +9,9 @@ The released manual decides the case: the rule for idle jobs is its stated excep
 
 **Fix.** The votes of an idle job move only if machines have joined, or if non-voters can take them. The sentence is restored.
 
+**What failed.** The removed rule had hidden two gaps. A new leader saves an idle job's step again, after which replacements no longer counted as such; only a new step now raises `machine_count`.
+And a job that ended just after the notice counted as idle; the state at the notice now decides.
+
 **Test.** `tests/simulation/test_overlapping_leaves.py::test_shutdown_of_a_stopped_job_in_two_groups_removes_no_voter`.
 
 **Cost.** As in the last release, an idle job that loses most voters for good needs `retire`, unless their replacements join first.

@@ -449,7 +449,7 @@ def _find_head(heard, knowledge, retired):
         return None
     restored = {disk.machine.disk_id for disk in heard if disk.is_restored}
     for arguments in ((members, machines, retired, restored) for members in memberships):
-        is_unreliable = not knowledge.is_stored and quorum.find_unreliable_voter(*arguments)
+        is_unreliable = not knowledge.is_stored and quorum.find_unreliable_voter(*arguments, stored)
         if is_unreliable or quorum.find_missing_witnesses(*arguments):
             return None
     if quorum.find_missing_zone_readers(newest, memberships, machines, retired):

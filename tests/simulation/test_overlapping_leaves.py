@@ -76,3 +76,24 @@ def test_shutdown_of_a_stopped_job_in_two_groups_removes_no_voter(machine_count)
     assert_two_copies(world)
     run_for(world, 2)
     assert list_voters(world) == voters
+
+
+def test_votes_move_if_the_job_stops_just_after_the_notice():
+    world = create_world(6, step_count=2000, timeout_s=5)
+    run_until_step(world, 25)
+    run_for(world, 5)
+    names = list_voters(world)[:3]
+    world.clock.call_later(0.05, world.coordinators["coordinator-0"].stop_job)
+    terminate_machines(world, names)
+    assert set(names).isdisjoint(list_voters(world))
+
+
+def test_replacements_take_the_votes_of_a_stopped_job_after_a_change_of_leader():
+    world = create_stopped_world(3)
+    names = list(world.workers)
+    new_names = [world.add_machine() for _ in names]
+    run_for(world, 2)
+    restart_coordinator(world)
+    run_for(world, 5)
+    terminate_machines(world, names)
+    assert set(list_voters(world)) == set(new_names)

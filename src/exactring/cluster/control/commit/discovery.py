@@ -234,7 +234,9 @@ class Discovery:
                     "if they are all lost, resume from it"
                 )
             return None
-        names = (quorum.find_unreliable_voter(m, heard, retired, restored) for m in memberships)
+        names = (
+            quorum.find_unreliable_voter(m, heard, retired, restored, stored) for m in memberships
+        )
         if self._may_have_unknown_voters(self.newest) and (name := next(filter(None, names), None)):
             self.missing_machines = [name]
             self.reason = (

@@ -135,9 +135,12 @@ class Publisher:
             lost_head = None
         archives = {item.step: item for item in (*self._origin_archives, *record.archives)}
         archives |= {step: checkpoint} if is_archive else {}
+        machine_count = len(self._roster.list_usable())
+        if self.latest and step <= record.step:  # machines that joined an idle job are replacements
+            machine_count = min(machine_count, record.machine_count or machine_count)
         record = replace(
             record,
-            machine_count=len(self._roster.list_usable()),
+            machine_count=machine_count,
             lost_head=lost_head,
             step=head.step,
             data_cursor=head.data_cursor,

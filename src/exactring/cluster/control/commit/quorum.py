@@ -73,12 +73,16 @@ def find_unreliable_voter(
     heard: Collection[MachineId],
     retired_disk_ids: Collection[str],
     restored_disk_ids: Collection[str],
+    records: Iterable[CommitRecord],
 ) -> str | None:
     """Return the one of two members that has answered with a new or restored disk.
 
     It was a write quorum, so only the store's record shows whether the other was replaced. Two
-    restored disks are a cluster that was moved.
+    restored disks are a cluster that was moved. If one of records, which the machines have, shows
+    that there were more members, the fault model requires the leader to proceed.
     """
+    if any(len(record.members) > 2 for record in records):
+        return None
     intact = {machine.disk_id for machine in heard}.difference(restored_disk_ids)
     members = _exclude_retired(membership, retired_disk_ids)
     names = [member.name for member in members if member.disk_id not in intact]

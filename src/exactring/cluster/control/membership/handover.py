@@ -47,7 +47,7 @@ class Handover:
         self._numbers = itertools.count()
         self._noticed_at_s = state.context.now_s
         self._has_recorded_earlier_losses = False
-        self._is_training = False  # or it was, until this coordinator received SIGTERM
+        self._is_training = False  # or it was, at this coordinator's SIGTERM or in these leaves
         self._ending: tuple[Generation, list[Machine]] | None = None  # its end detaches them
 
     @property
@@ -94,7 +94,8 @@ class Handover:
         if not leaves:
             context.leaving_machines, self._ending = frozenset(), None
         if not self._state.is_handing_over:
-            self._is_training = self._get_generation() is not None
+            was_training = self._is_training and bool(leaves)
+            self._is_training = was_training or self._get_generation() is not None
         if not self._workers:
             return
         remaining = [machine for machine in roster.machines.values() if not machine.is_leaving]
