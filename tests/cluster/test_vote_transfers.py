@@ -7,6 +7,7 @@ from contextlib import ExitStack
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from exactring.cluster.control.commit import quorum
 from exactring.cluster.control.commit.vote_transfers import list_holders
@@ -16,7 +17,7 @@ from exactring.cluster.disk.inactive_runs import describe_runs, list_run_directo
 from exactring.cluster.handover.peer_client import PeerClient
 from exactring.cluster.handover.sender import CopySender
 from exactring.cluster.handover.votes import balance_votes
-from exactring.cluster.protocol import Promise
+from exactring.cluster.protocol import Commit, Promise
 from exactring.cluster.record import MachineId
 from tests.cluster.test_handover_copies import TIMEOUT_S, DataDirectory, build_chunk
 from tests.cluster.test_history_store import LEDGER, commit_entries
@@ -137,3 +138,14 @@ def test_full_disk_keeps_its_vote_and_hands_over_its_data(create_cluster, monkey
     cluster.hand_over(cluster.machines[:1], cluster.machines[2:])
     assert len(read_states(cluster.machines[2:])) == 2
     assert cluster.count_votes() == {"m0": 1, "m1": 1}
+
+
+def test_votes_of_an_exported_run_move_too(create_cluster):
+    cluster = create_cluster([None] * 4, 2)
+    for store in cluster.stores:
+        record = replace(store.read_stored_record(), sequence=2, exported_step=4)
+        store.store_commit(Commit(record, "leader", None, []), [])
+        store.mark_published(record.order)
+    cluster.hand_over(cluster.machines[:2], staying := cluster.machines[2:])
+    assert cluster.count_votes() == {"m2": 1, "m3": 1}
+    assert find_head_step(read_states(staying)) == 4

@@ -102,6 +102,8 @@ class CopySender:
                     newest = max(known, key=lambda listing: listing.published_order)
                     if self._runs[path].is_current or not newest.is_exported:
                         self._confirm_run(path, newest, staying, executor, result)
+                    else:
+                        self._transfer_votes(path, staying)
                 except OSError as error:
                     result.copy_counts[f"{self._describe_run(path)} ({error})"] = 0
         return result
