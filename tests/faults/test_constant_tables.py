@@ -29,10 +29,10 @@ def recompute_options():
     return ()
 
 
-def flip_table_bit(cluster, table, offset, mask):
-    """Flip a bit in each read-only copy of table in the worker of machine-0."""
+def flip_table_bit(cluster, table, offset, mask, pid=None):
+    """Flip a bit in each read-only copy of table in pid, or the worker of machine-0."""
     group = cluster.processes["machine-0"]
-    [pid] = set(group.list_pids()) - {group.leader.pid}
+    [pid] = [pid] if pid else set(group.list_pids()) - {group.leader.pid}
     addresses = []
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
         for fields in map(str.split, Path(f"/proc/{pid}/maps").read_text().splitlines()):
@@ -70,6 +70,15 @@ def finish_after_flip(cluster):
 def test_flipped_sigmoid_entry_publishes_no_wrong_hash_and_stops_nothing(start_cluster, shape):
     cluster = start_cluster(WORKLOAD, **shape)
     flip_table_bit(cluster, SIGMOID_ENTRIES, 1, 0x02)
+    wait_until(lambda: count_failed_checks(cluster), 60)
+    finish_after_flip(cluster)
+    assert count_failed_checks(cluster) == 1
+
+
+def test_flipped_bit_in_the_supervisor_reaches_no_restarted_worker(start_cluster):
+    cluster = start_cluster(WORKLOAD, machine_count=2, min_workers=2)
+    for pid in (cluster.processes["machine-0"].leader.pid, None):
+        flip_table_bit(cluster, SIGMOID_ENTRIES, 1, 0x02, pid)
     wait_until(lambda: count_failed_checks(cluster), 60)
     finish_after_flip(cluster)
     assert count_failed_checks(cluster) == 1
