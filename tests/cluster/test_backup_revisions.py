@@ -56,6 +56,17 @@ def test_a_step_below_that_of_another_revision_is_not_reported(tmp_path, from_st
     assert status["backup_step"] or "step 25" in status["backup_error"]
 
 
+def test_refused_backups_leave_at_most_one_checkpoint(tmp_path):
+    options = "--backup", tmp_path / "backup", "--failure-timeout", 1, "--until-step"
+    train_job(write_revision(tmp_path / "job.toml"), tmp_path / "lost", *options, 25)
+    for step in (10, 20):
+        train_job(
+            write_revision(tmp_path / "job.toml", 30), tmp_path / "run", *options, step, exit_code=5
+        )
+    indexes = tmp_path.glob("backup/checkpoints/*/*.index")
+    assert {int(path.parent.name.removeprefix("step-")) for path in indexes} <= {0, 20, 25}
+
+
 def test_one_damaged_manifest_drops_no_edit(tmp_path):
     backup = tmp_path / "backup"
     for from_steps in ((), (30,)):

@@ -276,6 +276,15 @@ class BackupStore:
                     _delete_path(path)
                     self._checks.discard_result(path)
 
+    def delete_abandoned_uploads(self, head_step: int, retained_steps: Collection[int]) -> None:
+        """Delete the checkpoints before head_step that no manifest names, except retained_steps."""
+        named_steps = {step for step, _, _ in self._list_manifests()}
+        named_steps.update(c.step for item in self.read_manifests() for c in item.record.archives)
+        for step, path in self._list_steps(CHECKPOINTS_NAME):
+            if step < head_step and step not in named_steps and step not in retained_steps:
+                _delete_path(path)
+                self._checks.discard_result(path)
+
     def _build_refusal(self, problem: str) -> InputError:
         return InputError(f"--backup {self.directory} cannot take this job: {problem}")
 

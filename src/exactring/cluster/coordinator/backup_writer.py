@@ -46,6 +46,7 @@ class BackupWriter:
         self.probe = StoreProbe(store.directory, settings.run.options.failure_timeout_s)
         self._connection_ids: dict[tuple[str, int], int] = {}  # by worker address
         self._upload: CheckpointUpload | None = None
+        self._has_finished_attempt = False  # the last one, as far as its manifest
         self._failed_machines: set[str] = set()  # in the previous upload
         self._manifests: dict[CheckpointId, bytes] = {}  # of the last listing
         self._damaged: set[CheckpointId] = set()  # the archives that have failed a check by content
@@ -77,6 +78,9 @@ class BackupWriter:
         """Return a published record whose step and archives the backup has, checked by content."""
         store, start_s, job = self._store, time.monotonic(), self._get_history().job
         newest = await _call_in_thread(lambda: store.claim_directory(job))
+        if not self._has_finished_attempt:
+            await self._delete_abandoned_uploads()
+        self._has_finished_attempt = False
         # Unless the backup names the head, nothing is awaited from here until the holders are
         # asked, since the step is soon deleted.
         history = self._get_history()
@@ -94,12 +98,8 @@ class BackupWriter:
         is_written = await self._write_metadata(
             history, [item for item in archives.values() if item.step <= record.step]
         )
-        origin = self._settings.run.origin
-        retained_steps = archives.keys() | ({origin.step} if origin else set())
-        try:
-            await _call_in_thread(lambda: store.delete_old_steps(record.step, retained_steps))
-        except (OSError, ExactringError) as error:  # the backup is only larger than it need be
-            self._event_log.append("backup_cleanup_failed", {"reason": str(error)})
+        self._has_finished_attempt = True
+        await self._delete_steps(store.delete_old_steps, record.step, archives)
         old_archives = [item for item in record.archives if item in stored_archives]
         problems |= await self._upload_archives(history, old_archives)
         had_problems, self._damaged = bool(self._damaged), set(problems)
@@ -128,6 +128,24 @@ class BackupWriter:
             f"{store.directory} has no complete backup of step {record.head_step}, and too few "
             "machines are connected to write one"
         )
+
+    async def _delete_abandoned_uploads(self) -> None:
+        record = self._get_history().record
+        archive_steps = [item.step for item in record.archives]
+        await self._delete_steps(self._store.delete_abandoned_uploads, record.step, archive_steps)
+
+    async def _delete_steps(
+        self,
+        delete: Callable[[int, Collection[int]], None],
+        head_step: int,
+        archive_steps: Collection[int],
+    ) -> None:
+        origin = self._settings.run.origin
+        retained_steps = {*archive_steps, *([origin.step] if origin else [])}
+        try:
+            await _call_in_thread(lambda: delete(head_step, retained_steps))
+        except (OSError, ExactringError) as error:  # the backup is only larger than it need be
+            self._event_log.append("backup_cleanup_failed", {"reason": str(error)})
 
     async def _write_metadata(self, history: History, archives: Collection[CheckpointId]) -> bool:
         """Write all but the checkpoints, read it back, and return whether a manifest was added."""
