@@ -1,13 +1,20 @@
-# Open: a worker that starts after the coordinator has exited waits forever
+# A worker that misses the end of the job waits forever
 
-**Found by.** The journal listed it; the independent fault test reproduced it.
+**Found by.** The journal listed it; the independent fault test reproduced it. `worker --exit-when-done` on an empty directory was still running 60 s after the job's end.
 
-**How it showed.** `worker --exit-when-done` on an empty directory was still running 60 s after the job's end.
+**Cause.** Only the coordinator announced the end, and after its exit a worker sees refused connections.
 
-**Cause.** It sees only refused connections.
+The question is which job a `worker` command was started for. It knows that only once it has taken part in one.
 
-**Fix.** None is possible within the promises. A worker that starts before its coordinator, or during an outage, has the same arguments and the same
-directory, and sees the same refused connections, for any length of time. It must wait, so the late one does too. A marker of the last job's end
-in the directory does not help: the next job uses the same directories. A timeout would end the workers of a coordinator that is still queued or is verifying its input.
+| Case | Result |
+|---|---|
+| One worker of a machine misses the end, because it is paused or restarting | Fixed. Once another has exited for the job's end, the supervisor ends the rest after two failure timeouts. |
+| A worker has trained, is cut off or paused past the end, and a peer still runs | Fixed. It asks its peers. One answers yes only if its own last leader ended the job, and that leader's epoch is not below the asker's. |
+| The same, and all peers have exited | No fix. Nothing distinguishes that from a power loss of all others, after which the job needs this machine. |
+| The command starts after the end, on an empty directory | No fix. A worker that starts before its coordinator has the same arguments and directory, and sees the same refusals. |
+| The command starts after the end, on a directory of that run | No fix. Disk and peers may show the end, but they show the same to a worker that starts early for the next job, or to serve an export. |
 
-**Test.** `test_worker_that_starts_after_the_end_exits` is expected to fail.
+**Rejected.** A timeout would end the workers of a coordinator that is still queued. A mark that the last command did not exit with 0 is also left by a machine that crashed in the last job and
+is now started for the next. A final record on the worker's own disk precedes the last backup, which still needs the worker. A process that lingers at the coordinator's port would end the next job's early workers.
+
+**Tests.** In `tests/cli/test_real_cluster_liveness.py`, the two tests of a worker that missed the end. `test_worker_that_starts_after_the_end_exits` is the fourth case, like the script, and is expected to fail.

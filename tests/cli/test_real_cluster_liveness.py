@@ -1,11 +1,14 @@
 """Real coordinators and workers that must give way, go on or exit."""
 
 import shutil
+import subprocess
 from contextlib import ExitStack, closing
 
 import httpx
+import psutil
 import pytest
 
+from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
     count_terms,
@@ -92,6 +95,41 @@ def test_clone_of_a_machine_is_reported_and_disconnects_nobody(tmp_path, stack):
     with httpx.Client(base_url=url, trust_env=False, timeout=60) as client:
         wait_until(lambda: "name a is taken" in client.get("/v1/status").text, 60, 0.1)
     wait_for_progress(url)
+
+
+def test_worker_that_missed_the_end_learns_of_it_from_a_peer(tmp_path, stack):
+    job = write_job_file(tmp_path / "job.toml", steps=ENDLESS_STEP_COUNT)
+    options = "--exit-when-done", "--failure-timeout", 2
+    coordinator, url = start_coordinator(stack, job, tmp_path / "run-1", *options)
+    for name in "ab":
+        start_machine(stack, url, tmp_path / name, "--threads", 1)
+    with closing(TcpProxy(url)) as proxy:
+        worker = start_machine(stack, proxy.url, tmp_path / "c", "--threads", 1, "--exit-when-done")
+        wait_for_status(url, lambda status: (status.state, status.machine_count) == ("running", 3))
+        wait_for_progress(url)
+    run_command("stop", url)
+    assert worker.wait(60) == 0
+    coordinator.wait()
+    # The same disk and peers must not end a worker that starts before the next job's coordinator.
+    worker = start_machine(stack, url, tmp_path / "c", "--threads", 1, "--exit-when-done")
+    wait_until(psutil.Process(worker.pid).children)
+    with pytest.raises(subprocess.TimeoutExpired):
+        worker.wait(1.5 * DEFAULT_FAILURE_TIMEOUT_S)
+
+
+def test_machine_exits_although_one_of_its_workers_missed_the_end(tmp_path, stack):
+    job = write_job_file(tmp_path / "job.toml", steps=ENDLESS_STEP_COUNT)
+    options = "--exit-when-done", "--failure-timeout", 2
+    coordinator, url = start_coordinator(stack, job, tmp_path / "run", *options)
+    options = "--threads", 1, "--workers", 2, "--exit-when-done"
+    machines = [start_machine(stack, url, tmp_path / name, *options) for name in "ab"]
+    wait_for_status(url, lambda status: status.worker_count == 4 and status.saved_step)
+    (supervisor := psutil.Process(machines[0].pid)).suspend()  # so that the restart is too late
+    supervisor.children()[-1].kill()
+    run_command("stop", url)
+    coordinator.wait()
+    supervisor.resume()
+    assert [machine.wait(90) for machine in machines] == [0, 0]
 
 
 @pytest.mark.xfail(strict=True, reason="a worker cannot tell an ended job from one not yet started")

@@ -2,6 +2,7 @@
 
 import gc
 import logging
+import math
 import os
 import signal
 import sys
@@ -16,6 +17,7 @@ from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.handover.final_attempts import attempt_handover, finish_handover
 from exactring.cluster.handover.peer_book import read_peers
 from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
+from exactring.cluster.launch.kernel_pages import copy_kernel_pages_at_fork
 from exactring.cluster.launch.logs import configure_logging
 from exactring.cluster.launch.paused_workers import PauseMonitor
 from exactring.cluster.network.addresses import open_listener, split_url
@@ -40,6 +42,7 @@ from exactring.object_store import RequestRefusedError, StoreUnavailableError
 from exactring.transient_errors import reclassify_disk_faults
 
 STOP_TIMEOUT_S = 120.0
+DONE_TIMEOUT_FACTOR = 2  # failure timeouts; then the other workers have missed the end of the job
 SNAPSHOT_DIRECTORY = "intervals"
 MAX_PORT = 65_535
 MAX_NAME_LENGTH = 255
@@ -84,7 +87,7 @@ def run_supervisor(settings: WorkerSettings) -> None:
             if signal.signal(signal.SIGTERM, signal.SIG_DFL) == signal.SIG_IGN:
                 signal.raise_signal(signal.SIGTERM)  # group receives it after its first forks
             try:
-                is_interval_replay = _supervise_workers(group)
+                is_interval_replay = _supervise_workers(group, read_timeout_s)
             finally:
                 noticed_at_s = time.monotonic()
                 group.terminate_children(STOP_TIMEOUT_S)
@@ -142,6 +145,7 @@ def load_worker() -> WorkerMain:
     from exactring.cluster.worker.process import run_worker
     from exactring.kernels.backend import run_known_answer_test
 
+    copy_kernel_pages_at_fork()
     run_known_answer_test()
     gc.freeze()  # so that a fork's collector does not write to, and so copy, the shared objects
     gc.enable()
@@ -174,10 +178,12 @@ def run_named_worker(
         return ExactringError.exit_code
 
 
-def _supervise_workers(group: ProcessGroup) -> bool:
+def _supervise_workers(group: ProcessGroup, read_timeout_s: Callable[[], float]) -> bool:
     """Return whether the coordinator assigns the intervals of a replay instead of ranks."""
-    finished_count = 0
+    finished_count, deadline_s = 0, math.inf
     while not group.stop_signals and finished_count < len(group.children):
+        if time.monotonic() > deadline_s:
+            break
         group.start_due_children()
         for child, exit_code in group.wait_for_exits():
             if exit_code == InputError.exit_code:
@@ -186,6 +192,7 @@ def _supervise_workers(group: ProcessGroup) -> bool:
                 return True
             if exit_code == 0:
                 finished_count += 1
+                deadline_s = time.monotonic() + DONE_TIMEOUT_FACTOR * read_timeout_s()
             else:
                 group.schedule_restart(child, exit_code)
     return False

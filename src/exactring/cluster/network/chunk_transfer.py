@@ -76,6 +76,13 @@ class RecordRequest(msgspec.Struct, frozen=True, tag=True):
     indices: bytes  # little-endian int64
 
 
+class JobEndRequest(msgspec.Struct, frozen=True, tag=True):
+    """The answer says whether a leader of epoch, or a later one, has ended the job."""
+
+    disk_id: str  # of the addressee; it changes with the run
+    epoch: Natural
+
+
 PeerRequest = (
     MemoryRequest
     | DeltaRequest
@@ -87,6 +94,7 @@ PeerRequest = (
     | HandoverRequest
     | PeerNotice
     | RecordRequest
+    | JobEndRequest
 )
 
 

@@ -99,6 +99,7 @@ class _WorkerProcess:
             self._send_heartbeats(),
             self._health.measure_suspensions(),
             self._report_listing_changes(),
+            self._wait_for_job_end(),
         )
         tasks = map(asyncio.create_task, (connection, *timers, self._wait_for_exit()))
         done, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
@@ -182,6 +183,7 @@ class _WorkerProcess:
         plan_relay.observe_message(None)
         self._training.cancel_preparation()
         self._uploader.end_upload()
+        self._training.job_end.has_received_done = False
         if self._departure.is_announced:
             send(protocol.Leaving())
 
@@ -208,6 +210,7 @@ class _WorkerProcess:
         resources, generation = self._resources, self._training.generation
         match message:
             case protocol.Welcome(timeout_s, interval_s):
+                self._training.job_end.heard_at_s = time.monotonic()
                 if interval_s < 0.9 * resources.heartbeat_interval_s:
                     self._heartbeat_due.set()
                 resources.failure_timeout_s, resources.heartbeat_interval_s = timeout_s, interval_s
@@ -219,6 +222,7 @@ class _WorkerProcess:
                 self._link_reports.surveyed_number = number
                 self._training.survey(number, send)
             case protocol.Start():
+                self._training.job_end.has_trained = True
                 self._training.start(message, send)
             case protocol.Prepare():
                 self._training.prepare_generation(message, send)
@@ -265,11 +269,22 @@ class _WorkerProcess:
                 self._history_thread.submit(lambda: record_job_end(resources))
             case protocol.Done():
                 send(protocol.DoneReceived())
-                self._history_thread.submit(lambda: record_job_end(resources))
-                self._departure.is_leader_exit_planned = True
-                if resources.settings.exit_when_done and not self._exit_requested.is_set():
-                    self._is_done = True
-                    self._departure.receive_release(protocol.Release(is_handed_over=False))
-                    loop, request_exit = asyncio.get_running_loop(), self._exit_requested.set
-                    self._history_thread.submit(lambda: loop.call_soon_threadsafe(request_exit))
-                    loop.call_later(resources.failure_timeout_s, request_exit)  # a disk may hang
+                self._training.job_end.has_received_done = True
+                self._end_job()
+
+    async def _wait_for_job_end(self) -> None:
+        if self._resources.settings.exit_when_done:
+            await self._training.job_end.wait_for_end()
+            self._end_job()
+        await asyncio.Event().wait()
+
+    def _end_job(self) -> None:
+        resources = self._resources
+        self._history_thread.submit(lambda: record_job_end(resources))
+        self._departure.is_leader_exit_planned = True
+        if resources.settings.exit_when_done and not self._exit_requested.is_set():
+            self._is_done = True
+            self._departure.receive_release(protocol.Release(is_handed_over=False))
+            loop, request_exit = asyncio.get_running_loop(), self._exit_requested.set
+            self._history_thread.submit(lambda: loop.call_soon_threadsafe(request_exit))
+            loop.call_later(resources.failure_timeout_s, request_exit)  # a disk may hang

@@ -10,6 +10,7 @@ from exactring.cluster.network.chunk_transfer import (
     DatasetRequest,
     DeltaRequest,
     HistoryRequest,
+    JobEndRequest,
     MemoryRequest,
     PageRequest,
     PlanRequest,
@@ -21,6 +22,7 @@ from exactring.cluster.network.handover_messages import HandoverRequest, PeerNot
 from exactring.cluster.worker.checked_records import serve_records
 from exactring.cluster.worker.engine import Engine, create_engine, reopen_records
 from exactring.cluster.worker.generation import WorkerGeneration
+from exactring.cluster.worker.leader.job_end import JobEndExchange
 from exactring.cluster.worker.leader.plan_relay import PlanRelay
 from exactring.cluster.worker.leader.preparation import WorkerPreparation
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
@@ -48,6 +50,7 @@ class TrainingThread:
         self._failed_check_count = 0  # as of the engine's creation
         self.generation: WorkerGeneration | None = None
         self.plan_relay = PlanRelay(resources)
+        self.job_end = JobEndExchange(resources)
         settings = resources.settings
         self.copy_receiver = CopyReceiver(settings.data_directory, resources.history.read_disk_id())
         self.peer_book = PeerBook(settings.data_directory, resources.tls)
@@ -150,6 +153,8 @@ class TrainingThread:
             self.copy_receiver.serve_request(connection, request)
         elif isinstance(request, PeerNotice):
             self.peer_book.serve_notice(connection, request)
+        elif isinstance(request, JobEndRequest):
+            self.job_end.serve_request(connection, request)
         elif isinstance(request, HistoryRequest):
             serve_history(resources, connection, request)
         elif isinstance(request, PageRequest | DatasetRequest):
