@@ -60,17 +60,22 @@ class OrderedPool:
         return self._executor.submit(function, *arguments)
 
     def map_items(
-        self, function: Callable[[Item], Result], items: Iterable[Item]
+        self,
+        function: Callable[[Item], Result],
+        items: Iterable[Item],
+        max_pending_count: int | None = None,
     ) -> Generator[Result, None, None]:
         """Yield function(item) in the order of items, which are drawn only as needed.
 
-        Exceptions keep that order too, including one that items raises.
+        Exceptions keep that order too, including one that items raises. At most max_pending_count
+        items, by default one for each worker, are in flight while the caller has a result.
         """
         futures: deque[Future[Result]] = deque()
+        limit = max_pending_count or self.worker_count
         try:
             for future in self._submit_items(function, items):
                 futures.append(future)
-                while futures and (len(futures) > self.worker_count or futures[0].done()):
+                while futures and (len(futures) > limit or futures[0].done()):
                     yield futures.popleft().result()
             while futures:
                 yield futures.popleft().result()

@@ -24,6 +24,7 @@ from exactring.ingest.tables.sources import Source
 from exactring.ingest.tables.values.missing_evidence import remove_missing_evidence
 from exactring.ingest.tables.values.notation import FileNotation, Notation, NotationFinder
 
+_RELEASE_INTERVAL_BLOCKS = 4
 _ASSUMPTIONS = {"number": ".", "date": "month-first"}, {"number": ",", "date": "day-first"}
 
 
@@ -106,8 +107,13 @@ class TableReader:
         A CSV file may give the columns number_columns as floats instead of text.
         """
         request = replace(self._request, number_columns=frozenset(number_columns))
+        # A Parquet chunk is several times as large as a CSV block, and its consumer holds more.
+        has_parquet = any(source.format == "parquet" for source in self._sources)
+        read_ahead_count = -(-self._pool.worker_count // 4) if has_parquet else None
         loaded = self._pool.map_items(
-            lambda item: (*item[:2], item[2]()), self._iterate_loaders(request, start)
+            _load_block,
+            self._iterate_loaders(request, start),
+            read_ahead_count,
         )
         non_empty = (item for item in loaded if item[2].row_count > 0)
         next_source, first_index = (
@@ -203,6 +209,13 @@ class TableReader:
         request = replace(self._request, ignored_columns=None, optional_columns=frozenset(names))
         for load_chunk in _split_source(source, request, False):
             yield _add_partition_columns(load_chunk().table, source)
+
+
+def _load_block(item: tuple[int, int, Callable[[], Chunk]]) -> tuple[int, int, Chunk]:
+    source_index, block_count, load_chunk = item
+    if (source_index + block_count) % _RELEASE_INTERVAL_BLOCKS == 0:
+        pa.default_memory_pool().release_unused()  # it keeps freed pages for each thread
+    return source_index, block_count, load_chunk()
 
 
 def _select_text_cells(table: pa.Table, is_selected: Mask) -> pa.Table:
