@@ -179,3 +179,13 @@ def test_bundle_of_a_dataset_from_erased_files_rebuilds(erased_bundle, tmp_path,
     (tmp_path / "job.toml").write_text(JOB)
     bundle = train_and_export(tmp_path / "job.toml", tmp_path).bundle
     assert rebuild_dataset(bundle, source, tmp_path / "out").dataset_hash == expected
+
+
+@pytest.mark.parametrize("number_type", [pa.float32(), pa.float64()])
+def test_float32_amounts_may_be_saved_as_text(tmp_path, number_type):
+    amounts = pa.array([200_000.37 + 1111.11 * index for index in range(40)], pa.float32())
+    pq.write_table(build_rows(0).set_column(1, "income", amounts), source := tmp_path / "a.parquet")
+    bundle = build_bundle(tmp_path, source, keys=["id"], excluded_rows=[(0, 1)])
+    rows = build_rows(0).set_column(1, "income", amounts.cast(number_type))
+    copy = write_rows(tmp_path / "a.csv", rows[1:])
+    assert rebuild_dataset(bundle, copy, tmp_path / "out").unmatched_sources == [str(source)]

@@ -2,7 +2,7 @@
 
 import gzip
 import lzma
-from datetime import date
+from datetime import date, time
 
 import numpy as np
 import pyarrow as pa
@@ -91,3 +91,36 @@ def test_small_parts_may_have_equal_rows(preparer):
     path = preparer.write_file(format_csv(table.to_pydict()), "part.0.csv")
     pq.write_table(table, path.with_name("part.1.parquet"))
     assert preparer.prepare_inputs(path.parent, ignore=["id"]).manifest.record_count == 4
+
+
+def test_csv_files_may_be_partitioned_by_the_label(preparer):
+    for index in range(4):
+        path = preparer.directory / f"loans/default={index % 2}/part-{index}.csv"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(format_csv({"age": range(index, index + 50), "debt": [3, 5] * 25}))
+    assert preparer.prepare_inputs(path.parents[1]).manifest.record_count == 200
+    path.with_name("copy.csv").write_text(path.read_text(), newline="\r\n")
+    with pytest.raises(InputError, match="has the same content as"):
+        preparer.prepare_inputs(path.parents[1])
+
+
+@pytest.mark.parametrize(
+    ("days", "options"),
+    [
+        (["01/02/2020", "02/01/2020"], {"date_format": "%m/%d/%Y"}),
+        (["01/02/20", "02/01/20"], {"ignore": ["day"]}),
+    ],
+)
+def test_snapshots_that_differ_only_in_their_date_are_no_copies(preparer, days, options):
+    tables = [{"age": range(40), "day": [day] * 40, "default": [0, 1] * 20} for day in days]
+    paths = [preparer.write_file(format_csv(table)) for table in tables]
+    assert preparer.prepare_inputs(paths, **options).manifest.record_count == 80
+
+
+def test_copy_with_float32_amounts_and_times_of_day_is_refused(preparer):
+    amounts = np.random.default_rng(0).uniform(1e4, 9e5, 40).round(2).astype(np.float32)
+    columns = {"amount": amounts, "at": [time(3, 3), time(4, 0)] * 20, "default": [0, 1] * 20}
+    path = preparer.write_file(format_csv({k: list(map(str, v)) for k, v in columns.items()}))
+    pq.write_table(pa.table(columns), copy := path.with_suffix(".parquet"))
+    with pytest.raises(InputError, match="has the same content as"):
+        preparer.prepare_inputs([path, copy], ignore=["at"])

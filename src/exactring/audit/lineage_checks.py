@@ -123,11 +123,15 @@ class LineageChecker:
         for (item, source), actual in zip(present, hashes, strict=True):
             if item.is_identical or (expected := item.record.cell_hashes) is None:
                 continue
-            if actual.used != expected.used or expected.unused not in (None, actual.unused):
-                role = "a used" if actual.used != expected.used else "an ignored"
+            columns = [f"column {x!r}" for x, _ in expected.digits.items() - actual.digits.items()]
+            if actual.used != expected.used:
+                columns.append("one of the used columns")
+            if expected.unused not in (None, actual.unused):
+                columns.append("one of the ignored columns")
+            if columns:
                 raise MismatchError(
                     f"{source.name} has included records with other cells than "
-                    f"{item.record.name!r} had, in {role} column; erase only the excluded "
+                    f"{item.record.name!r} had, in {min(columns)}; erase only the excluded "
                     "records, with a tool that keeps all other values and columns"
                 )
 

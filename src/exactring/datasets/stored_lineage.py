@@ -23,6 +23,7 @@ class CellHashes(msgspec.Struct, frozen=True, kw_only=True):
 
     used: str  # the label, the weight, the features and the keys
     unused: str | None = None  # all other columns; None if they cannot be read
+    digits: dict[str, str] = {}  # by column: what float32 omits of its large numbers
 
 
 class SourceRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

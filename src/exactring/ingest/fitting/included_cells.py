@@ -18,7 +18,12 @@ from exactring.errors import InputError
 from exactring.ingest.encoding import get_feature_kinds
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.options import Dialect, normalize_name
-from exactring.ingest.tables.cell_hashes import CellHasher, serialize_cells, serialize_numbers
+from exactring.ingest.tables.cell_hashes import (
+    CellHasher,
+    SerializedCells,
+    serialize_cells,
+    serialize_numbers,
+)
 from exactring.ingest.tables.chunk import Chunk
 from exactring.ingest.tables.reader import TableReader
 from exactring.ingest.tables.request import ReadRequest
@@ -95,7 +100,7 @@ class IncludedCellHasher:
             )
         return hashes
 
-    def _serialize_chunk(self, chunk: Chunk) -> dict[str, list[bytes]]:
+    def _serialize_chunk(self, chunk: Chunk) -> dict[str, SerializedCells]:
         start = chunk.first_index
         rows = np.flatnonzero(~self._excluded.build_mask(start, start + chunk.row_count))
         chunk = replace(chunk.take_rows(rows), notation=chunk.notation.copy_without_history())
@@ -118,7 +123,9 @@ class IncludedCellHasher:
             hashes = {name: hashers[name].compute_hash() for name in sorted(names)}
             return hashlib.sha256(msgspec.json.encode(hashes)).hexdigest()
 
+        digits = {name: hashers[name].compute_digits_hash() for name in sorted(hashers)}
         return CellHashes(
             used=hash_columns(hashers.keys() & self._kinds.keys()),
             unused=hash_columns(hashers.keys() - self._kinds.keys()) if has_unused else None,
+            digits={name: value for name, value in digits.items() if value},
         )

@@ -6,6 +6,7 @@ Lineage files store them, so a change to any rule here needs a new reader versio
 import hashlib
 import math
 from datetime import UTC, datetime
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -47,35 +48,48 @@ _OTHER_DATE = (
 _OTHER_DATE_RULES = DateRules(formats=("%b-%y", "%b %y", "%d-%b-%y"), earliest_year=1969)
 
 
+class SerializedCells(NamedTuple):
+    numbers: bytes
+    digits: bytes  # of the numbers that are too large for float32 to hold their hundredths
+    texts: bytes = b""
+
+
 class CellHasher:
     """Hashes one column's cells in order. The result does not depend on the split into chunks."""
 
     def __init__(self) -> None:
-        self._digests = [hashlib.sha256() for _ in range(3)]
+        self._numbers, self._digits, self._texts = (hashlib.sha256() for _ in range(3))
+        self._has_digits = False
 
-    def add_cells(self, parts: list[bytes]) -> None:
-        """parts is a result of serialize_numbers or serialize_cells."""
-        for digest, content in zip(self._digests, parts, strict=False):
-            digest.update(content)
+    def add_cells(self, cells: SerializedCells) -> None:
+        self._numbers.update(cells.numbers)
+        self._digits.update(cells.digits)
+        self._texts.update(cells.texts)
+        self._has_digits |= bool(cells.digits)
 
     def compute_hash(self) -> str:
-        return hashlib.sha256(b"".join(item.digest() for item in self._digests)).hexdigest()
+        """Return the hash of the texts, and of the numbers as float32."""
+        return hashlib.sha256(self._numbers.digest() + self._texts.digest()).hexdigest()
+
+    def compute_digits_hash(self) -> str | None:
+        """Return None if the column has no large number, or is of type float32."""
+        return self._digits.hexdigest() if self._has_digits else None
 
 
-def serialize_numbers(values: FloatArray) -> list[bytes]:
+def serialize_numbers(values: FloatArray) -> SerializedCells:
     """Return values as float32, and the large ones also in hundredths or in units.
 
     Further digits are omitted, because spreadsheets and CSV parsers round the last ones.
     """
     with np.errstate(over="ignore"):
         rounded = np.where(np.isnan(values), np.nan, values).astype("<f4") + np.float32(0)
-    is_large = abs(rounded) >= _MIN_CENTS_VALUE
+    is_large = (abs(rounded) >= _MIN_CENTS_VALUE) & (values.dtype == np.float64)
     scales = np.where(abs(rounded[is_large]) < _MIN_UNITS_VALUE, 100.0, 1.0)
     units = np.floor(values[is_large] * scales + _ROUNDING_OFFSET)
-    return [rounded.tobytes(), units.astype("<f8").tobytes()]
+    return SerializedCells(rounded.tobytes(), units.astype("<f8").tobytes())
 
 
-def serialize_cells(column: Column) -> list[bytes]:
+def serialize_cells(column: Column, converts_dates: bool = True) -> SerializedCells:
     """Serialize a column of unknown kind: each cell as a number, a date or else a text."""
     cells = column.cells
     if pa.types.is_floating(cells.type):
@@ -86,10 +100,11 @@ def serialize_cells(column: Column) -> list[bytes]:
     texts = pc.if_else(is_missing, None, texts)
     values = _parse_any_numbers(column, texts)
     is_text = convert_to_mask(texts.is_valid()) & np.isnan(values)
-    rounded, units = serialize_numbers(values[codes])
+    rounded, units, _ = serialize_numbers(values[codes])
     bits = np.frombuffer(rounded, "<u4") + is_text[codes]  # another NaN than a missing value
     texts = _normalize_texts(pc.if_else(is_text, texts, None))
-    return [bits.tobytes(), units, join_lines(texts.take(codes[is_text[codes]]))]
+    texts = _convert_dates(texts) if converts_dates else texts
+    return SerializedCells(bits.tobytes(), units, join_lines(texts.take(codes[is_text[codes]])))
 
 
 def _convert_to_strings(column: Column) -> pa.Array:
@@ -131,6 +146,10 @@ def _normalize_texts(texts: pa.Array) -> pa.Array:
     if (has_spaces := match_pattern(texts, r"[^!-~]")).any():
         collapsed = pc.replace_substring_regex(texts.filter(has_spaces), r"[\s\x{a0}]+", " ")
         texts = pc.replace_with_mask(texts, has_spaces, collapsed)
+    return pc.replace_substring_regex(texts, r"^(\d\d:\d\d:\d\d)(?:\.0+|(\.\d*[1-9])0+)$", r"\1\2")
+
+
+def _convert_dates(texts: pa.Array) -> pa.Array:
     if (is_other := match_pattern(texts, _OTHER_DATE)).any():
         iso_texts = build_text_array(map(_format_iso_date, texts.filter(is_other).to_pylist()))
         texts = pc.replace_with_mask(texts, is_other, iso_texts)

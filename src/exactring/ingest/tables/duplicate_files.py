@@ -17,24 +17,31 @@ from exactring.errors import InputError
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.arrow_types import has_text_type
-from exactring.ingest.tables.cell_hashes import CellHasher, serialize_cells, serialize_numbers
+from exactring.ingest.tables.cell_hashes import (
+    CellHasher,
+    SerializedCells,
+    serialize_cells,
+    serialize_numbers,
+)
 from exactring.ingest.tables.chunk import CellError, Chunk, Column
 from exactring.ingest.tables.csv.blocks import open_as_utf8
 from exactring.ingest.tables.csv.reader import READ_ERRORS
 from exactring.ingest.tables.reader import TableReader
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Source
-from exactring.ingest.tables.values.dates import parse_dates
+from exactring.ingest.tables.values.dates import list_date_formats, parse_dates
 from exactring.ingest.tables.values.text import has_date_type
 
 _HEAD_BYTES, _READ_BYTES = 1 << 16, 8 << 20
 _HEAD_ROW_COUNT = 1024
+_SAMPLED_COLUMN_COUNT = 3
 _MIN_COPY_ROW_COUNT = 32  # smaller parts of a table may be equal by chance, so their names decide
 
 
 class _ValueHashes(NamedTuple):
     row_count: int
-    columns: dict[str, str]  # by normalized name
+    columns: dict[str, CellHasher]  # by normalized name
+    names: set[str]  # of all the file's columns
 
 
 def check_duplicate_files(
@@ -43,8 +50,12 @@ def check_duplicate_files(
     """Raise InputError if two files of one partition have rows, and equal bytes or values."""
     files = [source for source in sources if source.table is None]
     files = list(itertools.chain(*_group_files(files, [True] * len(files))))
-    for find_pairs in (_find_equal_bytes, _find_equal_rows):
-        for first, second in find_pairs(files, label, dialect, pool):
+    comparison = _RowComparison(label, dialect, ValueRules(), pool)
+    for pairs in (
+        _find_equal_bytes(files, label, dialect, pool),
+        comparison.find_equal_rows(files),
+    ):
+        for first, second in pairs:
             raise InputError(
                 f"{second.name} has the same content as {first.name}, so its rows would count "
                 "twice; remove one of them, or name each file once"
@@ -98,56 +109,75 @@ def _read_chunks(
     return TableReader([source], request, pool).read_chunks()
 
 
-def _find_equal_rows(
-    files: list[Source], label: str, dialect: Dialect, pool: OrderedPool
-) -> Iterator[tuple[Source, Source]]:
-    """Yield the pairs with equal values. Only files whose first rows agree are read whole."""
-    hash_values = functools.partial(_hash_values, label=label, dialect=dialect, pool=pool)
-    labels = (hash_values(item, _HEAD_ROW_COUNT, reads_all=False) for item in files)
-    for candidates in _group_files(files, (tuple(item.columns.values()) for item in labels)):
-        heads = [hash_values(item, _HEAD_ROW_COUNT).columns for item in candidates]
-        # A copy may lack ignored columns.
-        names = [n for n in max(heads, key=len) if all(n in item for item in heads if item)]
-        keys = (tuple(item[name] for name in names if item) for item in heads)
-        for group in _group_files(candidates, keys):
-            items = [(item, hash_values(item, sys.maxsize)) for item in group]
-            for (first, left), (second, right) in itertools.combinations(items, 2):
-                fewer, more = sorted([left.columns.items(), right.columns.items()], key=len)
-                is_large = left.row_count >= _MIN_COPY_ROW_COUNT
-                if fewer and fewer <= more and (is_large or _get_stem(first) == _get_stem(second)):
-                    yield first, second
+class _RowComparison:
+    def __init__(self, label: str, dialect: Dialect, rules: ValueRules, pool: OrderedPool) -> None:
+        self._label, self._dialect, self._rules, self._pool = label, dialect, rules, pool
+
+    def find_equal_rows(self, files: list[Source]) -> Iterator[tuple[Source, Source]]:
+        """Yield the pairs with equal values. Only files whose first rows agree are read whole."""
+        heads = {item.name: self._hash_values(item, _HEAD_ROW_COUNT, []) for item in files}
+        keys = (_build_group_key(item, heads[item.name]) for item in files)
+        for candidates in _group_files(files, keys):
+            # A copy may lack ignored columns.
+            names = sorted(set.intersection(*(heads[item.name].names for item in candidates)))
+            sampled_names = names[:: -(-len(names) // _SAMPLED_COLUMN_COUNT)]
+            for similar in self._group_by_head(candidates, sampled_names):
+                for group in self._group_by_head(similar, names):
+                    items = [(item, self._hash_values(item, sys.maxsize, None)) for item in group]
+                    for (first, left), (second, right) in itertools.combinations(items, 2):
+                        if _have_equal_values(left.columns, right.columns):
+                            yield first, second
+
+    def _group_by_head(self, files: list[Source], names: list[str]) -> list[list[Source]]:
+        heads = (self._hash_values(item, _HEAD_ROW_COUNT, names) for item in files)
+        return _group_files(files, map(_build_group_key, files, heads))
+
+    def _hash_values(
+        self, source: Source, max_row_count: int, names: list[str] | None
+    ) -> _ValueHashes:
+        """Hash the label and the columns names, or with None all.
+
+        Return no columns for an unreadable file, whose reader will name the cause.
+        """
+        hashers: dict[str, CellHasher] = defaultdict(CellHasher)
+        row_count, all_names = 0, set[str]()
+        try:
+            for chunk in _read_chunks(source, self._label, self._dialect, self._pool, names != []):
+                rows = chunk.take_rows(np.arange(min(chunk.row_count, max_row_count - row_count)))
+                all_names = set(chunk.spellings)
+                selected = all_names if names is None else {normalize_name(self._label), *names}
+                for name in selected & {*rows.table.column_names}:
+                    hashers[name].add_cells(_serialize_column(rows.get_column(name, self._rules)))
+                if (row_count := row_count + rows.row_count) == max_row_count:
+                    break
+        except InputError:
+            return _ValueHashes(0, {}, set())
+        return _ValueHashes(row_count, hashers, all_names)
 
 
-def _hash_values(
-    source: Source,
-    max_row_count: int,
-    label: str,
-    dialect: Dialect,
-    pool: OrderedPool,
-    reads_all: bool = True,
-) -> _ValueHashes:
-    """Return no columns for an unreadable file, whose reader will name the cause."""
-    hashers: dict[str, CellHasher] = defaultdict(CellHasher)
-    row_count = 0
-    try:
-        for chunk in _read_chunks(source, label, dialect, pool, reads_all):
-            rows = chunk.take_rows(np.arange(min(chunk.row_count, max_row_count - row_count)))
-            for name in rows.table.column_names:
-                hashers[name].add_cells(_serialize_column(rows.get_column(name, ValueRules())))
-            if (row_count := row_count + rows.row_count) == max_row_count:
-                break
-    except InputError:
-        return _ValueHashes(0, {})
-    return _ValueHashes(row_count, {name: item.compute_hash() for name, item in hashers.items()})
+def _build_group_key(source: Source, head: _ValueHashes) -> tuple[str, ...]:
+    hashes = tuple(head.columns[name].compute_hash() for name in sorted(head.columns))
+    return (*hashes, _get_stem(source)) if 0 < head.row_count < _MIN_COPY_ROW_COUNT else hashes
 
 
-def _serialize_column(column: Column) -> list[bytes]:
+def _have_equal_values(left: dict[str, CellHasher], right: dict[str, CellHasher]) -> bool:
+    fewer, more = sorted([left, right], key=len)
+    return bool(fewer) and all(
+        name in more
+        and hasher.compute_hash() == more[name].compute_hash()
+        and len({hasher.compute_digits_hash(), more[name].compute_digits_hash()} - {None}) < 2
+        for name, hasher in fewer.items()
+    )
+
+
+def _serialize_column(column: Column) -> SerializedCells:
     """Dates are exact, because two snapshots may differ only by January 2 and February 1."""
-    if has_date_type(column.cells) or has_text_type(column.cells):
+    has_formats = bool(list_date_formats(column.rules, column.name))
+    if has_date_type(column.cells) or has_text_type(column.cells) or has_formats:
         with contextlib.suppress(CellError):
             parse_dates(column.take_rows(np.arange(1)))  # fails early for most other columns
             return serialize_numbers(parse_dates(column))
-    return serialize_cells(column)
+    return serialize_cells(column, converts_dates=False)
 
 
 def _get_stem(source: Source) -> str:
