@@ -11,4 +11,5 @@
 **Test.** `test_range_includes_the_float32_values_at_its_ends` in `tests/data/test_range_ends.py`.
 
 **In a job.** The key file had only the shortest digits. Storing the exact ones alone, the first attempt, loses the end 1000000000000, whose float32 is 999999995904.
-So such a line ends with `.0`, and a job compares it as a float32: `test_job_selects_a_float32_key_by_its_exact_or_shortest_digits`.
+Marking such lines as floats, the second, gave CSV and Parquet different hashes. So the file keeps the shortest digits, and a job refuses the exact ones if they miss a key
+and every key could be a float32: `test_job_selects_a_float32_key_by_its_shortest_digits_and_refuses_others`.

@@ -8,9 +8,11 @@
 
 **Fix.** Reader version 4 judges by the rows (`key_styles.py`): two spellings are of two exports if each style has several keys and their rows do not overlap.
 Keeping every variant would train on an erased customer when an old and a padded export are read together, and excluding every one would lose the customer `007`.
-Files that alternate between two styles, or a lower-cased copy of mixed keys, look like one export by their rows. The first version kept the variant in the second case,
-which would train on an erased customer. Both are refused: the files never change a hash, but they can show a doubt.
 
-**Test.** `test_split_between_a_key_and_its_variant_keeps_the_hash` and `test_variant_is_refused_if_only_the_files_suggest_two_exports` in `tests/data/test_key_variants.py`.
+The first version trusted the rows alone, and the independent test of this fix broke it both ways. It trained on an erased `09999` that was its file's only padded key,
+and excluded the rating `AAA` with `Aaa` in a sorted file. Such inputs have the same rows as ones with the opposite meaning. So where the files and the rows disagree,
+`prepare` refuses, and `--exclude-value` or `--lift-exclusion` of the variant decides, also in a cold start. The files never change a hash.
 
-**Cost.** Any rule on rows changes some result. A lone `007` in its own file now stays, and a padded block at the end of one file is now excluded. Both are printed.
+**Test.** `test_split_between_a_key_and_its_variant_keeps_the_hash` and `test_variant_needs_a_decision_if_the_files_and_the_rows_disagree` in `tests/data/test_key_variants.py`.
+
+**Cost.** Some inputs that were accepted need that decision. A lone `007` in a file of one row now stays, which is printed.

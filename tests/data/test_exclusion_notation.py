@@ -201,3 +201,26 @@ def test_empty_value_excludes_a_padded_code_of_a_numeric_key(preparer):
     options = {"numeric": ["id"], "keys": ["id"], "missing_values": ["id=999"]}
     cells = ["00001", "00999", "", "00002"]
     assert select_rows(preparer, cells, exclude_values("id", ""), **options) == [1, 2]
+
+
+def test_period_format_of_all_columns_applies_only_to_those_that_have_it(preparer):
+    days, options = ["2023-02-01", "2023-05-10", "2023-09-01"], {"date_format": "%Y-%W"}
+    for column_filter in (
+        exclude_range("id", "2023-05", "2023-08"),
+        exclude_values("id", "2023-05"),
+    ):
+        for cells in (days, ["2023-04", "2023-05", "2023-20"]):
+            assert select_rows(preparer, cells, column_filter, **options) == [1]
+            assert select_rows(preparer, cells, preprocessing=preparer.output) == [1]
+            lifted = ["id=2023-05" + "..2023-08" * (column_filter.values is None)]
+            parent = preparer.output
+            assert not select_rows(preparer, cells, preprocessing=parent, lifted_exclusions=lifted)
+    bounds, options = exclude_range("id", "20001", "20002"), {"keys": ["id"], "date_format": "%Y%q"}
+    assert select_rows(preparer, range(20000, 20100), bounds, **options) == [1, 2]
+
+
+def test_range_of_times_is_lifted(preparer):
+    cells = [f"2020-01-20T0{hour}:00:00" for hour in range(1, 5)]
+    assert select_rows(preparer, cells, exclude_range("id", *cells[1:3])) == [1, 2]
+    lifted = [f"id={cells[1]}..{cells[2]}"]
+    assert not select_rows(preparer, cells, preprocessing=preparer.output, lifted_exclusions=lifted)

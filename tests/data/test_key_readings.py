@@ -140,3 +140,10 @@ def test_key_that_was_a_float_from_the_start_carries_over(preparer, dtype, value
     for _ in range(3):
         assert list_excluded(preparer.prepare_inputs(table, **options)) == [0]
         options = {"preprocessing": preparer.output}
+
+
+@pytest.mark.parametrize(("key_format", "code"), [("{:05}", "999"), ("{}", "0999")])
+def test_range_around_a_padded_global_missing_value_is_refused(preparer, key_format, code):
+    cells, bounds = list(map(key_format.format, range(997, 1002))), exclude_range("id", "998")
+    with pytest.raises(InputError, match="which is a --missing-value of all columns"):
+        select_rows(preparer, cells, bounds, keys=["id"], missing_values=[code])

@@ -136,9 +136,6 @@ def test_key_that_is_its_folded_form_has_one_digest(preparer):
         (["6", "7", "8", "007"], "7", [1]),
         (["006", "007", "008", "7"], "7", [3]),
         (["7", "008", "9", "007"], "7", [0]),
-        (["7", "12", "00007", "00012"], "7", [0, 2]),
-        (["ab1", "cd2", "AB1", "EF3"], "AB1", [0, 2]),
-        (["yes", "no", "true", "false"], "yes", [0, 2]),
     ],
 )
 def test_split_between_a_key_and_its_variant_keeps_the_hash(preparer, keys, value, expected):
@@ -150,17 +147,26 @@ def test_split_between_a_key_and_its_variant_keeps_the_hash(preparer, keys, valu
 
 
 @pytest.mark.parametrize(
-    "files",
+    ("files", "key", "variant"),
     [
-        [["7", "8"], ["007", "008"], ["5", "6"]],
-        [["Ann", "bob", "Eve"], ["ann", "bob", "joe"]],
+        ([["7", "8"], ["007", "008"], ["5", "6"]], "7", "007"),
+        ([["Ann", "bob", "Eve"], ["ann", "bob", "joe"]], "Ann", "ann"),
+        ([["98", "99", "100"], ["099", "101"]], "99", "099"),
+        ([["Acme"], ["ACME"], ["x"]], "Acme", "ACME"),
+        ([["AAA", "AAA", "BBB", "Aaa", "Baa"]], "Aaa", "AAA"),
     ],
 )
-def test_variant_is_refused_if_only_the_files_suggest_two_exports(preparer, files):
-    tables, (key, variant) = list(map(build_table, files)), (item[0] for item in files[:2])
-    with pytest.raises(InputError, match=f"excluded key '{key}', and '{variant}' in a file"):
+def test_variant_needs_a_decision_if_the_files_and_the_rows_disagree(preparer, files, key, variant):
+    files = [[item for item in keys for _ in range(2)] for keys in files]
+    tables = [build_table(keys)[: len(keys)] for keys in files]
+    rows = [item for keys in files for item in keys]
+    with pytest.raises(InputError, match=f"--lift-exclusion loan={variant}"):
         list_excluded(preparer, tables, [key])
-    assert list_excluded(preparer, tables, [key, variant]) == [i * len(files[0]) for i in range(4)]
+    expected = [index for index, item in enumerate(rows) if item in (key, variant)]
+    assert list_excluded(preparer, tables, [key, variant]) == expected
+    expected, lifted = [index for index in expected if rows[index] == key], [f"loan={variant}"]
+    assert list_excluded(preparer, tables, [key], lifted_exclusions=lifted) == expected
+    assert list_excluded(preparer, tables, preprocessing=preparer.output) == expected
 
 
 @pytest.mark.parametrize("flags", [("true", "false"), ("1", "0"), ("Y", "N")])

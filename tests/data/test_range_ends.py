@@ -54,12 +54,31 @@ def test_range_includes_the_float32_values_at_its_ends(preparer, start, format_e
     assert count_excluded(preparer, LARGE_FLOATS, preprocessing=preparer.output) == 3
 
 
-@pytest.mark.parametrize("format_end", [int, np.format_float_positional])
-@pytest.mark.parametrize("ends", [(100_000_016, 100_000_032), (1e12, 3e12)])
-def test_job_selects_a_float32_key_by_its_exact_or_shortest_digits(preparer, ends, format_end):
-    keys = np.float32([100_000_008, *ends, 4e12])
+@pytest.mark.parametrize("ends", [(100_000_000, 100_000_020), (1e12, 2e12)])
+def test_job_selects_a_float32_key_by_its_shortest_digits_and_refuses_others(preparer, ends):
+    keys = np.float32([99_999_992, *ends, 4e12])
     preparer.prepare_inputs(build_table(keys), keys=["k"])
-    texts = [str(format_end(key)) for key in keys[1:3]]
+    texts = [str(int(end)) for end in ends]
     for column_filter in (build_range(*texts), ColumnFilter(column="k", values=texts)):
         selected = find_matching_records(preparer.output, column_filter, print)
         assert selected.list_ranges().tolist() == [[1, 3]]
+    exact = [str(int(key)) for key in keys[1:3]]
+    for column_filter in (build_range(*exact), ColumnFilter(column="k", values=exact)):
+        with pytest.raises(InputError, match="the same float32"):
+            find_matching_records(preparer.output, column_filter, print)
+
+
+def test_job_compares_an_integer_key_beside_a_float32_exactly(preparer):
+    preparer.prepare_inputs(build_table([100_000_001, 100_000_020]), keys=["k"])
+    bounds = build_range(100_000_000, 100_000_016)
+    assert find_matching_records(preparer.output, bounds, print).count == 1
+
+
+def test_large_float32_key_has_one_hash_as_csv_and_as_a_table(preparer):
+    table = build_table(np.float32([1000, *LARGE_FLOATS]))
+    path = preparer.write_file(table.to_pandas().to_csv(index=False))
+    filters = [ColumnFilter(column="k", values=["1000"])]
+    options = {"keys": ["k"], "numeric": ["k"], "excluded_filters": filters}
+    expected = preparer.prepare_inputs(table, **options).dataset_hash
+    assert preparer.prepare_inputs(path, **options).dataset_hash == expected
+    assert preparer.prepare_inputs(table, preprocessing=preparer.output).dataset_hash == expected

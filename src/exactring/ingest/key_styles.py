@@ -1,10 +1,12 @@
-"""Whether two spellings of a key come from one export or from two, judged by the rows alone.
+"""Whether two spellings of a key come from one export or from two.
 
-The split into files must not change a dataset, so a file cannot stand for an export. A key's style
+The split into files must not change a dataset, so the files can only raise a doubt. A key's style
 is its case, padding, separators and digit count. An input has two exports if all its keys of one
 style precede all those of the other, and neither spelling is a single key's peculiarity.
 """
 
+import operator
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -49,6 +51,8 @@ class StyleSpans:
         self._spans: dict[int, _Span] = {}
         # By traits and file, or None for all files: at least two keys, if there are two.
         self._examples: dict[tuple[int, int | None], set[str]] = {}
+        self._file_keys = defaultdict[int, set[str]](set)  # likewise, of any traits
+        self._file_row_counts = Counter[int]()
         self._row_count = 0
 
     def add_rows(self, keys: pa.Array, codes: Int32Array, file_index: int) -> None:
@@ -66,10 +70,9 @@ class StyleSpans:
             for examples in (self._get_examples(style), self._get_examples(style, file_index)):
                 if len(examples) < 2:
                     examples.update(pc.unique(keys.filter(styles == style))[:2].to_pylist())
+        self._file_keys[file_index].update(keys.drop_null()[:2].to_pylist())
+        self._file_row_counts[file_index] += len(codes)
         self._row_count += len(codes)
-
-    def has_style(self, style: int) -> bool:
-        return style in self._spans
 
     def are_two_exports(self, style: int, other_style: int) -> bool:
         span, other = self._spans[style], self._spans[other_style]
@@ -77,12 +80,19 @@ class StyleSpans:
         return are_disjoint and self._are_conventions(style, other_style)
 
     def may_be_two_exports(self, styles: Sequence[int], file_indices: Sequence[set[int]]) -> bool:
-        """Return whether one key's files have further keys of its style, and none of the other."""
-        return self._are_conventions(*styles) and any(
-            self._spans[other_style].file_indices.isdisjoint(indices)
-            and any(len(self._get_examples(style, index)) > 1 for index in indices)
-            for style, other_style, indices in zip(styles, styles[::-1], file_indices, strict=True)
-        )
+        """Return whether the files of two keys, which have styles, spell keys differently."""
+        lacks_other, has_more_keys = [], []
+        for style, other_style, indices in zip(styles, styles[::-1], file_indices, strict=True):
+            indices = {index for index in indices if self._file_row_counts[index] > 1}
+            lacks_other.append(
+                bool(indices) and not self._spans[other_style].file_indices & indices
+            )
+            has_more_keys.append(any(len(self._get_examples(style, i)) > 1 for i in indices))
+        if all(lacks_other):
+            has_one_key = any(len(self._file_keys[i]) == 1 for i in set().union(*file_indices))
+            return any(has_more_keys) or has_one_key or self._are_conventions(*styles)
+        is_uniform = any(map(operator.and_, lacks_other, has_more_keys))
+        return is_uniform and self._are_conventions(*styles)
 
     def _are_conventions(self, *styles: int) -> bool:
         return all(len(self._get_examples(style)) > 1 for style in styles)

@@ -8,6 +8,7 @@ import functools
 import heapq
 import itertools
 import operator
+import shlex
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -166,7 +167,7 @@ class VariantMatcher:
         if self._examples:
             messages.append(
                 f"{describe_keys(self.name, self._examples)}; those records are excluded too. "
-                "With --preprocessing, --lift-exclusion COLUMN=VALUE keeps one that is another key"
+                "--lift-exclusion COLUMN=VALUE keeps one that is another key"
             )
         return messages
 
@@ -208,20 +209,29 @@ class VariantMatcher:
             spans.add_rows(encoded.get_keys(), encoded.codes, file_index)
         pairs = search.list_pairs()
         styles = compute_styles(build_text_array(itertools.chain(*pairs))).reshape(-1, 2).tolist()
-        distinct = {
-            pair: item
-            for pair, item in zip(pairs, styles, strict=True)
-            if spans.has_style(item[1]) and not spans.are_two_exports(*item)
-        }
-        file_indices = _find_files(column, {*itertools.chain(*distinct)})
-        for (variant, key), item in distinct.items():
-            if spans.may_be_two_exports(item, [file_indices[variant], file_indices[key]]):
+        variants = build_text_array(variant for variant, _ in pairs)
+        is_decided = self._match_digests(self._distinct, variants)
+        folded, rows = list_folded_forms(variants)
+        is_decided[rows[self._match_digests(self._carried, folded)]] = True
+        file_indices, keys = _find_files(column, {*itertools.chain(*pairs)}), []
+        for (variant, key), item in itertools.compress(
+            zip(pairs, styles, strict=True), ~is_decided
+        ):
+            if not (indices := [file_indices[variant], file_indices[key]])[1]:
+                continue
+            if spans.are_two_exports(*item):
+                is_doubtful = not indices[0].isdisjoint(indices[1])
+            else:
+                is_doubtful = spans.may_be_two_exports(item, indices)
+                keys.append(variant)
+            if is_doubtful:
+                argument = shlex.quote(f"{self.name}={variant}")
                 raise InputError(
-                    f"column {self.name!r} has the excluded key {key!r}, and {variant!r} in a file "
-                    "that spells keys differently. If they are one key, exclude both; if not, "
-                    "join those files"
+                    f"column {self.name!r} has the excluded key {key!r}, and {variant!r}, which "
+                    f"may be its spelling in another export. If so, pass --exclude-value {argument}"
+                    f"; if it is another key, --lift-exclusion {argument}"
                 )
-        return [variant for variant, _ in distinct]
+        return keys
 
     def _list_flag_forms(self, column: Column, folded: pa.Array) -> tuple[pa.Array, Int64Array]:
         """Return 1 for each T among folded and T for each 1, likewise F and 0, and their indices.

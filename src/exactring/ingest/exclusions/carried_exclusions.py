@@ -18,6 +18,7 @@ from exactring.datasets.stored_exclusions import (
     find_dropped_column,
     split_digests,
 )
+from exactring.datasets.stored_notation import copy_date_rules
 from exactring.errors import InputError
 from exactring.ingest.exclusions.filters import (
     build_range_matcher,
@@ -220,6 +221,7 @@ def has_ambiguous_comma(bounds: ColumnFilter) -> bool:
 
 @functools.lru_cache(maxsize=1 << 10)
 def _read_range(bounds: ColumnFilter, rules: ValueRules, mark: str) -> ValueRange:
+    rules = copy_date_rules(ValueRules(), rules)  # stored ends are in ISO form
     try:
         return ValueRange(bounds, rules, FixedNotation(None, NumberFormat(mark)))
     except InputError as error:

@@ -40,6 +40,13 @@ def list_readings(column: Column) -> set[CellReading]:
     return readings | {CellReading(kind=kind, shape=shape) for shape in shapes}
 
 
+def list_key_readings(column: Column) -> set[CellReading]:
+    """Like list_readings for a key file. The large amounts of a feature are no identifiers."""
+    is_amount = column.notation.get_feature_kind(column.name) == "number"
+    ignored_shapes = ROUNDED_SHAPES.values() if is_amount else ()
+    return {item for item in list_readings(column) if item.shape not in ignored_shapes}
+
+
 def list_value_readings(values: Column) -> set[CellReading]:
     """Like list_readings for an exclusion's values, which may name the float32 cells themselves."""
     ignored_shapes = *ROUNDED_SHAPES, ROUNDED_SHAPES["float32"]

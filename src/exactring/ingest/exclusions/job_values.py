@@ -3,10 +3,12 @@
 That notation is outside the dataset hash, so it must not decide which records a job selects.
 """
 
+import itertools
 import math
 import re
 from pathlib import Path
 
+import numpy as np
 import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ValueRules
@@ -95,7 +97,10 @@ class JobValueCheck:
             for text in (values if kind == "text" else ())
             if "," in text and convert_decimal_comma(text) != text
         }
-        self._keys = build_text_array([*self._grouped, *self._fractions, *self._fractions.values()])
+        self._floats = _list_float32_spellings(column_filter)
+        pairs = *self._fractions.items(), *self._floats.items()
+        self._keys = build_text_array([*self._grouped, *itertools.chain(*pairs)])
+        self._may_be_float32 = bool(self._floats)
         self._found_keys: set[str] = set()
         compares_dates = any(classify_values([text]) == "date" for text in values)
         if column_filter.values is None:
@@ -108,11 +113,20 @@ class JobValueCheck:
         refuse_rounded_keys(column, self._shapes)
         if self._notation is not None:
             _check_date_keys(column, self._notation)
+        if self._may_be_float32:
+            keys = filter(None, column.cells.to_pylist())
+            if any(_shorten_float32(key) != key for key in keys):
+                self._may_be_float32 = False
         if len(self._keys) > 0:
             found = pc.unique(column.cells.filter(pc.is_in(column.cells, self._keys)))
             self._found_keys.update(found.to_pylist())
 
     def finish_checks(self) -> None:
+        for key in sorted(self._found_keys & self._floats.keys()) if self._may_be_float32 else ():
+            raise InputError(
+                f"the exclusion on column {self._filter.column!r} has {self._floats[key]}, and the "
+                f"dataset has the same float32 as {key}; write that number"
+            )
         for key in sorted(self._found_keys & self._grouped.keys()):
             raise _build_ambiguity_error(self._filter, self._grouped[key])
         for key in sorted(self._found_keys & self._fractions.keys()):
@@ -122,6 +136,23 @@ class JobValueCheck:
                     f"which matches no record, but the dataset has the number {key}; write that "
                     "number without quotes, or pass the exclusion to `prepare`"
                 )
+
+
+def _list_float32_spellings(column_filter: ColumnFilter) -> dict[str, str]:
+    """Return the texts that are exactly a float32, by its shortest digits if they miss those."""
+    spellings = {}
+    for text in list_filter_texts(column_filter):
+        if (key := _shorten_float32(text)) != text and int(np.float32(text)) == int(text):
+            end = column_filter.minimum if int(key) < int(text) else column_filter.maximum
+            if column_filter.values is not None or text == (end or "").strip():
+                spellings[key] = text
+    return spellings
+
+
+def _shorten_float32(text: str) -> str:
+    """Return the key of the float32 of an integer of 8 to 16 digits, and other text as it is."""
+    is_long = re.fullmatch(r"-?[1-9]\d{7,15}", text, re.ASCII)
+    return np.format_float_positional(np.float32(text), trim="-") if is_long else text
 
 
 def _check_date_keys(column: Column, notation: StoredNotation) -> None:

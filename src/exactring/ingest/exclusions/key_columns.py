@@ -28,7 +28,7 @@ from exactring.datasets.stored_exclusions import (
 )
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.exclusions.carried_exclusions import StoredMatcher, digest_tokens
-from exactring.ingest.exclusions.cell_readings import list_readings
+from exactring.ingest.exclusions.cell_readings import list_key_readings
 from exactring.ingest.exclusions.filters import is_compared_inexactly
 from exactring.ingest.exclusions.job_values import (
     JobValueCheck,
@@ -45,10 +45,9 @@ from exactring.ingest.key_variants import (
 )
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.parallel import OrderedPool
-from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
+from exactring.ingest.tables.chunk import Column, Mask
 from exactring.ingest.tables.lines import split_lines
 from exactring.ingest.tables.values.dates import parse_dates
-from exactring.ingest.tables.values.key_shapes import may_have_marks
 from exactring.ingest.tables.values.keys import (
     encode_keys,
     find_hidden_keys,
@@ -67,7 +66,6 @@ from exactring.resources import count_available_cores
 _BLOCK_BYTES = 1 << 20  # a block of one-letter keys takes about 20 times its size
 _MAX_LINE_BYTES = 32 << 20
 _MAX_THREAD_COUNT = 8  # the sequential reader feeds no more
-_FLOAT_LINE = r"^-?\d+\.0$"
 _STORED_RULES = ValueRules(literal_values=DEFAULT_MISSING_VALUES)  # only an empty line is missing
 
 _logger = logging.getLogger(__name__)
@@ -90,7 +88,7 @@ def format_keys(column: Column, kind: ColumnKind, is_exact: bool) -> pa.Array:
         return parse_texts(Column(column.name, column.spelling, stamps))
     if is_exact:
         keys = _format_exact_keys(column, kind)
-        column.notation.record_keys(column.name, list_readings(column))
+        column.notation.record_keys(column.name, list_key_readings(column))
         global_codes = list_global_codes(column.rules, column.name)
         return pc.coalesce(keys, find_hidden_keys(column, global_codes)) if global_codes else keys
     texts = parse_texts(column)
@@ -105,11 +103,8 @@ def format_keys(column: Column, kind: ColumnKind, is_exact: bool) -> pa.Array:
 
 def _format_exact_keys(column: Column, kind: ColumnKind) -> pa.Array:
     encoded = encode_keys(column)
-    keys = encoded.get_keys()
-    if column.cells.type == pa.float32():  # no other key ends with .0
-        has_two_spellings = convert_to_mask(pc.not_equal(keys, encoded.texts))
-        keys = pc.if_else(has_two_spellings, pc.replace_substring_regex(keys, ".+", r"\0.0"), keys)
-    keys = keys.take(encoded.codes)
+    is_float = pa.types.is_floating(column.cells.type)  # its CSV text has the shortest digits too
+    keys = (encoded.texts if is_float else encoded.get_keys()).take(encoded.codes)
     if kind == "text":
         return keys
     # This refuses a doubtful notation, and finds the missing values. Other cells stay texts.
@@ -191,8 +186,8 @@ def find_matching_records(
         if len(reporter.text_keys) > 0:
             search.add_keys(column.cells)
         if reporter is not matcher:
-            _match_key_lines(reporter.match_rows, column)
-        return first_index, _match_key_lines(matcher.match_rows, column)
+            reporter.match_rows(column)
+        return first_index, matcher.match_rows(column)
 
     blocks = _read_blocks(path, key_columns[names.index(name)].file_hash)
     with OrderedPool(min(count_available_cores(), _MAX_THREAD_COUNT)) as pool:
@@ -236,18 +231,8 @@ def match_stored_keys(
         is_match = np.zeros(len(column.cells), np.bool_)
         for matcher in matchers:
             with contextlib.suppress(InputError):  # a job would be refused, so `prepare` had it
-                is_match |= _match_key_lines(matcher.match_rows, column)
+                is_match |= matcher.match_rows(column)
         yield first_index, is_match
-
-
-def _match_key_lines(match_rows: Callable[[Column], Mask], column: Column) -> Mask:
-    """Compare a line like 100000016.0 as the float32 that it was, which is also 100000020."""
-    is_match = match_rows(column).copy()
-    if column.notation.reader_version > 3 and may_have_marks(column.cells):
-        floats = column.take_rows(rows := np.flatnonzero(match_pattern(column.cells, _FLOAT_LINE)))
-        if len(rows) > 0:
-            is_match[rows] = match_rows(replace(floats, cells=floats.cells.cast(pa.float32())))
-    return is_match
 
 
 def _build_stored_column(

@@ -5,10 +5,12 @@ import itertools
 import shlex
 from collections import Counter
 from collections.abc import Collection, Sequence
+from dataclasses import replace
 
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import (
@@ -69,7 +71,9 @@ def carry_exclusions(
         else:
             kept = tuple(item for item in items if normalize_name(item.column) != name)
             lifted_columns.add(name)
-        if kept == items:
+        if distinct := _digest_new_variant(text, options, rules):
+            kept = merge_exclusions([*kept, distinct])
+        elif kept == items:
             raise InputError(
                 f"--lift-exclusion {text!r} matches no exclusion of {options.preprocessing}, which "
                 f"has exclusions on the columns {sorted({item.column for item in stored.items})}"
@@ -102,6 +106,33 @@ def carry_exclusions(
     )
 
 
+def lift_new_variants(options: PrepareOptions, rules: ValueRules) -> StoredExclusions:
+    """Return the distinct keys that --lift-exclusion names in a command without --preprocessing."""
+    items = []
+    for text in options.lifted_exclusions:
+        if (item := _digest_new_variant(text, options, rules)) is None:
+            raise InputError(
+                f"--lift-exclusion {text!r} needs --preprocessing, since it names no variant of "
+                "an excluded key"
+            )
+        items.append(item)
+    return StoredExclusions(items=merge_exclusions(items))
+
+
+def _digest_new_variant(
+    text: str, options: PrepareOptions, rules: ValueRules
+) -> StoredExclusion | None:
+    """Return COLUMN=VALUE as a distinct key, if options exclude another spelling of VALUE."""
+    column, _, value = text.partition("=")
+    name, canonicalize = normalize_name(column), get_canonicalizer(rules)
+    filters = (item for item in options.excluded_filters if normalize_name(item.column) == name)
+    excluded = {canonicalize(other) for item in filters for other in item.values or ()}
+    keys = build_text_array([canonicalize(value)])
+    forms = list_folded_forms(build_text_array(excluded - {canonicalize(value)}))[0]
+    is_variant = pc.is_in(list_folded_forms(keys)[0], forms).true_count > 0
+    return digest_tokens(name, "distinct", keys) if is_variant else None
+
+
 def _lift_value(
     items: _Items, name: str, value: str, rules: ValueRules, stored: StoredNotation
 ) -> _Items:
@@ -112,7 +143,9 @@ def _lift_value(
     notations = _list_notations(name, list_filter_texts(filters[-1]), stored)
     number_format = notations[0].number_format
     # Reader version 3 stored the text, or a float if another value of the list had a fraction.
-    lifted = digest_filters(filters, rules)
+    lifted = digest_filters(filters[-1:], rules)
+    with contextlib.suppress(InputError):  # a range of times resembles one invalid time
+        lifted += digest_filters(filters[:-1], rules)
     if classify_values([value, "0.5"]) == "number":
         lifted.append(digest_values(name, "number", [value]))
     if number_format.decimal_mark == "," and "." in value and list_ambiguous_numbers([value]):
@@ -122,6 +155,11 @@ def _lift_value(
     for column_filter, notation in itertools.product(filters, notations):
         with contextlib.suppress(InputError):  # a value with two points may be no range
             matcher = build_matcher(column_filter, rules, notation)
+            if subtract_items(matcher.list_items(), items):  # 2023-05 may have been no week
+                other = build_matcher(
+                    column_filter, rules, replace(notation, has_shared_periods=False)
+                )
+                matcher = matcher if subtract_items(other.list_items(), items) else other
             lifted += matcher.list_items()
             keys += matcher.text_keys.to_pylist()
     keys = list(filter(None, dict.fromkeys(keys)))

@@ -33,6 +33,7 @@ from exactring.ingest.exclusions.option_values import (
     build_value_column,
     list_filter_texts,
     read_date,
+    remove_shared_periods,
 )
 from exactring.ingest.exclusions.ranges import ValueRange
 from exactring.ingest.exclusions.released_items import has_distinct_float
@@ -82,6 +83,8 @@ def build_matcher(
     """notation is that of the filter's texts. None repeats reader versions 1 to 3."""
     if notation is None:
         return _ReleasedMatcher(column_filter, rules)
+    if not notation.has_shared_periods:  # so 2023-05 is a month
+        rules = remove_shared_periods(rules)
     if column_filter.values is None:
         bounds = ValueRange(column_filter, rules, notation)
         if bounds.kind != "text" or not bounds.minimum or bounds.minimum != bounds.maximum:

@@ -1,5 +1,7 @@
 """Reading the values and the range ends of an exclusion as cells of its column."""
 
+import contextlib
+import itertools
 import math
 import re
 from collections.abc import Sequence
@@ -9,8 +11,14 @@ import msgspec
 from exactring.datasets.manifest import ValueRules
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, normalize_name
-from exactring.ingest.tables.chunk import Column
-from exactring.ingest.tables.values.dates import DateRules, list_date_formats, parse_date
+from exactring.ingest.tables.chunk import CellError, Column
+from exactring.ingest.tables.values.dates import (
+    DateRules,
+    has_date_format,
+    is_period_format,
+    list_date_formats,
+    parse_date,
+)
 from exactring.ingest.tables.values.key_shapes import FRACTION_SHAPE, split_by_shape
 from exactring.ingest.tables.values.notation import (
     FixedNotation,
@@ -19,10 +27,15 @@ from exactring.ingest.tables.values.notation import (
     build_ambiguous_pattern,
 )
 from exactring.ingest.tables.values.numbers import match_pattern
-from exactring.ingest.tables.values.text import DEFAULT_MISSING_VALUES, build_text_array
+from exactring.ingest.tables.values.text import (
+    DEFAULT_MISSING_VALUES,
+    build_text_array,
+    parse_texts,
+)
 from exactring.ingest.tables.values.text_guards import remove_text_guards
 
 _DAY_OR_MONTH_FIRST = r"^\d\d?[-/]\d\d?[-/]\d{4}"
+_PERIOD_SAMPLE_SIZE = 1024
 _ISO_START = re.compile(r"\d{4}-\d\d-\d\d", re.ASCII)
 
 
@@ -47,6 +60,13 @@ def build_value_column(
     return Column(normalize_name(spelling), spelling, cells, rules, notation, lambda _: "exclusion")
 
 
+def remove_shared_periods(rules: ValueRules) -> ValueRules:
+    """Return rules without the week and quarter formats that name no column."""
+    others = tuple(x for x in rules.other_date_formats or () if "=" in x or not is_period_format(x))
+    single = None if is_period_format(rules.date_format or "") else rules.date_format
+    return msgspec.structs.replace(rules, date_format=single, other_date_formats=others)
+
+
 def read_date(spelling: str, text: str, rules: ValueRules, order: str | None) -> float:
     """Return the seconds of text, or NaN. Raises InputError if it has two readings."""
     formats = () if _ISO_START.match(text) else list_date_formats(rules, normalize_name(spelling))
@@ -66,8 +86,10 @@ def read_date(spelling: str, text: str, rules: ValueRules, order: str | None) ->
 class FilterNotation:
     """Finds those parts of a column's notation on which the texts of column_filter depend."""
 
-    def __init__(self, column_filter: ColumnFilter) -> None:
+    def __init__(self, column_filter: ColumnFilter, rules: ValueRules) -> None:
         texts = list_filter_texts(column_filter)
+        formats = tuple(filter(is_period_format, list_date_formats(rules, None)))
+        self._period_formats = formats * any(has_date_format(text, formats) for text in texts)
         cells = build_text_array(texts)
         self.needs_mark = bool(match_pattern(cells, r"\d[.,]\d").any())
         self._ambiguous_numbers = list_ambiguous_numbers(texts)[:1]
@@ -84,7 +106,20 @@ class FilterNotation:
             formats[shapes[0]] if shapes else NumberFormat(),  # an ambiguous shape comes first
             notation.find_date_order(name) if kind == "date" and self._ambiguous_dates else None,
             text_marks={shape: item.decimal_mark for shape, item in formats.items()},
+            has_shared_periods=kind != "number" and self._has_period_cells(notation, name),
         )
+
+    def _has_period_cells(self, notation: Notation, name: str) -> bool:
+        """Return whether one of the column's first values has a period format of all columns."""
+        texts: list[str] = []
+        files = notation.read_files(name) if self._period_formats else ()
+        for cells in map(notation.normalize_cells, itertools.chain.from_iterable(files)):
+            with contextlib.suppress(CellError):
+                present = parse_texts(Column(name, name, cells)).drop_null()
+                texts += present[: _PERIOD_SAMPLE_SIZE - len(texts)].to_pylist()
+            if len(texts) == _PERIOD_SAMPLE_SIZE:
+                break
+        return any(has_date_format(text, self._period_formats) for text in {*texts})
 
     def check_notation(
         self, notation: Notation, name: str, expected: FixedNotation, source_name: str

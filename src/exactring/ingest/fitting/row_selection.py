@@ -81,7 +81,7 @@ class RowSelector:
         self._filters, self._lifted = options.excluded_filters, lifted or StoredExclusions()
         self._excluded_ranges = merge_ranges(options.excluded_rows)
         self._filter_notations = [
-            (normalize_name(item.column), FilterNotation(item)) for item in self._filters
+            (normalize_name(item.column), FilterNotation(item, rules)) for item in self._filters
         ]
         self.row_filter = RowFilter([], [], () if self._filters else carried, rules, 3)
         self._reader_version = 3  # that of row_filter

@@ -108,7 +108,10 @@ def find_hidden_keys(column: Column, global_codes: Sequence[str]) -> pa.Array:
     if not global_codes or notation.get_feature_kind(name) or notation.get_kind(name) == "date":
         return pa.nulls(len(column.cells), pa.large_string())
     keys = (encoded := encode_named_keys(column)).get_keys()
-    is_hidden = pc.is_in(keys, build_text_array(global_codes))
+    integers = pc.replace_substring_regex(keys, r"^0+(\d)", r"\1")
+    is_hidden = pc.is_in(
+        integers, build_text_array(code.lstrip("0") or "0" for code in global_codes)
+    )
     return pc.if_else(is_hidden, keys, None).take(encoded.codes)
 
 

@@ -163,6 +163,7 @@ class FixedNotation(Notation):
     date_order: str | None = None
     currencies: dict[str, set[str]] = field(default_factory=dict, compare=False)
     text_marks: dict[str, str] = field(default_factory=dict)  # by shape; overrides number_format
+    has_shared_periods: bool = True  # whether a week or quarter format of all columns applies
     applies_mark_to_keys = True
 
     def find_number_format(self, name: str, shape: str | None = None) -> NumberFormat:
