@@ -91,4 +91,5 @@ class TaskInput(Struct, frozen=True, kw_only=True):
     origin_manifest: bytes | None  # None: the job's own initial weights
     checkpoint_path: str  # the bundle's checkpoints, which a machine need not be able to read
     stores_last_step: bool  # otherwise the last snapshot is only hashed
+    requires_last_step: bool  # readers of the run directory need it, so its write may not fail
     save_interval_s: float | None

@@ -4,6 +4,7 @@ It holds the whole state and needs no ring, replicas or recomputation: each step
 compared with the ledger, so a wrong value cannot pass.
 """
 
+import logging
 import signal
 import threading
 import time
@@ -19,7 +20,7 @@ from exactring.cluster.intervals.snapshots import SnapshotWriter
 from exactring.cluster.settings import WorkerSettings
 from exactring.datasets.bitmap_cache import BitmapCache
 from exactring.datasets.source import open_source
-from exactring.errors import OverflowRefusal
+from exactring.errors import InputError, OverflowRefusal
 from exactring.kernels.threads import ThreadPool
 from exactring.ledger.comparison import describe_mismatch
 from exactring.ledger.entry import LedgerEntry
@@ -28,6 +29,8 @@ from exactring.step.ledger_entries import build_start_entry, build_step_entry
 from exactring.step.local_trainer import LocalTrainer
 
 HEARTBEAT_INTERVAL_S = 0.1
+
+_logger = logging.getLogger(__name__)
 
 
 class IntervalRunner:
@@ -69,9 +72,22 @@ class IntervalRunner:
                 return self._report(mismatch=mismatch)
             self._matched_step = trainer.step
         if trainer.step > first_step:
-            is_stored = task_input.stores_last_step or trainer.step < task.stop_step
-            self._report(snapshot=writer.finish_snapshots(self._pool, is_stored))
+            self._report_last_snapshot(writer, task_input, trainer.step == task.stop_step)
         return None
+
+    def _report_last_snapshot(
+        self, writer: SnapshotWriter, task_input: TaskInput, is_complete: bool
+    ) -> None:
+        """If it cannot be written, a later start continues from an earlier one or the bundle."""
+        is_stored = task_input.stores_last_step or not is_complete
+        try:
+            self._report(snapshot=writer.finish_snapshots(self._pool, is_stored))
+        except InputError as error:
+            if is_complete and task_input.requires_last_step:
+                raise
+            _logger.warning("%s", error)
+            if is_complete:
+                self._report(snapshot=writer.finish_snapshots(self._pool, is_stored=False))
 
     def _load_trainer(self, task_input: TaskInput, settings: WorkerSettings) -> LocalTrainer:
         job, dataset, snapshot_id = task_input.job, settings.dataset, self._assignment.snapshot_id

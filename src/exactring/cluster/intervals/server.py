@@ -211,6 +211,7 @@ class _Server:
             origin_manifest=manifest,
             checkpoint_path=str(self._intervals.checkpoint_directory),
             stores_last_step=self._intervals.is_one_host or not ends_at_checkpoint,
+            requires_last_step=self._intervals.is_one_host,
             save_interval_s=run.options.save_interval_s,
         )
         return web.Response(body=msgspec.msgpack.encode(task_input))
