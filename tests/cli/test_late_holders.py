@@ -17,14 +17,18 @@ from tests.support.waiting import wait_until
 
 
 @pytest.mark.slow
-def test_finished_run_does_not_fail_on_the_next_dataset_while_chunks_are_absent(tmp_path):
+@pytest.mark.parametrize("machine_count", [3, 2])
+def test_finished_run_does_not_fail_on_the_next_dataset_while_chunks_are_absent(
+    tmp_path, machine_count
+):
     jobs, link = [write_dataset_job(tmp_path, week) for week in (0, 1)], tmp_path / "current"
     run_command("train", jobs[0], "--run-dir", tmp_path / "run", "--workers", 3, "--threads", 1)
     link.symlink_to("data-1")
     with ExitStack() as stack:
-        run_directory, options = tmp_path / "coordinator", ("--failure-timeout", 2)
+        run_directory, options = tmp_path / "run/coordinator", ("--failure-timeout", 2)
+        (run_directory / "cluster.json").unlink()  # it has the URL of `train`
         coordinator, url = start_coordinator(stack, jobs[0], run_directory, *options)
-        for directory in tmp_path.glob("run/machines/*"):
+        for directory in sorted(tmp_path.glob("run/machines/*"))[:machine_count]:
             for path in list(directory.rglob("*.chunks")):
                 path.unlink()
             start_machine(stack, url, directory, "--data", link, "--threads", 1)

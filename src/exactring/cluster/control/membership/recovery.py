@@ -45,6 +45,8 @@ class Recovery:
     def __init__(self, context: Context, roster: Roster, publisher: Publisher) -> None:
         self._context, self._roster, self._publisher = context, roster, publisher
         self._failure_policy = FailurePolicy(context, roster)
+        if publisher.latest:
+            self._failure_policy.record_saved_step(publisher.latest.record.step)
         self._failed_checks = FailedChecks(context, roster)
         self._broken_links = BrokenLinks(context, roster)
         self._losses = LossDetector(context, roster)
