@@ -109,6 +109,7 @@ def test_csv_files_may_be_partitioned_by_the_label(preparer):
     [
         (["01/02/2020", "02/01/2020"], {"date_format": "%m/%d/%Y"}),
         (["01/02/20", "02/01/20"], {"ignore": ["day"]}),
+        (["2020.1", "2020.10"], {"date_format": "day=%Y.%m"}),
     ],
 )
 def test_snapshots_that_differ_only_in_their_date_are_no_copies(preparer, days, options):

@@ -131,7 +131,7 @@ def prepare_dataset(
         LineageRecorder(sources if format_version > 1 else ()) as recorder,
     ):
         if dialect.reader_version > 3 and original is None:
-            check_duplicate_files(sources, options.label, dialect, pool)
+            check_duplicate_files(sources, options.label, dialect, rules, pool)
         directory = root / STAGED_DATASET_NAME
         reused = stored and (stored.preprocessing, stored.notation)
         rebuilt = original and (original.dataset_hash, original.row_form)

@@ -45,12 +45,12 @@ class _ValueHashes(NamedTuple):
 
 
 def check_duplicate_files(
-    sources: Sequence[Source], label: str, dialect: Dialect, pool: OrderedPool
+    sources: Sequence[Source], label: str, dialect: Dialect, rules: ValueRules, pool: OrderedPool
 ) -> None:
     """Raise InputError if two files of one partition have rows, and equal bytes or values."""
     files = [source for source in sources if source.table is None]
     files = list(itertools.chain(*_group_files(files, [True] * len(files))))
-    comparison = _RowComparison(label, dialect, ValueRules(), pool)
+    comparison = _RowComparison(label, dialect, rules, pool)
     for pairs in (
         _find_equal_bytes(files, label, dialect, pool),
         comparison.find_equal_rows(files),
