@@ -6,6 +6,6 @@
 
 **Cause.** Folding keeps a zero before a separator.
 
-**Fix.** That form is folded again, as a further form. Stored digests stay valid.
+**Fix.** That form is folded again, as a further form. Stored digests stay valid. An ISO day likewise has the form `20200515`, whose exclusion it missed (`tests/data/test_key_readings.py`).
 
 **Test.** `test_variant_does_not_depend_on_the_length_of_the_key` in `tests/data/test_exact_exclusions.py`.

@@ -147,3 +147,15 @@ def test_range_around_a_padded_global_missing_value_is_refused(preparer, key_for
     cells, bounds = list(map(key_format.format, range(997, 1002))), exclude_range("id", "998")
     with pytest.raises(InputError, match="which is a --missing-value of all columns"):
         select_rows(preparer, cells, bounds, keys=["id"], missing_values=[code])
+
+
+@pytest.mark.parametrize("role", ["keys", "numeric"])
+def test_range_of_one_missing_value_selects_the_same_records_next_week(preparer, role):
+    cells, options = [0, 1, 2], {role: ["id"], "missing_values": ["1"]}
+    assert select_rows(preparer, cells, exclude_range("id", "1", "1"), **options) == [1]
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == [1]
+
+
+def test_excluded_packed_day_carries_over_to_iso_dates(preparer):
+    select_rows(preparer, [20200514, 20200515], exclude_values("id", "20200515"), keys=["id"])
+    assert select_rows(preparer, ["2020-05-14", "2020-05-15"], preprocessing=preparer.output) == [1]

@@ -18,6 +18,7 @@ _SPACE, _HYPHEN, _UNDERSCORE, _APOSTROPHE, _QUOTE, _EQUALS = b" -_'\"="
 _CASE_OFFSET = ord("a") - ord("A")
 _MIN_SEGMENTED_BYTES = 11  # as 123-45-6789 has; a short 1-23 is another key than 12-3
 _MIN_SEGMENTED_DIGIT_COUNT = 9  # as 12-3456789 has
+_ISO_DAY = r"^(?:19|20)\d\d-[01]\d-[0-3]\d$"
 _IS_SEPARATOR = np.isin(np.arange(256), [_SPACE, _HYPHEN, _UNDERSCORE, _COMMA])
 _FLAG_WORDS = pa.array(["FALSE", "NO", "N", "TRUE", "YES", "Y"], pa.large_string())
 _FLAG_DIGITS = pa.array(list("000111"), pa.large_string())
@@ -89,7 +90,7 @@ def list_folded_forms(keys: pa.Array, has_second_forms: bool = True) -> tuple[pa
 
     fold_keys keeps a separator between digits by the length of the key, which padding changes.
     So a key has the other choice as a second form if it is short without its padding, or if it
-    is short and has many digits. Reader version 3 has no second forms.
+    is short and has many digits or is an ISO day. Reader version 3 has no second forms.
     """
     folded, rows = fold_keys(keys), np.arange(len(keys))
     if not (has_second_forms and _IS_SEPARATOR[get_text_buffers(keys)[1]].any()):
@@ -111,5 +112,6 @@ def _add_separator_forms(keys: pa.Array, folded: pa.Array) -> tuple[pa.Array, In
     is_joined = pc.equal(first, joined)
     digit_counts = pc.count_substring_regex(joined, r"\d")
     has_second = pc.or_(is_joined, pc.greater_equal(digit_counts, _MIN_SEGMENTED_DIGIT_COUNT))
+    has_second = pc.or_(has_second, pc.match_substring_regex(separated, _ISO_DAY))
     second = pc.if_else(is_joined, separated, joined).filter(has_second)
     return pa.concat_arrays([folded, second]), np.append(rows, others[np.asarray(has_second)])

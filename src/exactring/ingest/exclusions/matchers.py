@@ -244,10 +244,14 @@ class _RangeMatcher:
     def __init__(self, column_filter: ColumnFilter, rules: ValueRules, bounds: ValueRange) -> None:
         self._filter, self._rules, self._has_matched = column_filter, rules, False
         self._range = bounds
+        self._point = self._build_point_matcher()
         self.text_keys = build_text_array([])
 
     def match_rows(self, column: Column) -> Mask:
-        self.add_matches(is_match := self._range.match_rows(column))
+        is_match = self._range.match_rows(column)
+        if self._point and self._range.kind == "number":  # which also names a --missing-value
+            is_match |= self._point.match_rows(column)
+        self.add_matches(is_match)
         return is_match
 
     def add_matches(self, is_matched: Mask) -> None:
@@ -258,14 +262,14 @@ class _RangeMatcher:
         return describe_misses(self._filter.column, [], np.zeros(0, np.bool_), self._has_matched)
 
     def list_items(self) -> list[StoredExclusion]:
-        if point := self._build_point_matcher():
+        if point := self._point:
             return point.list_items()
         minimum, maximum = self._range.minimum, self._range.maximum
         name = normalize_name(self._filter.column)
         return [StoredExclusion(column=name, kind="range", minimum=minimum, maximum=maximum)]
 
     def subtract_stored(self, stored: StoredExclusions) -> ColumnFilter | None:
-        if point := self._build_point_matcher():
+        if point := self._point:
             return None if point.subtract_stored(stored) is None else self._filter
         return self._filter if subtract_items(self.list_items(), stored.items) else None
 

@@ -72,7 +72,8 @@ class ValueRange:
         self._global_codes = [
             code
             for code in (list_global_codes(rules, name) if self.kind == "number" else ())
-            if Decimal(self.minimum or "-inf") <= Decimal(code) <= Decimal(self.maximum or "inf")
+            if self.minimum != self.maximum
+            and Decimal(self.minimum or "-inf") <= Decimal(code) <= Decimal(self.maximum or "inf")
         ]
 
     def match_rows(self, column: Column) -> Mask:
