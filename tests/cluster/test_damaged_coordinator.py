@@ -20,7 +20,7 @@ from tests.support.waiting import wait_until
 pytestmark = pytest.mark.slow
 
 IMPORTS = """
-import asyncio, time
+import asyncio, concurrent.futures.thread, time
 from exactring.cluster.control.commit import saves
 from exactring.cluster.coordinator import access, candidate, http_api, server, storage
 from exactring.cluster.coordinator import worker_connection
@@ -36,6 +36,7 @@ DEFECTS = {
     "workers": ("worker_connection.decode_worker_message = None", 1),
     "accept": ("asyncio.SelectorEventLoop._accept_connection = None", 1),
     "names": ("del access.check_peer_user", 1),
+    "threads": ("concurrent.futures.thread._WorkItem.run = None", 1),
     "exit": (
         "server.ERROR_EXIT_TIMEOUT_S = 1; candidate.Candidate._poll = None;"
         "storage.CoordinatorStorage.close = lambda _: time.sleep(3600)",

@@ -26,7 +26,9 @@ class DamagedCodeHandler(logging.Handler):
     """Exits on a logged exception that only damaged code raises. The event loop may not work."""
 
     def emit(self, record: logging.LogRecord) -> None:
-        if record.exc_info and record.exc_info[0] in (NameError, SystemError):
+        error_type = record.exc_info[0] if record.exc_info else None
+        has_lost_thread = (record.name, record.levelno) == ("concurrent.futures", logging.CRITICAL)
+        if has_lost_thread or error_type in (NameError, SystemError):
             os._exit(DamagedProcessError.exit_code)
 
 
