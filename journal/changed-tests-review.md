@@ -54,7 +54,7 @@ Seeds 10,000 to 10,029 passed in each of 20 scenarios, of which four were new co
 | `test_raw_columns` | As strict: the declarations only avoid the refusal of undeclared codes. Every level is still compared. |
 | `test_integrity.py` | `--recompute-fraction 1` is now the default. |
 | `test_an_abort_at_every_frame_is_recovered` | The version that failed chose frames by their order; the present one by their keys. It passed on one core. |
-| The bit-flip campaigns | Not examined. The stall and the timeout remain unexplained. |
+| The bit-flip campaigns | See [bit-flip-campaign.md](bit-flip-campaign.md). |
 
 ## The last changes, and the restorations
 

@@ -67,6 +67,15 @@ def test_a_coordinator_with_a_lasting_defect_exits(tmp_path, name):
         assert process.returncode == exit_code
 
 
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="no process observes it")
+def test_a_coordinator_whose_event_loop_has_stopped_exits(tmp_path):
+    defect = "candidate.Candidate._poll = lambda _: time.sleep(3600)"
+    command = sys.executable, "-c", f"{IMPORTS}{defect}\nimport exactring.__main__", "coordinator"
+    options = "--run-dir", tmp_path / "run", "--listen", "127.0.0.1:0", "--failure-timeout", "1"
+    job = write_job_file(tmp_path / "job.toml")
+    assert subprocess.call([*command, job, *options], timeout=10) != 0
+
+
 def test_train_replaces_a_coordinator_with_a_lasting_defect(tmp_path, monkeypatch):
     marker = tmp_path / "damaged"
     (tmp_path / "sitecustomize.py").write_text(
