@@ -12,6 +12,8 @@ Likewise an excluded `5,6` that matched nothing missed a later file with decimal
 1. A column keeps the mark of its first cells of each shape (`key_shapes.py`), across files and weeks.
 2. An exclusion also compares a cell as its values, the cells that it selected and the key file were read (`cell_readings.py`).
 
+The independent test of this fix found that an excluded `2.5` still missed `2,5` where no column shows a mark. That cell is now its variant.
+
 | Rejected | Why |
 |---|---|
 | One mark for each column | An export that changes its notation writes `5.500` as `5,500`, which would become 5.5 |

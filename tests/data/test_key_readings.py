@@ -159,3 +159,12 @@ def test_range_of_one_missing_value_selects_the_same_records_next_week(preparer,
 def test_excluded_packed_day_carries_over_to_iso_dates(preparer):
     select_rows(preparer, [20200514, 20200515], exclude_values("id", "20200515"), keys=["id"])
     assert select_rows(preparer, ["2020-05-14", "2020-05-15"], preprocessing=preparer.output) == [1]
+
+
+def test_excluded_fraction_covers_its_comma_spelling_if_no_column_shows_a_mark(preparer):
+    erased, options = exclude_values("id", "2.5", "1,1"), {"categorical": ["id"]}
+    cells = ["1", "2,5", "2,50", "1,10"]
+    assert select_rows(preparer, cells, erased, **options) == [1, 2]
+    assert select_rows(preparer, ["1", "2.5"], erased, **options) == [1]
+    assert select_rows(preparer, cells, separator=";", preprocessing=preparer.output) == [1, 2]
+    assert select_rows(preparer, ["1", "2.5", "2,5"], erased, **options) == [1]

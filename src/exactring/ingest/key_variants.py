@@ -30,8 +30,13 @@ from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.key_folding import list_folded_forms
 from exactring.ingest.key_styles import StyleSpans, compute_styles
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
+from exactring.ingest.tables.values.key_shapes import FRACTION_SHAPE, split_by_shape
 from exactring.ingest.tables.values.keys import CellKeys, encode_keys, encode_named_keys
-from exactring.ingest.tables.values.text import build_text_array
+from exactring.ingest.tables.values.text import (
+    build_text_array,
+    canonicalize_keys,
+    convert_decimal_comma,
+)
 from exactring.job.arrays import Int32Array, Int64Array
 
 _MAX_LISTED_COUNT = 5
@@ -48,7 +53,7 @@ class VariantSearch:
         self._variants: set[tuple[str, int]] = set()  # with a group of each
 
     def add_keys(self, keys: pa.Array) -> None:
-        folded, rows = list_folded_forms(keys, self._has_second_forms)
+        folded, rows = _list_cell_forms(keys, self._has_second_forms)
         groups = self._index.find_groups(folded)
         if (groups >= 0).any():
             keys, groups = keys.take(rows[groups >= 0]), groups[groups >= 0]
@@ -129,7 +134,7 @@ class VariantMatcher:
         # +7 is a variant of 007 by its number, and of +007 by its text.
         respelled = np.flatnonzero(convert_to_mask(pc.not_equal(keys, texts)))
         spellings = pa.concat_arrays([keys, texts.take(respelled)])
-        folded, sources = list_folded_forms(spellings, self._index.has_second_forms)
+        folded, sources = _list_cell_forms(spellings, self._index.has_second_forms)
         if self._index.has_second_forms:
             flags, flag_rows = self._list_flag_forms(column, folded)
             folded, sources = (
@@ -211,7 +216,7 @@ class VariantMatcher:
         styles = compute_styles(build_text_array(itertools.chain(*pairs))).reshape(-1, 2).tolist()
         variants = build_text_array(variant for variant, _ in pairs)
         is_decided = self._match_digests(self._distinct, variants)
-        folded, rows = list_folded_forms(variants)
+        folded, rows = _list_cell_forms(variants, has_second_forms=True)
         is_decided[rows[self._match_digests(self._carried, folded)]] = True
         file_indices, keys = _find_files(column, {*itertools.chain(*pairs)}), []
         for (variant, key), item in itertools.compress(
@@ -249,6 +254,21 @@ class VariantMatcher:
                 self._has_only_flags = _has_only_flags(column)
         is_match &= bool(self._has_only_flags)
         return forms.filter(is_match), rows[is_match]
+
+
+def _list_cell_forms(keys: pa.Array, has_second_forms: bool) -> tuple[pa.Array, Int64Array]:
+    """Like list_folded_forms, and with 2.5 for a cell 2,50 that no decimal comma has converted.
+
+    Excluded keys lack that form, so 1,10 is no variant of 1,1.
+    """
+    folded, rows = list_folded_forms(keys, has_second_forms)
+    if not has_second_forms or (mask := split_by_shape(keys).get(FRACTION_SHAPE)) is None:
+        return folded, rows
+    texts = keys.filter(mask)
+    numbers = build_text_array(map(convert_decimal_comma, texts.to_pylist()))
+    is_number = convert_to_mask(pc.not_equal(numbers, texts))
+    folded = pa.concat_arrays([folded, canonicalize_keys(numbers.filter(is_number))])
+    return folded, np.append(rows, np.flatnonzero(mask)[is_number])
 
 
 def _find_files(column: Column, keys: set[str]) -> dict[str, set[int]]:
