@@ -19,6 +19,7 @@
 predecessor is absent. The rule now covers all live memberships. A majority of the machine count was rejected on paper: a non-voter's copy may be 2T old, and unequal zones would not survive the largest one.
 
 Rules 5 and 6 were first rejected, because the leader would not know whom to wait for. That was wrong: it can wait for the operator.
+At first any later published record cleared the report. The independent test of this fix cleared it with an outdated peer's handover, so now only a leader's publication does.
 
 **No fix is possible** for a restore that leaves no trace, as from a snapshot of the block device, on both the disk and the store.
 

@@ -7,7 +7,11 @@ The [fix for replacements](bug-1.17-replacement-while-stopped.md) also removed v
 resumes the job, so the five do. Handing over the votes means that the other two do. With two coordinators, or a lost store, both groups publish without hearing of each other, and a reader's step moves back.
 The released manual decides the case: the rule for idle jobs is its stated exception to the first step of a handover. All data is handed over either way.
 
-**Fix.** The votes of an idle job move only if machines have joined, or if non-voters can take them. The sentence is restored.
+**Fix.** The votes of an idle job move only if machines have joined, or if non-voters can take them. The sentence is restored for stopped and finished jobs.
+
+One exception stays. A paused job must resume by itself, which it cannot once most voters have gone, so there the same example contradicts a second promise. The independent test of this fix
+showed it with a spot notice for three of five voters. Keeping those voters always needs `retire`, and removing them only after another loss, so a paused job removes them if they leave at once.
+Leaving one by one is every rolling shutdown with `--min-workers`, so that keeps them: `test_paused_job_resumes_with_replacements_after_most_voters_have_left` has the expected failure.
 
 **What failed.** The removed rule had hidden two gaps. A new leader saves an idle job's step again, after which replacements no longer counted as such; only a new step now raises `machine_count`.
 And a job that ended just after the notice counted as idle; the state at the notice now decides.

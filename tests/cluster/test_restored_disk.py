@@ -64,3 +64,14 @@ def test_switch_of_runs_is_no_restore(tmp_path):
         request_switch(tmp_path, HistoryStore(tmp_path).open_for_writing(), name)
         finish_switch(tmp_path)
     assert HistoryStore(tmp_path).read_published_record() and not is_restored(tmp_path)
+
+
+def test_history_from_a_peer_leaves_a_disk_restored(tmp_path):
+    publish_record(tmp_path / "peer", 1, "ab")
+    ignore_markers = shutil.ignore_patterns("*.marker")
+    store = HistoryStore(
+        shutil.copytree(tmp_path / "peer", tmp_path / "data", ignore=ignore_markers)
+    )
+    publish_record(tmp_path / "peer", 2, "ab")
+    assert store.store_delta(HistoryStore(tmp_path / "peer").read_delta(0, "", ()), "leader")
+    assert is_restored(tmp_path / "data")

@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import shutil
 from collections import Counter
 from contextlib import ExitStack
 from random import Random
@@ -149,3 +150,18 @@ def test_votes_of_an_exported_run_move_too(create_cluster):
     cluster.hand_over(cluster.machines[:2], staying := cluster.machines[2:])
     assert cluster.count_votes() == {"m2": 1, "m3": 1}
     assert find_head_step(read_states(staying)) == 4
+
+
+def test_votes_return_from_non_voters_to_their_restarted_voters(create_cluster):
+    cluster = create_cluster([None] * 5, 3)
+    cluster.hand_over(cluster.machines[:2], cluster.machines[2:])
+    cluster.balance_votes(cluster.machines)
+    assert cluster.count_votes() == {"m0": 1, "m1": 1, "m2": 1}
+
+
+def test_copy_of_a_received_vote_counts_as_restored(create_cluster, tmp_path):
+    cluster = create_cluster([None] * 4, 2)
+    cluster.hand_over(cluster.machines[:2], cluster.machines[2:])
+    [path] = list_run_directories(cluster.machines[2].path)
+    copy = shutil.copytree(path, tmp_path / "copy", ignore=shutil.ignore_patterns("*.marker"))
+    assert [HistoryStore(p).read_machine_state().is_restored for p in (path, copy)] == [False, True]

@@ -97,3 +97,22 @@ def test_replacements_take_the_votes_of_a_stopped_job_after_a_change_of_leader()
     run_for(world, 5)
     terminate_machines(world, names)
     assert set(list_voters(world)) == set(new_names)
+
+
+@pytest.mark.parametrize(
+    "group_size",
+    [3, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="it looks like a shutdown"))],
+)
+def test_paused_job_resumes_with_replacements_after_most_voters_have_left(group_size):
+    world = create_world(6, step_count=2000, min_workers=6)
+    run_until_step(world, 20)
+    names = sorted(world.workers)
+    terminate_machines(world, names[5:])
+    run_for(world, 3)
+    for start in range(0, 3, group_size):
+        terminate_machines(world, names[start : start + group_size])
+    step = world.published.record.step
+    for _ in range(4):
+        world.add_machine()
+    run_for(world, 10)
+    assert world.published.record.step > step + 10

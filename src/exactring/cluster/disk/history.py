@@ -248,14 +248,15 @@ class HistoryStore:
         with wait_for_lock(self._lock_path):
             state = self._read_state()
             if is_new := (merged := _add_transfers(state, transfers)) != _add_transfers(state, ()):
-                self._write_state(merged)
+                self._write_records(state, merged)
         return is_new
 
     def release_vote(self, transfer: VoteTransfer) -> None:
         """Store transfer, and refuse the promised leader, which would count the vote here."""
         with wait_for_lock(self._lock_path):
-            state = _add_transfers(self._read_state(), [transfer])
-            self._write_state(replace(state, promised_leader_id=""))
+            state = self._read_state()
+            released = replace(_add_transfers(state, [transfer]), promised_leader_id="")
+            self._write_records(state, released)
 
     def store_file_part(self, request: StoreFilePart) -> None:
         with wait_for_lock(self._lock_path):
@@ -279,7 +280,7 @@ class HistoryStore:
         with wait_for_lock(self._lock_path):
             state = self._read_state()
             if (record := state.record) and record.order == order:
-                state = self._write_records(state, replace(state, published=record))
+                state = self._write_records(state, replace(state, published=record), is_head=True)
                 self._delete_unused_files(state)
                 if frees_checkpoints:
                     self.delete_checkpoints(record.retention)
@@ -482,12 +483,16 @@ class HistoryStore:
             is_restored(self._directory, state.marker) and self._read_state().marker == state.marker
         )
 
-    def _write_records(self, previous: _State, state: _State) -> _State:
-        """Renew the marker if the voters change, or once a restored disk has a new publication."""
+    def _write_records(self, previous: _State, state: _State, is_head: bool = False) -> _State:
+        """Renew the marker if the votes change.
+
+        A restored disk keeps it until is_head: a leader has published state.record. A peer's
+        record may be outdated too.
+        """
         if is_restored(self._directory, previous.marker):
-            is_due = state.published != previous.published
+            is_due = is_head
         else:
-            is_due = previous.marker is None or _get_members(state) != _get_members(previous)
+            is_due = previous.marker is None or _get_votes(state) != _get_votes(previous)
         if is_due:
             state = replace(state, marker=create_marker(self._directory))
         self._write_state(state)
@@ -561,8 +566,8 @@ def _spool_linked_entries(blocks: Iterable[bytes], last_step: int, spool: Ledger
     return True
 
 
-def _get_members(state: _State) -> Membership:
-    return state.record.members if state.record else ()
+def _get_votes(state: _State) -> tuple[Membership, tuple[VoteTransfer, ...]]:
+    return state.record.members if state.record else (), state.vote_transfers
 
 
 def _add_transfers(state: _State, transfers: Iterable[VoteTransfer]) -> _State:

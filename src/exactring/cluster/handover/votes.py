@@ -58,18 +58,25 @@ class VoteSender:
     def transfer_all_votes(self) -> bool:
         """Return whether no vote is left, and every holder that stays knows of its votes."""
         with wait_for_lock(self._path / _LOCK_FILE):
+            self._return_votes()
             for vote in self.list_votes():
                 self._transfer_vote(vote, self._rank_clients(vote, self._measure_loads(vote, None)))
             return self._notify_holders() and not self.list_votes()
 
     def balance_votes(self, zone: str | None) -> None:
-        """Pass on the votes of others that a machine with a lower load can take."""
+        """Pass on received votes to their own voters, or else to machines with a lower load."""
         with wait_for_lock(self._path / _LOCK_FILE):
+            self._return_votes()
             for vote in filter(_is_received, self.list_votes()):
                 get_load = self._measure_loads(vote, zone)
                 clients = self._rank_clients(vote, get_load)
                 self._transfer_vote(vote, [c for c in clients if get_load(c) < get_load(None)])
             self._notify_holders()
+
+    def _return_votes(self) -> None:
+        for vote in self.list_votes():
+            voters = [c for c, item in self.listings.items() if item.disk_id == vote.voter_disk_id]
+            self._transfer_vote(vote, voters)
 
     def _map_holder_disk_ids(self) -> dict[str, str]:
         """Return them by the disk id of each voter of the stored record."""

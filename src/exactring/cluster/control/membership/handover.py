@@ -9,12 +9,13 @@ from dataclasses import dataclass, field
 
 from exactring.cluster import protocol
 from exactring.cluster.control.commit.publisher import Publisher
+from exactring.cluster.control.commit.quorum import count_write_quorum
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.membership.generation import Generation
 from exactring.cluster.control.membership.peer_lists import PeerLists, describe_peer
 from exactring.cluster.control.roster import Machine, Worker
 from exactring.cluster.control.term_state import TermState
-from exactring.cluster.record import MachineId
+from exactring.cluster.record import MachineId, Membership
 
 BATCH_WAIT_IN_TIMEOUTS = 0.1  # for the notices of a machine's other workers, and of other machines
 RECONNECT_WAIT_IN_TIMEOUTS = 1  # after a join or a loss, before too few machines are taken to stay
@@ -196,7 +197,8 @@ class Handover:
         """Return whether no vote is left to move.
 
         An idle run keeps its voters, or a shutdown would leave only two. They go if machines have
-        joined to replace them (journal/bug-new-idle-leave-removes-voters.md).
+        joined to replace them, or if a paused run could never admit a replacement
+        (journal/bug-new-idle-leave-removes-voters.md).
         """
         assert publisher.published is not None
         record, names = publisher.published.record, self._context.leaving_machines
@@ -205,11 +207,18 @@ class Handover:
         )
         is_replacement = len(staying) + len(names) > record.machine_count
         keeps_voters = {machine.id for machine in staying}.issuperset(record.members)
-        if not (is_named and (self._is_training or is_replacement or keeps_voters)):
+        is_due = self._is_training or is_replacement or keeps_voters
+        if not (is_named and (is_due or self._prevents_resumption(record.members))):
             return True
         if publisher.is_caught_up:
             publisher.amend()
         return False
+
+    def _prevents_resumption(self, voters: Membership) -> bool:
+        recovery, names = self._state.recovery, self._context.leaving_machines
+        is_paused = recovery is not None and not (recovery.is_complete or self._state.failure)
+        remaining_count = sum(voter.name not in names for voter in voters)
+        return is_paused and remaining_count < count_write_quorum(len(voters))
 
     def _end_membership(self, generation: Generation, staying: list[Machine]) -> None:
         if self._has_chunks_to_move(generation):
