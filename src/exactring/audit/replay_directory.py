@@ -28,7 +28,8 @@ def reserve_replay_directory(run_directory: Path, bundle: Bundle, from_step: int
     try:
         if not path.exists():
             create_directory(run_directory)
-            if any(not item.name.startswith(".") for item in run_directory.iterdir()):
+            names = {item.name for item in run_directory.iterdir()} - {"lost+found"}
+            if any(not name.startswith(".") for name in names):
                 raise InputError(
                     f"{run_directory} is neither empty nor an earlier replay; use a new --run-dir"
                 )

@@ -3,7 +3,9 @@
 import fnmatch
 import functools
 import itertools
+import re
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -15,11 +17,14 @@ from exactring.cluster.backup.content_checks import ContentChecks
 from exactring.cluster.record import CheckpointId, Shard
 from exactring.datasets.regular_files import MAX_DOCUMENT_BYTES, InvalidFileError, read_regular_file
 from exactring.decoding import DECODE_ERRORS
+from exactring.errors import ExactringError
 from exactring.files import create_directory, write_durably
 from exactring.object_store import S3Path
 
 MARKER_NAME = "backup.json"
 CHECKPOINTS_NAME = "checkpoints"
+MANIFESTS_NAME = "manifests"
+MANIFEST_NAME = re.compile(r"step-(\d{9,})-(\d{6,})\.json")
 MAX_SHARD_FILE_BYTES = 64 << 20  # a writer ends a shard with the chunk that exceeds 16 MiB
 _READ_THREAD_COUNT = 8
 _READ_WINDOW_CHUNK_COUNT = 64  # at most 32 MiB of chunk states are in memory
@@ -36,7 +41,11 @@ class ShardIndex(msgspec.Struct, frozen=True):
 
 
 def is_backup(path: Path) -> bool:
-    return (path / MARKER_NAME).is_file()
+    if (path / MARKER_NAME).is_file():
+        return True
+    with suppress(OSError, ExactringError):  # the manifests have all that a lost marker had
+        return any(map(MANIFEST_NAME.fullmatch, list_files(path / MANIFESTS_NAME)))
+    return False
 
 
 def write_file(path: Path, content: bytes) -> None:

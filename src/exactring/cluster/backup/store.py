@@ -16,6 +16,8 @@ import msgspec
 
 from exactring.cluster.backup.shards import (
     CHECKPOINTS_NAME,
+    MANIFEST_NAME,
+    MANIFESTS_NAME,
     MARKER_NAME,
     ShardStore,
     list_files,
@@ -41,9 +43,8 @@ from exactring.object_store import S3Path
 BACKUP_FORMAT_VERSION = 1
 RETAINED_MANIFEST_COUNT = 2  # a reader may still be loading the older one
 PREPROCESSING_NAME = "preprocessing"  # a copy of that of the coordinator's directory
-_MANIFESTS_NAME, _LEDGERS_NAME, _EVENTS_NAME = "manifests", "ledgers", "events"
+_LEDGERS_NAME, _EVENTS_NAME = "ledgers", "events"
 _STEP_NAME = re.compile(r"step-(\d{9,})\b.*")
-_MANIFEST_NAME = re.compile(r"step-(\d{9,})-(\d{6,})\.json")
 _HASH_NAME = re.compile(r"[0-9a-f]{64}")
 _MAX_ENTRY_BYTES = 1 << 20  # as in a bundle; an entry has 11 bytes for each tensor
 _MAX_EVENT_LOG_BYTES = _MAX_LINEAGE_BYTES = 4 << 30
@@ -264,13 +265,13 @@ class BackupStore:
         is_edit = newest and _describe_revision(newest.record) != _describe_revision(record)
         for offset in (1, 2) if is_edit else (1,):
             name = f"step-{record.step:09d}-{max(numbers, default=0) + offset:06d}.json"
-            write_file(self.directory / _MANIFESTS_NAME / name, msgspec.json.encode(manifest))
+            write_file(self.directory / MANIFESTS_NAME / name, msgspec.json.encode(manifest))
 
     def delete_old_steps(self, head_step: int, retained_steps: Collection[int]) -> None:
         """Delete what precedes the newest manifests up to head_step, except retained_steps."""
         steps = {step for step, _, _ in self._list_manifests() if step <= head_step}
         first_step = min(sorted(steps)[-RETAINED_MANIFEST_COUNT:], default=0)
-        for name in (_MANIFESTS_NAME, _LEDGERS_NAME, CHECKPOINTS_NAME):
+        for name in (MANIFESTS_NAME, _LEDGERS_NAME, CHECKPOINTS_NAME):
             for step, path in self._list_steps(name):
                 if step < first_step and not (name == CHECKPOINTS_NAME and step in retained_steps):
                     _delete_path(path)
@@ -305,8 +306,8 @@ class BackupStore:
 
     def _list_manifests(self) -> list[tuple[int, int, Path]]:
         """Return the step, the number within that step and the path of each, in order."""
-        files = list_files(self.directory / _MANIFESTS_NAME)
-        matches = ((_MANIFEST_NAME.fullmatch(name), path) for name, path in files.items())
+        files = list_files(self.directory / MANIFESTS_NAME)
+        matches = ((MANIFEST_NAME.fullmatch(name), path) for name, path in files.items())
         return sorted((int(match[1]), int(match[2]), path) for match, path in matches if match)
 
     def _list_steps(self, directory_name: str) -> list[tuple[int, Path]]:

@@ -30,13 +30,15 @@ PROCESS_MEMORY_BYTES = 700 << 20  # of one compiler at its peak, with headroom
 GC_THRESHOLD = 200_000  # at Python's default, collections take 8% of the compilation
 
 
-def fill_kernel_cache(module_names: Sequence[str]) -> bool:
+def fill_kernel_cache(module_names: Sequence[str], *, trusts_markers: bool = True) -> bool:
     """Compile the missing kernels that module_names import, and return whether that succeeded."""
     from exactring.kernels.jit import find_cache_root
 
     source_hash = _hash_sources()
     markers = {name: find_cache_root() / f"filled-{source_hash}-{name}" for name in module_names}
-    missing_names = [name for name, path in markers.items() if not os.path.exists(path)]
+    missing_names = [
+        name for name, path in markers.items() if not (trusts_markers and os.path.exists(path))
+    ]
     if not missing_names:
         return True
     environment = {"EXACTRING_CACHE_DIR": str(find_cache_root())}

@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 
 from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY, MACHINES_DIRECTORY
 from exactring.cluster.handover.final_attempts import attempt_handover, finish_handover
 from exactring.cluster.handover.peer_book import read_peers
 from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
@@ -205,6 +206,12 @@ def _check_settings(settings: WorkerSettings) -> None:
             raise InputError(
                 f"{kind} name {name!r} must have 1 to {MAX_NAME_LENGTH} printable characters"
             )
+    train_names = f"{COORDINATOR_DIRECTORY}/history", f"{MACHINES_DIRECTORY}/machine-0"
+    if all(os.path.exists(settings.data_directory / name) for name in train_names):
+        raise InputError(
+            f"{settings.data_directory} is a run directory of `train`; its data directories are "
+            f"in {MACHINES_DIRECTORY}/"
+        )
     check_listen_host(settings.host, settings.credentials)
     if settings.credentials is not None:
         load_client_context(settings.credentials)
