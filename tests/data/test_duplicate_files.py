@@ -125,3 +125,13 @@ def test_copy_with_float32_amounts_and_times_of_day_is_refused(preparer):
     pq.write_table(pa.table(columns), copy := path.with_suffix(".parquet"))
     with pytest.raises(InputError, match="has the same content as"):
         preparer.prepare_inputs([path, copy], ignore=["at"])
+
+
+def test_named_index_of_a_data_frame_hides_no_copy(preparer):
+    table = build_typed_table(40).replace_schema_metadata({"pandas": '{"index_columns": ["id"]}'})
+    path = preparer.write_file(format_csv(table.to_pydict()))
+    pq.write_table(table, copy := path.with_suffix(".parquet"))
+    with pytest.raises(InputError, match="has the same content as"):
+        preparer.prepare_inputs([path, copy], keys=["id"])
+    pq.write_table(table.set_column(0, "id", pa.array(range(40))), other := path.with_name("b.pq"))
+    assert preparer.prepare_inputs([copy, other], keys=["id"]).manifest.record_count == 80

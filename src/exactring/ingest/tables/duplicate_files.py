@@ -95,12 +95,12 @@ def _hash_content(dialect: Dialect, reads_all: bool, source: Source) -> bytes | 
 
 
 def _read_chunks(
-    source: Source, label: str, dialect: Dialect, pool: OrderedPool, reads_all: bool = False
+    source: Source, label: str, dialect: Dialect, pool: OrderedPool, names: Sequence[str] = ()
 ) -> Iterator[Chunk]:
-    """Read the label, or with reads_all every column."""
+    """Read the label and the columns names, also if one is the index of a data frame."""
     request = ReadRequest(
-        required_columns=[label],
-        ignored_columns=frozenset() if reads_all else None,
+        required_columns=[label, *names],
+        ignored_columns=None,
         label=normalize_name(label),
         dialect=dialect,
         warn=lambda _: None,
@@ -123,7 +123,10 @@ class _RowComparison:
             sampled_names = names[:: -(-len(names) // _SAMPLED_COLUMN_COUNT)]
             for similar in self._group_by_head(candidates, sampled_names):
                 for group in self._group_by_head(similar, names):
-                    items = [(item, self._hash_values(item, sys.maxsize, None)) for item in group]
+                    items = [
+                        (item, self._hash_values(item, sys.maxsize, [*heads[item.name].names]))
+                        for item in group
+                    ]
                     for (first, left), (second, right) in itertools.combinations(items, 2):
                         if _have_equal_values(left.columns, right.columns):
                             yield first, second
@@ -132,20 +135,18 @@ class _RowComparison:
         heads = (self._hash_values(item, _HEAD_ROW_COUNT, names) for item in files)
         return _group_files(files, map(_build_group_key, files, heads))
 
-    def _hash_values(
-        self, source: Source, max_row_count: int, names: list[str] | None
-    ) -> _ValueHashes:
-        """Hash the label and the columns names, or with None all.
+    def _hash_values(self, source: Source, max_row_count: int, names: list[str]) -> _ValueHashes:
+        """Hash the label and the columns names.
 
         Return no columns for an unreadable file, whose reader will name the cause.
         """
         hashers: dict[str, CellHasher] = defaultdict(CellHasher)
         row_count, all_names = 0, set[str]()
         try:
-            for chunk in _read_chunks(source, self._label, self._dialect, self._pool, names != []):
+            for chunk in _read_chunks(source, self._label, self._dialect, self._pool, names):
                 rows = chunk.take_rows(np.arange(min(chunk.row_count, max_row_count - row_count)))
                 all_names = set(chunk.spellings)
-                selected = all_names if names is None else {normalize_name(self._label), *names}
+                selected = {normalize_name(self._label), *names}
                 for name in selected & {*rows.table.column_names}:
                     hashers[name].add_cells(_serialize_column(rows.get_column(name, self._rules)))
                 if (row_count := row_count + rows.row_count) == max_row_count:
