@@ -95,3 +95,16 @@ def test_handover_continues_after_its_receivers_switch_runs(tmp_path, monkeypatc
         monkeypatch.setattr(final_attempts, "time", clock)
         finish_handover(leaver.path, None, time.monotonic())
         assert len(list(tmp_path.glob("[bc]/runs/*/checkpoints/step-*1/*.chunks"))) == 2
+
+
+def test_list_of_a_short_term_erases_no_running_peer(tmp_path):
+    with ExitStack() as stack:
+        leaver, other, *staying = (DataDirectory(tmp_path / name, None, stack) for name in "abcd")
+        leaver.write_chunk(1, 0)
+        other.receiver.is_leaving = True
+        for machines in ([other, *staying], [other]):
+            leaver.peer_book.store_leader_list(Peers([item.peer for item in machines], 0, 60.0))
+        finish_handover(leaver.path, None, time.monotonic())
+        assert all(directory.has_chunk(1, 0) for directory in staying)
+        leaver.peer_book.store_leader_list(Peers([other.peer], 0, 60.0), is_complete=True)
+        assert read_peers(leaver.path).machines == [other.peer]

@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from exactring.cluster.control.membership.peer_lists import MIN_PEER_COUNT
 from exactring.cluster.handover.held_runs import has_disk_id
 from exactring.cluster.handover.peer_client import PeerClient, send_value
 from exactring.cluster.network.handover_messages import PeerNotice
@@ -73,21 +74,27 @@ class PeerBook:
         self._directory, self._tls = directory, tls
         self.is_leaving = False
 
-    def store_leader_list(self, peers: Peers) -> None:
-        """The machines that a shutdown has removed from peers stay, because they may restart."""
+    def store_leader_list(self, peers: Peers, is_complete: bool = False) -> None:
+        """is_complete says that every running machine has had the time to connect to the leader.
+
+        Until then, and during a shutdown, the machines that a short list omits stay.
+        """
         names = {peer.machine.name for peer in peers.machines}
 
         def update(previous: Peers) -> Peers:
             for peer in filter(self._has_left, set(peers.machines).difference(previous.machines)):
                 _set_peer_state(self._directory, peer.machine.name, PeerState.MAY_RUN)
-            if peers.machines and not self.is_leaving:
+            if not self.is_leaving and len(peers.machines) >= MIN_PEER_COUNT:
                 return peers
-            removed = [peer for peer in previous.machines if peer.machine.name not in names]
+            kept = [peer for peer in previous.machines if peer.machine.name not in names]
             if self.is_leaving:
-                confirm_addresses(self._directory, (peer.machine.name for peer in removed))
+                confirm_addresses(self._directory, (peer.machine.name for peer in kept))
+                lost_names = [name for name in previous.lost_names if name not in names]
             else:
-                removed = list(filter(self._has_left, removed))
-            return replace(peers, machines=[*peers.machines, *removed])
+                kept = [p for p in kept if not (names if self._has_left(p) else is_complete)]
+                lost_names = [peer.machine.name for peer in kept]
+            machines = [*peers.machines, *kept]
+            return replace(peers, machines=machines, lost_names=(*peers.lost_names, *lost_names))
 
         confirm_addresses(self._directory, peers.lost_names)
         self._update_peers(update)

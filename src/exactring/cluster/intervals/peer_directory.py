@@ -2,9 +2,8 @@
 
 from exactring.cluster.control.copies.placement import sort_into_holder_order
 from exactring.cluster.control.membership.peer_lists import (
-    MIN_RESTART_WAIT_S,
     QUIET_PERIOD,
-    RESTART_WAIT,
+    compute_restart_wait_s,
     list_peer_offsets,
 )
 from exactring.cluster.intervals.messages import PeerReply, PeerReport
@@ -22,7 +21,7 @@ class PeerDirectory:
     def handle_report(self, report: PeerReport, now_s: float) -> PeerReply:
         name, timeout_s = report.peer.machine.name, self._timeout_s
         interval_s = max(QUIET_PERIOD * timeout_s, REPORT_INTERVAL_PER_MACHINE_S * len(self._peers))
-        oldest_s = now_s - max(MIN_RESTART_WAIT_S, RESTART_WAIT * timeout_s)
+        oldest_s = now_s - compute_restart_wait_s(timeout_s)
         self._peers = {key: item for key, item in self._peers.items() if item[1] > oldest_s}
         if not self._peers:  # the coordinator has started, or was paused or cut off for long
             self._complete_at_s = now_s + timeout_s

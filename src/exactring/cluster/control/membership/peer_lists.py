@@ -18,6 +18,10 @@ RESTART_WAIT = 12  # in which a machine that was lost without a notice is expect
 MIN_RESTART_WAIT_S = 30.0
 
 
+def compute_restart_wait_s(failure_timeout_s: float) -> float:
+    return max(MIN_RESTART_WAIT_S, RESTART_WAIT * failure_timeout_s)
+
+
 def describe_peer(machine: Machine) -> Peer:
     return Peer(machine.id, machine.workers[min(machine.workers)].address, machine.zone)
 
@@ -41,7 +45,7 @@ class PeerLists:
 
     def _list_recent_losses(self) -> list[str]:
         context = self._context
-        oldest_s = context.now_s - max(MIN_RESTART_WAIT_S, RESTART_WAIT * context.timeout_s)
+        oldest_s = context.now_s - compute_restart_wait_s(context.timeout_s)
         return [name for name, at_s in self._roster.lost_at_s.items() if at_s > oldest_s]
 
     def send_changes(self) -> None:

@@ -7,6 +7,7 @@ import threading
 import time
 
 from exactring.cluster import protocol
+from exactring.cluster.control.membership.peer_lists import compute_restart_wait_s
 from exactring.cluster.handover.final_attempts import (
     RETRY_INTERVAL_S,
     compute_handover_timeout_s,
@@ -73,7 +74,7 @@ class Departure:
     def receive_release(self, release: protocol.Release) -> None:
         self._is_released = True
         if self.is_announced:  # the leader has sent the address of every machine that runs
-            confirm_addresses(self._directory, (p.machine.name for p in self._peers.machines))
+            self._peer_thread.submit(self._confirm_addresses)
         if release.is_handed_over:
             self._is_handed_over.set()
 
@@ -83,6 +84,11 @@ class Departure:
         if self._resources.settings.worker_index == 0:
             self._peer_thread.submit(lambda: self._training.peer_book.store_leader_list(peers))
             self._vote_thread.submit(lambda: self._balance_votes(peers))
+            asyncio.get_running_loop().call_later(
+                compute_restart_wait_s(peers.failure_timeout_s),
+                self._complete_peer_list,
+                self._resources.contacted_at_s,
+            )
 
     def confirm_copies(self, request: protocol.ConfirmCopies, send: Send) -> None:
         if self._is_superseded:
@@ -100,6 +106,15 @@ class Departure:
             thread.submit(is_idle.set)
             while not is_idle.is_set() and time.monotonic() < deadline_s:
                 await asyncio.sleep(_POLL_INTERVAL_S)
+
+    def _complete_peer_list(self, contacted_at_s: float) -> None:
+        """Drop the machines that the leader omits, if the connection has lasted since its list."""
+        peers, book = self._peers, self._training.peer_book
+        if self._resources.contacted_at_s == contacted_at_s:
+            self._peer_thread.submit(lambda: book.store_leader_list(peers, is_complete=True))
+
+    def _confirm_addresses(self) -> None:
+        confirm_addresses(self._directory, (peer.machine.name for peer in self._list_peers()))
 
     def _list_peers(self) -> list[protocol.Peer]:
         return list({*self._peers.machines, *read_peers(self._directory).machines})

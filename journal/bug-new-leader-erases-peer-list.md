@@ -1,0 +1,9 @@
+# A short term's list of peers made a later leave look like a shutdown
+
+**Found by** the independent test of the fixes to handovers. A coordinator ran briefly while three of five machines were paused. The other two later left with exit code 0, without copies on those three.
+
+**Cause.** A new leader lists only the machines that have connected to it, and that list replaced the previous one.
+
+**Fix.** A machine keeps the peers that a short list omits, unless they gave notice, until that leader has served it for 12T or 30 s.
+
+**Test.** `tests/cluster/test_shutdown_detection.py::test_list_of_a_short_term_erases_no_running_peer`.
