@@ -4,7 +4,7 @@ from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Roster
 from exactring.cluster.record import CheckpointId, History
 
-# In failure timeouts. An external copy that yields no chunk for this long counts as lost.
+# In failure timeouts. External copies count as lost if no archive gains a chunk for this long.
 RESTORE_TIMEOUT = 16
 
 
@@ -34,6 +34,10 @@ class LostArchives:
         if not (is_due and all(machine.is_current for machine in self._roster.list_usable())):
             return False
         self._checked_at_s = context.now_s
+        counts = {item: self._count_chunks(history, item) for item in self._progress}
+        if any(count > self._progress[item][0] for item, count in counts.items()):
+            # The archives are copied one after the other.
+            self._progress = {item: (count, context.now_s) for item, count in counts.items()}
         for archive in history.record.archives:
             is_eligible = (
                 archive.step < history.record.step and archive.step not in self.failed_steps
@@ -59,12 +63,16 @@ class LostArchives:
             self._context.log("archive_recomputation_failed", step=self.target_step, reason=reason)
             self.failed_steps.add(self.target_step)
 
-    def _is_lost(self, history: History, archive: CheckpointId) -> bool:
-        context, manifest = self._context, history.manifests.get(archive.manifest_hash, b"")
+    def _count_chunks(self, history: History, archive: CheckpointId) -> int:
+        manifest = history.manifests.get(archive.manifest_hash, b"")
         listings = (
             m.listing.list_chunks(archive, manifest) for m in self._roster.machines.values()
         )
-        chunk_count = len(set().union(*listings))
+        return len(set().union(*listings))
+
+    def _is_lost(self, history: History, archive: CheckpointId) -> bool:
+        context, manifest = self._context, history.manifests.get(archive.manifest_hash, b"")
+        chunk_count = self._count_chunks(history, archive)
         previous_count, since_s = self._progress.pop(archive, (-1, 0.0))
         if chunk_count == context.layout.chunk_count:
             return False
