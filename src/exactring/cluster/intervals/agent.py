@@ -222,6 +222,7 @@ class Agent:
                     message.snapshot or previous.snapshot,
                     message.mismatch or previous.mismatch,
                     previous.is_running,
+                    message.problem,
                 )
 
     def _count_crash(self, child: Child, exit_code: int) -> None:

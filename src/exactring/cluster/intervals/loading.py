@@ -31,7 +31,9 @@ ReadChunks = Callable[[list[tuple[int, bytes]]], Iterable[bytes | memoryview | N
 _logger = logging.getLogger(__name__)
 
 
-def retry_while_unavailable(request: Callable[[], Result]) -> Result:
+def retry_while_unavailable(
+    request: Callable[[], Result], report_problem: Callable[[str], None] = lambda _: None
+) -> Result:
     """Wait through an outage of the coordinator, the object store or a mount."""
     while True:
         try:
@@ -40,6 +42,7 @@ def retry_while_unavailable(request: Callable[[], Result]) -> Result:
             if not (isinstance(error, UnavailableError) or is_transient_error(error)):
                 raise
             _logger.warning("waiting: %s", error)
+            report_problem(str(error))
             time.sleep(RETRY_INTERVAL_S)
 
 

@@ -48,6 +48,7 @@ class TaskReport(Struct, frozen=True):
     snapshot: Snapshot | None = None  # repeated until a reply arrives
     mismatch: Mismatch | None = None
     is_running: bool = True
+    problem: str | None = None  # the error of a request that the runner is repeating
 
 
 class MachineReport(Struct, frozen=True, kw_only=True):

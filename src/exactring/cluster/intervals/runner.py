@@ -14,7 +14,7 @@ from typing import Any
 from exactring import failpoints
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.intervals.client import IntervalClient
-from exactring.cluster.intervals.loading import TrainerLoader, retry_while_unavailable
+from exactring.cluster.intervals.loading import Result, TrainerLoader, retry_while_unavailable
 from exactring.cluster.intervals.messages import Assignment, Mismatch, TaskInput, TaskReport
 from exactring.cluster.intervals.snapshots import SnapshotWriter
 from exactring.cluster.settings import WorkerSettings
@@ -24,6 +24,7 @@ from exactring.errors import InputError, OverflowRefusal
 from exactring.kernels.threads import ThreadPool
 from exactring.ledger.comparison import describe_mismatch
 from exactring.ledger.entry import LedgerEntry
+from exactring.numerics.step_summary import StepSummary
 from exactring.object_store import parse_path
 from exactring.step.ledger_entries import build_start_entry, build_step_entry
 from exactring.step.local_trainer import LocalTrainer
@@ -31,6 +32,10 @@ from exactring.step.local_trainer import LocalTrainer
 HEARTBEAT_INTERVAL_S = 0.1
 
 _logger = logging.getLogger(__name__)
+
+
+class _StopRequestedError(Exception):
+    """SIGTERM arrived while a step waited for its records."""
 
 
 class IntervalRunner:
@@ -48,12 +53,13 @@ class IntervalRunner:
         self._pool = ThreadPool(get_thread_count())
         self._matched_step = 0
         self._is_stopping = False
+        self._problem: str | None = None
 
     def run_interval(self, settings: WorkerSettings) -> None:
         """Report a mismatch or a last snapshot."""
         threading.Thread(target=self._send_heartbeats, name="heartbeat", daemon=True).start()
         task = self._assignment.task
-        task_input = retry_while_unavailable(lambda: self._client.read_task_input(task))
+        task_input = self._retry_request(lambda: self._client.read_task_input(task))
         trainer = self._load_trainer(task_input, settings)
         first_step, entries = trainer.step, task_input.entries
         if mismatch := _compare_first_step(trainer, entries[first_step - task.start_step]):
@@ -68,7 +74,13 @@ class IntervalRunner:
             self._resize_pool(trainer)
             failpoints.hit("step.before_commit")
             index = trainer.step - task.start_step
-            if mismatch := _compare_next_step(trainer, entries[index], entries[index + 1]):
+            try:
+                mismatch = _compare_next_step(
+                    trainer, entries[index], entries[index + 1], self._retry_request
+                )
+            except _StopRequestedError:
+                break
+            if mismatch:
                 return self._report(mismatch=mismatch)
             self._matched_step = trainer.step
         if trainer.step > first_step:
@@ -93,12 +105,22 @@ class IntervalRunner:
         job, dataset, snapshot_id = task_input.job, settings.dataset, self._assignment.snapshot_id
         if dataset is None and task_input.dataset_path:
             dataset = parse_path(task_input.dataset_path)
-        source = retry_while_unavailable(lambda: open_source(job, dataset))
+        source = self._retry_request(lambda: open_source(job, dataset))
         cache = BitmapCache(settings.data_directory, self._client.read_bitmap_part)
-        bitmaps = retry_while_unavailable(lambda: cache.load_bitmaps(job, dataset))
+        bitmaps = self._retry_request(lambda: cache.load_bitmaps(job, dataset))
         loader = TrainerLoader(task_input, source, bitmaps, self._pool)
         trainer = loader.load_snapshot(self._store, snapshot_id) if snapshot_id else None
         return trainer or loader.load_origin(self._client)
+
+    def _retry_request(self, request: Callable[[], Result]) -> Result:
+        result = retry_while_unavailable(request, self._record_problem)
+        self._problem = None
+        return result
+
+    def _record_problem(self, problem: str) -> None:
+        self._problem = problem
+        if self._is_stopping:
+            raise _StopRequestedError
 
     def _resize_pool(self, trainer: LocalTrainer) -> None:
         if (thread_count := self._get_thread_count()) != self._pool.thread_count:
@@ -115,7 +137,9 @@ class IntervalRunner:
             time.sleep(HEARTBEAT_INTERVAL_S)
 
     def _report(self, **results: Any) -> None:
-        self._send_report(TaskReport(self._assignment.task, self._matched_step, **results))
+        self._send_report(
+            TaskReport(self._assignment.task, self._matched_step, problem=self._problem, **results)
+        )
 
 
 def _compare_first_step(trainer: LocalTrainer, expected: LedgerEntry) -> Mismatch | None:
@@ -125,10 +149,13 @@ def _compare_first_step(trainer: LocalTrainer, expected: LedgerEntry) -> Mismatc
 
 
 def _compare_next_step(
-    trainer: LocalTrainer, previous: LedgerEntry, expected: LedgerEntry
+    trainer: LocalTrainer,
+    previous: LedgerEntry,
+    expected: LedgerEntry,
+    retry: Callable[[Callable[[], StepSummary]], StepSummary],
 ) -> Mismatch | None:
     try:
-        summary = retry_while_unavailable(trainer.run_step)
+        summary = retry(trainer.run_step)
     except OverflowRefusal as error:
         message = f"step {expected.step} does not match the ledger: {error}"
         return Mismatch(expected.step, message, "")

@@ -121,7 +121,12 @@ class Scheduler:
         if problem := self._find_problem():
             return "paused", problem, 0
         running_count = len(self._list_running_tasks())
-        return "running", f"{running_count} of {len(self._open_tasks)} open intervals", 0
+        reports = [(m.report.machine, t) for m in self.machines.values() for t in m.report.tasks]
+        problems = [f"machine {m.name} waits: {t.problem}" for m, t in reports if t.problem]
+        if problems and len(problems) == len(reports):
+            return "paused", problems[0], 0
+        reason = f"{running_count} of {len(self._open_tasks)} open intervals"
+        return "running", "; ".join([reason, *problems[:1]]), 0
 
     def handle_report(self, report: MachineReport, now_s: float) -> Reply:
         """Record the results in report. The caller must store the progress before it replies."""
