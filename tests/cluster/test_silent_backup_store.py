@@ -1,10 +1,14 @@
 """A backup store that accepts connections and never answers."""
 
+import asyncio
 import socket
-from contextlib import ExitStack
+import threading
+from contextlib import ExitStack, suppress
 
 import pytest
 
+from exactring.cluster.coordinator import store_probe
+from exactring.errors import ExactringError
 from tests.support.commands import (
     run_command,
     start_coordinator,
@@ -12,6 +16,23 @@ from tests.support.commands import (
     wait_for_status,
     write_job_file,
 )
+
+
+def test_a_probe_that_stays_blocked_does_not_prevent_later_attempts(tmp_path, monkeypatch):
+    monkeypatch.setattr(store_probe, "MIN_PROBE_TIMEOUT_S", 0.5)
+    probe, is_released = store_probe.StoreProbe(tmp_path, 0.01), threading.Event()
+
+    async def run_attempts():
+        with monkeypatch.context() as patch, pytest.raises(ExactringError, match="not answered"):
+            patch.setattr(probe, "_stat_marker", is_released.wait)
+            await probe.run_attempt(asyncio.Event().wait)
+        for _ in range(20):
+            with suppress(ExactringError):
+                return await probe.run_attempt(lambda: asyncio.sleep(0, "written"))
+        return None
+
+    assert asyncio.run(run_attempts()) == "written"
+    is_released.set()
 
 
 @pytest.mark.slow

@@ -16,7 +16,7 @@ from exactring.cluster.disk.resolved_job import store_job_inputs
 from exactring.cluster.settings import RunOptions
 from exactring.datasets.dataset import DatasetSource
 from exactring.object_store import RequestRefusedError, StoreUnavailableError, parse_path
-from tests.support import commands
+from tests.support import commands, s3_server
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
     start_coordinator,
@@ -86,6 +86,20 @@ def test_a_gateways_page_with_status_200_is_an_outage(running_server, monkeypatc
     with pytest.raises(StoreUnavailableError):
         parse_path(f"s3://{BUCKET}/object").stat()
     server.inject_fault = lambda request: None if request.kind == "LIST" else (200, "")
+    with pytest.raises(StoreUnavailableError):
+        parse_path(f"s3://{BUCKET}/object").stat()
+
+
+@requires_s3
+def test_a_gateways_static_file_is_an_outage(running_server, monkeypatch):
+    server = running_server.configure_clients(monkeypatch)
+    server.inject_fault = lambda request: (404 if request.kind == "LIST" else 200, "")
+    send_response = s3_server._ProxyHandler._send_response
+
+    def send_static_file(handler, http_status, headers, content):
+        send_response(handler, http_status, headers | {"ETag": '"65a1b2c3-e"'}, content)
+
+    monkeypatch.setattr(s3_server._ProxyHandler, "_send_response", send_static_file)
     with pytest.raises(StoreUnavailableError):
         parse_path(f"s3://{BUCKET}/object").stat()
 

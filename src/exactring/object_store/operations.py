@@ -1,6 +1,7 @@
 """The S3 requests. Each one either succeeds or raises; see client.open_client for the errors."""
 
 import functools
+import re
 import threading
 import time
 from collections.abc import Iterator
@@ -25,6 +26,7 @@ _FIRST_BACKOFF_S = 0.2
 # boto3 enlarges the parts of a file that would need more than 10,000, and streams them from disk.
 _PART_BYTES = 16 << 20
 _UPLOAD_THREAD_COUNT = 8
+_S3_ETAG = re.compile(r"[0-9a-fA-F]{32}(-\d+)?")  # a web server's has the file's time and size
 _WRITER_KEY = "exactring-writer"
 
 
@@ -69,7 +71,8 @@ def read_version(name: ObjectName, limits: RequestLimits = READ_LIMITS) -> Objec
 def _may_be_gateway_page(response: dict[str, Any]) -> bool:
     """A gateway may answer every request with status 200 and a maintenance page."""
     is_html = str(response.get("ContentType", "")).startswith("text/html")
-    return is_html or not (response.get("ETag") or response.get("LastModified"))
+    has_request_id = bool(response.get("ResponseMetadata", {}).get("RequestId"))
+    return is_html or not (has_request_id or _S3_ETAG.fullmatch(_get_etag(response)))
 
 
 def _confirm_version(name: ObjectName, response: dict[str, Any]) -> ObjectVersion:
