@@ -21,6 +21,7 @@ def hash_chunk(step, chunk):
 class Disk:
     def __init__(self, disk_id):
         self.disk_id, self.free_byte_count = disk_id, None
+        self.file_system_id = None
         self.generation = -1  # the highest that one of its workers has begun
         self.state = protocol.MachineState()
         self.job, self.entries, self.manifests = None, [], {}
@@ -74,6 +75,7 @@ class Disk:
                 file_hashes=tuple(self.files),
                 listing=listing,
                 free_byte_count=self.free_byte_count,
+                file_system_id=self.file_system_id,
                 **fields,
             )
         ]

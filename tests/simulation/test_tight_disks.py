@@ -7,6 +7,7 @@ from dataclasses import replace
 import pytest
 
 from exactring.cluster.control import events
+from exactring.cluster.disk.file_systems import compute_file_system_id
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from tests.simulation.scaling import kill_machines, run_until_event
 from tests.simulation.test_correlated_faults import (
@@ -27,6 +28,11 @@ def set_free_space(world, save_count):
     state_bytes = STATE_BYTES_PER_VALUE * Layout(world.run.job).parameter_count
     byte_count = save_count * world.run.options.replicas * state_bytes // len(world.disks)
     world.free_byte_counts = dict.fromkeys(world.disks, byte_count)
+
+
+def share_file_system(world):
+    for disk in world.disks.values():
+        disk.file_system_id = "shared"
 
 
 def train_through_zone_outage(save_count):
@@ -174,8 +180,26 @@ def test_the_machines_of_train_share_their_free_space(save_count, expected_count
     world = create_world(5, archive_interval=25)
     world.run = replace(world.run, expected_machines=tuple(world.disks))
     restart_coordinator(world)
+    share_file_system(world)
     set_free_space(world, save_count)
     run_until_step(world, 145)
     spares = world.published.record.spare_saves
     assert [count_fewest_copies(world, item.step) for item in spares] == expected_counts
     assert count_fewest_copies(world, 25) == 3
+
+
+@pytest.mark.usefixtures("many_chunks")
+@pytest.mark.parametrize("machine_count", [4, 8])
+def test_spare_copies_of_archives_do_not_fill_a_shared_file_system(machine_count):
+    world = create_world(machine_count, archive_interval=10)
+    share_file_system(world)
+    set_free_space(world, 40 * len(world.disks))  # the replicas of the 40 archives
+    run_until_step(world, 45)
+    assert count_fewest_copies(world, 20) == 3
+
+
+def test_only_a_network_file_system_has_one_id_on_two_hosts():
+    mounts = "1 0 0:{} / /data rw - nfs4 server:/loans rw\n2 0 0:9 / / rw - ext4 /dev/vda rw\n"
+    hosts = [(device, mounts.format(device), f"boot-{device}") for device in (3, 4)]
+    assert len({compute_file_system_id(*host) for host in hosts}) == 1
+    assert len({compute_file_system_id(9, *host[1:]) for host in hosts}) == 2

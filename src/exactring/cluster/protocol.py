@@ -145,6 +145,7 @@ class MachineState(Message, frozen=True, kw_only=True):
     defect: CommitDefect | None = None  # answers only a Commit, which was not stored
     is_history_readable: bool = True  # if not, the next Commit must have the job and all entries
     free_byte_count: Natural | None = None  # of the disk; None if unknown
+    file_system_id: str | None = None  # equal on the machines that share free_byte_count
     vote_transfers: tuple[VoteTransfer, ...] = ()
     is_restored: bool = False  # the directory was copied or restored since its last publication
 

@@ -33,6 +33,7 @@ from exactring.cluster.disk.blobs import (
     read_blocks,
     write_blob,
 )
+from exactring.cluster.disk.file_systems import read_file_system_id
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
 from exactring.cluster.disk.restore_markers import create_marker, delete_markers, is_restored
 from exactring.cluster.disk.revision_files import REVISION_FILES_NAME, RevisionFileStore
@@ -170,6 +171,7 @@ class HistoryStore:
             is_restored=self._is_restored(state),
             listing=listing,
             free_byte_count=shutil.disk_usage(self._directory).free,
+            file_system_id=read_file_system_id(self._directory.stat().st_dev),
         )
 
     def read_ledger_size(self) -> int:

@@ -5,7 +5,7 @@ one has its spare copies, which bounds the recomputation after the loss of those
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -166,16 +166,17 @@ class SpareSaves:
         """Return those with room for their share of save_count saves and spare_count copies."""
         run, machine_count = self._context.run, len(machines) or 1
         replica_count = run.options.count_replicas(machine_count, machine_count)
-        disk_count = 1 if run.expected_machines else machine_count  # those of `train` share one
-        copy_bytes = self._state_byte_count / disk_count
-
-        def has_space(name: str, free_byte_count: int | None) -> bool:
-            save_bytes = max(replica_count * copy_bytes, self._held_byte_counts[name])
-            byte_count = save_count * save_bytes + spare_count * copy_bytes
-            return free_byte_count is None or free_byte_count > byte_count
-
+        copy_bytes = self._state_byte_count / machine_count
+        states = {machine: machine.state for machine in machines if machine.state}
+        keys = {machine: state.file_system_id or machine for machine, state in states.items()}
+        byte_counts = defaultdict[object, float](float)  # by file system
+        for machine, key in keys.items():
+            save_bytes = max(replica_count * copy_bytes, self._held_byte_counts[machine.id.name])
+            byte_counts[key] += save_count * save_bytes + spare_count * copy_bytes
         return frozenset(
-            m for m in machines if m.state and has_space(m.id.name, m.state.free_byte_count)
+            machine
+            for machine, state in states.items()
+            if state.free_byte_count is None or state.free_byte_count > byte_counts[keys[machine]]
         )
 
     def _compute_interval_s(self, machines: list[Machine], lacks_copies: bool) -> float:
