@@ -13,12 +13,15 @@ from tests.cli.test_job_edits import count_next_exclusions, prepare_customers, w
 from tests.support.backups import flip_bit, train_job, write_revision
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
+    ENDLESS_STEP_COUNT,
+    list_events,
     run_command,
     start_command,
     start_coordinator,
     start_machine,
     wait_for_status,
 )
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.slow
 
@@ -65,6 +68,23 @@ def test_refused_backups_leave_at_most_one_checkpoint(tmp_path):
         )
     indexes = tmp_path.glob("backup/checkpoints/*/*.index")
     assert {int(path.parent.name.removeprefix("step-")) for path in indexes} <= {0, 20, 25}
+
+
+def test_refused_backups_upload_one_step_only_once(tmp_path):
+    job, backup = tmp_path / "job.toml", tmp_path / "backup"
+    write_revision(job, steps=ENDLESS_STEP_COUNT)
+    train_job(job, tmp_path / "lost", "--backup", backup, "--until-step", 25)
+    write_revision(job, 30, steps=ENDLESS_STEP_COUNT)
+    with ExitStack() as stack:
+        options = "--backup", backup, "--save-interval", 3600
+        stack.enter_context(start_command("train", job, "--run-dir", tmp_path / "run", *options))
+        listings = []
+        for count in (1, 3):
+            wait_until(
+                lambda n=count: len(list_events(tmp_path / "run/coordinator", "backup_failed")) >= n
+            )
+            listings.append(set(backup.glob("checkpoints/*/*.shard")))
+        assert listings[0] == listings[1]
 
 
 def test_one_damaged_manifest_drops_no_edit(tmp_path):

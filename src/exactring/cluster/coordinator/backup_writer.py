@@ -47,6 +47,7 @@ class BackupWriter:
         self._connection_ids: dict[tuple[str, int], int] = {}  # by worker address
         self._upload: CheckpointUpload | None = None
         self._has_finished_attempt = False  # the last one, as far as its manifest
+        self._uploaded_head: CheckpointId | None = None
         self._failed_machines: set[str] = set()  # in the previous upload
         self._manifests: dict[CheckpointId, bytes] = {}  # of the last listing
         self._damaged: set[CheckpointId] = set()  # the archives that have failed a check by content
@@ -81,14 +82,16 @@ class BackupWriter:
         if not self._has_finished_attempt:
             await self._delete_abandoned_uploads()
         self._has_finished_attempt = False
-        # Unless the backup names the head, nothing is awaited from here until the holders are
+        # Unless the backup may have the head, nothing is awaited from here until the holders are
         # asked, since the step is soon deleted.
         history = self._get_history()
         record, head, byte_count = history.record, history.record.checkpoints[-1], 0
         _check_head(history, newest.record if newest else None)
         is_named = newest is not None and newest.record.checkpoints[-1] == head
-        if not ((is_named or self._leader.is_done) and await self._has_checkpoint(head)):
+        may_exist = is_named or self._leader.is_done or head == self._uploaded_head
+        if not (may_exist and await self._has_checkpoint(head)):
             byte_count = await self._upload_checkpoint(history, head)
+            self._uploaded_head = head
         stored_archives = set(newest.record.archives if newest else ())  # also of other runs
         archives = {item.step: item for item in (*stored_archives, *record.archives)}
         # New archives precede the manifest, so that a reader finds them. Old ones can take long to
