@@ -165,3 +165,14 @@ def test_copy_of_a_received_vote_counts_as_restored(create_cluster, tmp_path):
     [path] = list_run_directories(cluster.machines[2].path)
     copy = shutil.copytree(path, tmp_path / "copy", ignore=shutil.ignore_patterns("*.marker"))
     assert [HistoryStore(p).read_machine_state().is_restored for p in (path, copy)] == [False, True]
+
+
+def test_retired_disks_receive_nothing(create_cluster):
+    cluster = create_cluster([None] * 5, 3)
+    (store, *retired_stores), retired = cluster.stores, cluster.members[1:]
+    disk_ids = tuple(member.disk_id for member in retired)
+    record = replace(store.read_stored_record(), sequence=2, retired_disk_ids=disk_ids)
+    store.store_commit(Commit(record, "leader", None, []), [])
+    store.checkpoints.write_chunks(4, [build_chunk(4, index) for index in range(32)])
+    cluster.hand_over(cluster.machines[:1], cluster.machines[1:])
+    assert [item.checkpoints.list_states() for item in retired_stores] == [{4: []}] * 2

@@ -46,6 +46,13 @@ def find_run_directory(directory: Path, run: RunKey) -> Path | None:
     return directory if run.is_current and directory not in runs else None
 
 
+def read_retired_disk_ids(path: Path) -> tuple[str, ...]:
+    with suppress(OSError):  # summarize_run reports it
+        if record := HistoryStore(path).read_stored_record():
+            return record.retired_disk_ids
+    return ()
+
+
 def summarize_run(path: Path) -> RunListing:
     """Return the listing without its chunks."""
     store = HistoryStore(path)

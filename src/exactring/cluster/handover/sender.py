@@ -16,7 +16,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.handover.held_runs import map_run_directories, summarize_run
+from exactring.cluster.handover.held_runs import (
+    map_run_directories,
+    read_retired_disk_ids,
+    summarize_run,
+)
 from exactring.cluster.handover.peer_client import PeerClient
 from exactring.cluster.handover.votes import VoteSender, offer_history
 from exactring.cluster.network.handover_messages import (
@@ -90,7 +94,7 @@ class CopySender:
             listings = {c: reply for c, reply in replies.items() if isinstance(reply, PeerListing)}
             receivers = [self._create_receiver(*item) for item in listings.items()]
             staying = [item for item in receivers if not listings[item.client].is_leaving]
-            result.staying_count = len(staying)
+            result.staying_count = len(self._exclude_retired(self._directory, staying))
             result.answering_names = [client.peer.machine.name for client in listings]
             result.leaving_names = [c.peer.machine.name for c in listings if listings[c].is_leaving]
             result.refusing_names = [
@@ -100,10 +104,11 @@ class CopySender:
                 try:
                     known = [summarize_run(path), *(item.runs[path] for item in receivers)]
                     newest = max(known, key=lambda listing: listing.published_order)
+                    usable = self._exclude_retired(path, staying)
                     if self._runs[path].is_current or not newest.is_exported:
-                        self._confirm_run(path, newest, staying, executor, result)
+                        self._confirm_run(path, newest, usable, executor, result)
                     else:
-                        self._transfer_votes(path, staying)
+                        self._transfer_votes(path, usable)
                 except OSError as error:
                     result.copy_counts[f"{self._describe_run(path)} ({error})"] = 0
         return result
@@ -120,6 +125,11 @@ class CopySender:
         for (path, step), keys in confirmed.items():
             keys.intersection_update(runs[path].chunks.get(step, ()) if path in runs else ())
         return _Receiver(client, runs, listing.free_byte_count - RESERVED_BYTES, confirmed)
+
+    def _exclude_retired(self, path: Path, receivers: list[_Receiver]) -> list[_Receiver]:
+        """A retired machine runs until a leader refuses it."""
+        retired = read_retired_disk_ids(path) if path in self._runs else ()
+        return [item for item in receivers if not retired or item.runs[path].disk_id not in retired]
 
     def _describe_run(self, path: Path) -> str:
         is_current = self._runs[path].is_current

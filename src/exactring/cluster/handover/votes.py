@@ -9,7 +9,11 @@ from typing import NamedTuple
 from exactring.cluster.control.commit import vote_transfers
 from exactring.cluster.disk.blobs import DamagedHistoryError
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.handover.held_runs import map_run_directories, summarize_run
+from exactring.cluster.handover.held_runs import (
+    map_run_directories,
+    read_retired_disk_ids,
+    summarize_run,
+)
 from exactring.cluster.handover.peer_client import HistoryWithFiles, PeerClient
 from exactring.cluster.network.handover_messages import HistoryOffer, RunKey, RunListing
 from exactring.cluster.record import MachineId, VoteTransfer
@@ -159,9 +163,11 @@ def balance_votes(directory: Path, zone: str | None, clients: Sequence[PeerClien
         sender = VoteSender(path, run, {})
         if run.is_current or not any(map(_is_received, sender.list_votes())):
             continue
+        retired_disk_ids = read_retired_disk_ids(path)
         for client in clients:
             with suppress(OSError):
-                if not (reply := client.read_listing([run])).is_leaving:
+                reply = client.read_listing([run])
+                if not (reply.is_leaving or reply.runs[0].disk_id in retired_disk_ids):
                     sender.listings[client] = reply.runs[0]
         sender.balance_votes(zone)
 
