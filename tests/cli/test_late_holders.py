@@ -39,6 +39,8 @@ def test_finished_run_does_not_fail_on_the_next_dataset_while_chunks_are_absent(
         wait_until(has_second_error, COMMAND_TIMEOUT_S)
         link.unlink()
         link.symlink_to("data-0")
-        wait_until(lambda: coordinator.poll() or any(tmp_path.rglob("*.chunks")), COMMAND_TIMEOUT_S)
+        wait_until(
+            lambda: coordinator.poll() or any(directory.rglob("*.chunks")), COMMAND_TIMEOUT_S
+        )
         assert coordinator.poll() is None
         wait_for_status(url, lambda status: status.state == "finished")
