@@ -40,6 +40,7 @@ list_stable_checksums() {
 # The chain hash covers neither the excluded values nor the archives, so the files are compared.
 export_finished_run() {
   local new_bundle=$bundle.new-$SLURM_JOB_ID-$$ exit_code=0
+  trap : TERM  # the script ends after the export anyway, and must give the bundle its name
   exactring export "$url" --credentials "$credentials" --output "$new_bundle" > /dev/null ||
     exit_code=$?
   [ -e "$new_bundle" ] || return "$exit_code"

@@ -2,6 +2,7 @@
 
 from contextlib import ExitStack
 
+import psutil
 import pytest
 
 from exactring.cluster.handover.peer_book import read_peers
@@ -13,6 +14,7 @@ from tests.cli.test_planned_leaves import ProcessCluster, terminate_process
 from tests.support.commands import (
     run_command,
     start_command,
+    start_coordinator,
     start_machine,
     wait_for_status,
     write_job_file,
@@ -20,11 +22,29 @@ from tests.support.commands import (
 from tests.support.waiting import wait_until
 
 
-@pytest.mark.slow
-def test_unexported_run_outlives_all_its_machines_during_a_parallel_replay(tmp_path):
+@pytest.fixture
+def bundle(tmp_path):
     job, run, bundle = write_job_file(tmp_path / "old.toml"), tmp_path / "old", tmp_path / "audited"
     run_command("train", job, "--run-dir", run, "--archive-interval", 4, "--threads", 1)
     run_command("export", run, "--output", bundle)
+    return bundle
+
+
+@pytest.mark.slow
+def test_worker_exits_although_its_handover_service_is_paused(tmp_path, bundle):
+    with ExitStack() as stack:
+        _, url = start_coordinator(stack, bundle, tmp_path / "audit", "--parallel-intervals", 3)
+        machine = start_machine(stack, url, tmp_path / "a")
+        wait_for_status(url, lambda status: status.state == "finished")
+        process = psutil.Process(machine.pid)
+        wait_until(lambda: len(process.children()) == 1)
+        process.children()[0].suspend()
+        machine.terminate()
+        assert machine.wait(120) == 0
+
+
+@pytest.mark.slow
+def test_unexported_run_outlives_all_its_machines_during_a_parallel_replay(tmp_path, bundle):
     with ExitStack() as stack:
         cluster = ProcessCluster(tmp_path, stack)
         terminate_process(cluster.train_until_step(25, "abc"))

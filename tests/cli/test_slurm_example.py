@@ -109,3 +109,11 @@ def test_a_bundle_with_the_same_chain_and_other_content_is_replaced(tmp_path):
     assert not (bundle / "lineage.json").exists()
     assert run_json_command("verify", bundle)["chain_hash"] == expected["chain_hash"]
     assert run_json_command("verify", tmp_path / "bundle.before-7") == expected
+
+
+def test_sigterm_during_the_export_leaves_only_the_bundle(tmp_path):
+    hook = tmp_path / "hook.sh"  # bash reads it at its start
+    hook.write_text('exactring() { [ "$1" != export ] || kill $$; command exactring "$@"; }')
+    with submit_job(tmp_path, 12, BASH_ENV=str(hook)) as process:
+        assert process.wait(COMMAND_TIMEOUT_S) == 0
+    assert [path.name for path in tmp_path.glob("bundle*")] == ["bundle"]

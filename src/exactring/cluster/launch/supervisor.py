@@ -96,7 +96,7 @@ def run_supervisor(settings: WorkerSettings) -> None:
             is_exiting = not is_interval_replay or group.stop_signals
             if is_exiting and exit_codes.isdisjoint((0, HANDED_OVER_EXIT_CODE)):
                 _finish_handover(settings, noticed_at_s)
-            if is_exiting or _replay_intervals(settings):
+            if is_exiting or _replay_intervals(settings, read_timeout_s):
                 return
 
 
@@ -112,12 +112,15 @@ def _leave_before_start(settings: WorkerSettings) -> None:
         os._exit(0)
 
 
-def _replay_intervals(settings: WorkerSettings) -> bool:
+def _replay_intervals(settings: WorkerSettings, read_timeout_s: Callable[[], float]) -> bool:
     """Return False if the coordinator is replaced by one that needs the workers again."""
     from exactring.cluster.intervals.agent import Agent, NotIntervalReplayError
     from exactring.cluster.intervals.handover_service import HandoverService
 
     service, is_done = HandoverService(settings), False
+    # It has no state in memory, and the peers need it, so it is killed after any long pause.
+    monitor = PauseMonitor(settings.data_directory, read_timeout_s)
+    service.child.is_blocking = lambda pid, _: monitor.is_blocking(pid, is_terminating=True)
     with suppress(NotIntervalReplayError):
         Agent(settings, settings.data_directory / SNAPSHOT_DIRECTORY, service).run_assignments()
         is_done = True
