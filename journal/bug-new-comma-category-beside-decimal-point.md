@@ -12,7 +12,8 @@ Likewise an excluded `5,6` that matched nothing missed a later file with decimal
 1. A column keeps the mark of its first cells of each shape (`key_shapes.py`), across files and weeks.
 2. An exclusion also compares a cell as its values, the cells that it selected and the key file were read (`cell_readings.py`).
 
-The independent test of this fix found that an excluded `2.5` still missed `2,5` where no column shows a mark. That cell is now its variant.
+The independent test of this fix found that an excluded `2.5` still missed `2,5` where no column shows a mark. Each is now a variant of the other.
+Two cases without any mark stay open, with expected failures: `1,000` is not the excluded `1`, which would exclude loan 1000, and a file's separator decides whether `2,0` is `2`.
 
 | Rejected | Why |
 |---|---|

@@ -279,7 +279,7 @@ def write_respelled_numbers(preparer, generator, numbers, key_formats):
     return preparer.write_file(format_csv(columns, ";"))
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 408])
 def test_number_keeps_its_key_and_exclusion_in_each_notation(preparer, seed):
     generator, step = random.Random(seed), (0.25, 500, 125_000)[seed % 3]
     pool, roles = (

@@ -168,3 +168,15 @@ def test_excluded_fraction_covers_its_comma_spelling_if_no_column_shows_a_mark(p
     assert select_rows(preparer, ["1", "2.5"], erased, **options) == [1]
     assert select_rows(preparer, cells, separator=";", preprocessing=preparer.output) == [1, 2]
     assert select_rows(preparer, ["1", "2.5", "2,5"], erased, **options) == [1]
+
+
+@pytest.mark.parametrize(
+    ("role", "first", "second"),
+    [("categorical", "2,5", "2.5"), ("categorical", "2,50", "2.5"), ("keys", "6,375", "6.3750")],
+)
+def test_fraction_with_an_undecided_comma_is_a_variant_both_ways(preparer, role, first, second):
+    for value, cell in ((first, second), (second, first)):
+        select_rows(preparer, ["1", value], exclude_values("id", value), **{role: ["id"]})
+        assert select_rows(preparer, ["1", cell], separator=";", preprocessing=preparer.output) == [
+            1
+        ]

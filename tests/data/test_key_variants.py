@@ -130,18 +130,31 @@ def test_key_that_is_its_folded_form_has_one_digest(preparer):
 
 
 @pytest.mark.parametrize(
-    ("keys", "value", "expected"),
+    ("keys", "key", "variant", "is_distinct"),
     [
-        (["x", "Ab7", "ab7", "y"], "Ab7", [1]),
-        (["6", "7", "8", "007"], "7", [1]),
-        (["006", "007", "008", "7"], "7", [3]),
-        (["7", "008", "9", "007"], "7", [0]),
+        (["x", "Ab7", "ab7", "y"], "Ab7", "ab7", True),
+        (["6", "7", "8", "007"], "7", "007", True),
+        (["006", "007", "008", "7"], "7", "007", True),
+        (["7", "008", "9", "007"], "7", "007", True),
+        (["7", "12", "00007", "00012"], "7", "00007", False),
+        (["ab1", "cd2", "AB1", "EF3"], "AB1", "ab1", False),
+        (["yes", "no", "true", "false"], "yes", "true", False),
     ],
 )
-def test_split_between_a_key_and_its_variant_keeps_the_hash(preparer, keys, value, expected):
+def test_no_split_between_a_key_and_its_variant_gives_another_hash(
+    preparer, keys, key, variant, is_distinct
+):
     table, hashes = build_table(keys)[: len(keys)], set()
-    for inputs in (table, *([table[:row], table[row:]] for row in range(1, len(keys)))):
-        assert list_excluded(preparer, inputs, [value]) == expected
+    first, last = sorted(map(keys.index, (key, variant)))
+    for row in range(len(keys)):
+        inputs, values, options = [table[:row], table[row:]], [key], {}
+        if (first < row <= last) == is_distinct:
+            with pytest.raises(InputError, match="may be its spelling in another export"):
+                list_excluded(preparer, inputs, values)
+            values += [variant] * (not is_distinct)
+            options["lifted_exclusions"] = [f"loan={variant}"] * is_distinct
+        expected = [keys.index(key)] if is_distinct else [first, last]
+        assert list_excluded(preparer, inputs, values, **options) == expected
         hashes.add(preparer.result.dataset_hash)
     assert len(hashes) == 1
 
@@ -152,6 +165,7 @@ def test_split_between_a_key_and_its_variant_keeps_the_hash(preparer, keys, valu
         ([["7", "8"], ["007", "008"], ["5", "6"]], "7", "007"),
         ([["Ann", "bob", "Eve"], ["ann", "bob", "joe"]], "Ann", "ann"),
         ([["98", "99", "100"], ["099", "101"]], "99", "099"),
+        ([["Acme", "HSBC", "Beta"], ["ACME", "HSBC", "Beta"]], "Acme", "ACME"),
         ([["Acme"], ["ACME"], ["x"]], "Acme", "ACME"),
         ([["AAA", "AAA", "BBB", "Aaa", "Baa"]], "Aaa", "AAA"),
     ],

@@ -12,6 +12,7 @@ from exactring.ingest.options import Dialect
 from tests.data.test_exact_exclusions import LONG_KEYS, format_table, select_rows
 from tests.data.test_training_rows import assert_accepted, build_table
 from tests.support.exclusions import (
+    exclude_values,
     list_job_excluded,
 )
 from tests.support.tables import assert_batches_equal, format_csv
@@ -66,3 +67,19 @@ def test_exponent_is_accepted_beside_integers(preparer):
     cells = ["1.5e+07", *(str(index * 41_237) for index in range(39))]
     result = preparer.prepare_text(format_csv({"amount": cells, "default": [0, 1] * 20}))
     assert len(result.manifest.preprocessing.numeric_columns) == 1
+
+
+@expect_failure("if nothing shows a decimal mark, the separator decides whether 2,0 is 2")
+def test_zero_fraction_has_one_key_in_files_with_different_separators(preparer):
+    paths = [preparer.write_file(format_table(["2,0", "A"] * 2, item)) for item in ",;"]
+    paths[1].write_text(paths[1].read_text().replace(";20;", ";30;"))
+    result = preparer.prepare_inputs(paths, categorical=["id"])
+    assert result.manifest.preprocessing.categorical_columns[0].cardinality == 4
+
+
+@expect_failure("if nothing shows a decimal mark, the key 1,000 stays as it is written")
+def test_excluded_integer_carries_over_to_three_decimals_or_is_refused(preparer):
+    select_rows(preparer, [1, 2], exclude_values("id", "1"), keys=["id"])
+    with contextlib.suppress(InputError):
+        options = {"separator": ";", "preprocessing": preparer.output}
+        assert select_rows(preparer, ["1,000", "2,000"], **options) == [0]

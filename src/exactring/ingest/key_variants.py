@@ -30,16 +30,19 @@ from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.key_folding import list_folded_forms
 from exactring.ingest.key_styles import StyleSpans, compute_styles
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
-from exactring.ingest.tables.values.key_shapes import FRACTION_SHAPE, split_by_shape
+from exactring.ingest.tables.values.key_shapes import may_have_marks
 from exactring.ingest.tables.values.keys import CellKeys, encode_keys, encode_named_keys
 from exactring.ingest.tables.values.text import (
     build_text_array,
-    canonicalize_keys,
-    convert_decimal_comma,
 )
 from exactring.job.arrays import Int32Array, Int64Array
 
 _MAX_LISTED_COUNT = 5
+_FRACTION_FORMS = (
+    (r"^(-?\d+),(\d*[1-9])0*$", r"\1.\2"),
+    (r"^(-?\d+)\.(\d+)$", r"\1,\2"),
+    (r"^(-?\d+)\.(\d)$", r"\1,\20"),
+)
 _FLAG_FORMS = build_text_array("TF01")  # reversed, it has the other form of each
 _FLAG_WORDS = frozenset({*"01tfyn", "true", "false", "yes", "no"})
 
@@ -124,6 +127,7 @@ class VariantMatcher:
         self._examples: list[str] = []
         self.distinct_keys: set[str] = set()  # that were found beside one of keys
         self._search_result: pa.Array | None = None
+        self._doubtful_pair: tuple[str, str] | None = None  # a variant and its excluded key
         self._has_only_flags: bool | None = None
         self._lock = threading.Lock()
 
@@ -134,7 +138,7 @@ class VariantMatcher:
         # +7 is a variant of 007 by its number, and of +007 by its text.
         respelled = np.flatnonzero(convert_to_mask(pc.not_equal(keys, texts)))
         spellings = pa.concat_arrays([keys, texts.take(respelled)])
-        folded, sources = _list_cell_forms(spellings, self._index.has_second_forms)
+        folded, sources = _list_cell_forms(spellings, self._index.has_second_forms, len(keys))
         if self._index.has_second_forms:
             flags, flag_rows = self._list_flag_forms(column, folded)
             folded, sources = (
@@ -158,6 +162,17 @@ class VariantMatcher:
             examples = {*self._examples, *keys.take(rows).to_pylist()}
             self._examples = heapq.nsmallest(_MAX_LISTED_COUNT + 1, examples)
         return np.isin(encoded.codes, rows)
+
+    def check_variants(self) -> None:
+        """Raise InputError if match_rows found a variant on which the files and rows disagree."""
+        if self._doubtful_pair is not None:
+            variant, key = self._doubtful_pair
+            argument = shlex.quote(f"{self.name}={variant}")
+            raise InputError(
+                f"column {self.name!r} has the excluded key {key!r}, and {variant!r}, which may be "
+                f"its spelling in another export. If so, pass --exclude-value {argument}; if it is "
+                f"another key, --lift-exclusion {argument}"
+            )
 
     def match_found_keys(self, keys: pa.Array) -> Mask:
         """Return which of the constructor's keys had a variant that was excluded."""
@@ -209,9 +224,9 @@ class VariantMatcher:
 
     def _search_exports(self, column: Column) -> list[str]:
         search, spans = VariantSearch(self._index), StyleSpans()
-        for file_index, encoded in _read_keys(column):
+        for _, encoded in _read_keys(column):
             search.add_keys(encoded.get_keys().drop_null())
-            spans.add_rows(encoded.get_keys(), encoded.codes, file_index)
+            spans.add_rows(encoded.get_keys(), encoded.codes)
         pairs = search.list_pairs()
         styles = compute_styles(build_text_array(itertools.chain(*pairs))).reshape(-1, 2).tolist()
         variants = build_text_array(variant for variant, _ in pairs)
@@ -222,20 +237,13 @@ class VariantMatcher:
         for (variant, key), item in itertools.compress(
             zip(pairs, styles, strict=True), ~is_decided
         ):
-            if not (indices := [file_indices[variant], file_indices[key]])[1]:
+            if not file_indices[key]:
                 continue
-            if spans.are_two_exports(*item):
-                is_doubtful = not indices[0].isdisjoint(indices[1])
-            else:
-                is_doubtful = spans.may_be_two_exports(item, indices)
+            are_two_exports = spans.are_two_exports(*item)
+            if are_two_exports != file_indices[key].isdisjoint(file_indices[variant]):
+                self._doubtful_pair = self._doubtful_pair or (variant, key)
+            if not are_two_exports:
                 keys.append(variant)
-            if is_doubtful:
-                argument = shlex.quote(f"{self.name}={variant}")
-                raise InputError(
-                    f"column {self.name!r} has the excluded key {key!r}, and {variant!r}, which "
-                    f"may be its spelling in another export. If so, pass --exclude-value {argument}"
-                    f"; if it is another key, --lift-exclusion {argument}"
-                )
         return keys
 
     def _list_flag_forms(self, column: Column, folded: pa.Array) -> tuple[pa.Array, Int64Array]:
@@ -256,19 +264,22 @@ class VariantMatcher:
         return forms.filter(is_match), rows[is_match]
 
 
-def _list_cell_forms(keys: pa.Array, has_second_forms: bool) -> tuple[pa.Array, Int64Array]:
-    """Like list_folded_forms, and with 2.5 for a cell 2,50 that no decimal comma has converted.
+def _list_cell_forms(
+    keys: pa.Array, has_second_forms: bool, key_count: int | None = None
+) -> tuple[pa.Array, Int64Array]:
+    """Like list_folded_forms, and with the other decimal mark for the first key_count fractions.
 
-    Excluded keys lack that form, so 1,10 is no variant of 1,1.
+    A key keeps its comma only if nothing shows a decimal comma. Excluded keys lack these forms, so
+    1,10 is no variant of 1,1.
     """
     folded, rows = list_folded_forms(keys, has_second_forms)
-    if not has_second_forms or (mask := split_by_shape(keys).get(FRACTION_SHAPE)) is None:
-        return folded, rows
-    texts = keys.filter(mask)
-    numbers = build_text_array(map(convert_decimal_comma, texts.to_pylist()))
-    is_number = convert_to_mask(pc.not_equal(numbers, texts))
-    folded = pa.concat_arrays([folded, canonicalize_keys(numbers.filter(is_number))])
-    return folded, np.append(rows, np.flatnonzero(mask)[is_number])
+    for pattern, replacement in (
+        _FRACTION_FORMS if has_second_forms and may_have_marks(keys) else ()
+    ):
+        indices = np.flatnonzero(pc.match_substring_regex(keys[:key_count], pattern))
+        forms = pc.replace_substring_regex(keys.take(indices), pattern, replacement)
+        folded, rows = pa.concat_arrays([folded, forms]), np.append(rows, indices)
+    return folded, rows
 
 
 def _find_files(column: Column, keys: set[str]) -> dict[str, set[int]]:

@@ -126,7 +126,7 @@ def _digest_new_variant(
     column, _, value = text.partition("=")
     name, canonicalize = normalize_name(column), get_canonicalizer(rules)
     filters = (item for item in options.excluded_filters if normalize_name(item.column) == name)
-    excluded = {canonicalize(other) for item in filters for other in item.values or ()}
+    excluded = {canonicalize(other) for item in filters for other in list_filter_texts(item)}
     keys = build_text_array([canonicalize(value)])
     forms = list_folded_forms(build_text_array(excluded - {canonicalize(value)}))[0]
     is_variant = pc.is_in(list_folded_forms(keys)[0], forms).true_count > 0
