@@ -87,6 +87,23 @@ def test_refused_backups_upload_one_step_only_once(tmp_path):
         assert listings[0] == listings[1]
 
 
+def test_a_checkpoint_whose_manifest_may_still_arrive_is_kept(tmp_path, monkeypatch):
+    job, backup = write_revision(tmp_path / "job.toml"), tmp_path / "backup"
+    options = "--backup", backup, "--failure-timeout", 1, "--until-step"
+    for step in (5, 10):
+        train_job(job, tmp_path / "run", *options, step)
+    manifests = {path: path.read_bytes() for path in backup.glob("manifests/step-*10-*")}
+    for path in manifests:
+        path.unlink()
+    train_job(job, tmp_path / "run", "--until-step", 20)
+    monkeypatch.setenv("EXACTRING_FAILPOINTS", str(tmp_path))
+    (tmp_path / "backup.write_shard").write_text("error")
+    train_job(job, tmp_path / "run", *options, 20, exit_code=5)
+    for path, content in manifests.items():  # the earlier leader's delayed request
+        path.write_bytes(content)
+    assert open_run(backup).read_status().backup_step == 10
+
+
 def test_one_damaged_manifest_drops_no_edit(tmp_path):
     backup = tmp_path / "backup"
     for from_steps in ((), (30,)):

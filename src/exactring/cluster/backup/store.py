@@ -277,12 +277,19 @@ class BackupStore:
                     _delete_path(path)
                     self._checks.discard_result(path)
 
-    def delete_abandoned_uploads(self, head_step: int, retained_steps: Collection[int]) -> None:
-        """Delete the checkpoints before head_step that no manifest names, except retained_steps."""
+    def delete_abandoned_uploads(
+        self, head_step: int, retained_steps: Collection[int], failed_steps: Collection[int]
+    ) -> None:
+        """Delete the checkpoints before head_step that no manifest names, except retained_steps.
+
+        After the newest manifest, only failed_steps are deleted: another's may still arrive.
+        """
         named_steps = {step for step, _, _ in self._list_manifests()}
+        newest_step = max(named_steps, default=0)
         named_steps.update(c.step for item in self.read_manifests() for c in item.record.archives)
         for step, path in self._list_steps(CHECKPOINTS_NAME):
-            if step < head_step and step not in named_steps and step not in retained_steps:
+            is_abandoned = step < head_step and (step < newest_step or step in failed_steps)
+            if is_abandoned and step not in named_steps and step not in retained_steps:
                 _delete_path(path)
                 self._checks.discard_result(path)
 

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable, Collection
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -48,6 +49,9 @@ class BackupWriter:
         self._upload: CheckpointUpload | None = None
         self._has_finished_attempt = False  # the last one, as far as its manifest
         self._uploaded_head: CheckpointId | None = None
+        # Since the last manifest: the uploaded steps, and those whose manifest may be in flight.
+        self._uploaded_steps: set[int] = set()
+        self._pending_steps: set[int] = set()
         self._failed_machines: set[str] = set()  # in the previous upload
         self._manifests: dict[CheckpointId, bytes] = {}  # of the last listing
         self._damaged: set[CheckpointId] = set()  # the archives that have failed a check by content
@@ -90,6 +94,7 @@ class BackupWriter:
         is_named = newest is not None and newest.record.checkpoints[-1] == head
         may_exist = is_named or self._leader.is_done or head == self._uploaded_head
         if not (may_exist and await self._has_checkpoint(head)):
+            self._uploaded_steps.add(head.step)
             byte_count = await self._upload_checkpoint(history, head)
             self._uploaded_head = head
         stored_archives = set(newest.record.archives if newest else ())  # also of other runs
@@ -101,7 +106,7 @@ class BackupWriter:
         is_written = await self._write_metadata(
             history, [item for item in archives.values() if item.step <= record.step]
         )
-        self._has_finished_attempt = True
+        self._has_finished_attempt, self._uploaded_steps, self._pending_steps = True, set(), set()
         await self._delete_steps(store.delete_old_steps, record.step, archives)
         old_archives = [item for item in record.archives if item in stored_archives]
         problems |= await self._upload_archives(history, old_archives)
@@ -135,7 +140,9 @@ class BackupWriter:
     async def _delete_abandoned_uploads(self) -> None:
         record = self._get_history().record
         archive_steps = [item.step for item in record.archives]
-        await self._delete_steps(self._store.delete_abandoned_uploads, record.step, archive_steps)
+        failed_steps = self._uploaded_steps - self._pending_steps
+        delete = partial(self._store.delete_abandoned_uploads, failed_steps=failed_steps)
+        await self._delete_steps(delete, record.step, archive_steps)
 
     async def _delete_steps(
         self,
@@ -172,7 +179,13 @@ class BackupWriter:
             events = await self._event_log.read_lines()
         await _call_in_thread(lambda: store.write_events(events))
         await _call_in_thread(lambda: failpoints.hit("backup.before_manifest"))
-        await _call_in_thread(lambda: store.write_manifest(history, archives))
+        self._pending_steps.add(record.step)
+        try:
+            await _call_in_thread(lambda: store.write_manifest(history, archives))
+        except (OSError, RequestRefusedError) as error:
+            if not isinstance(error, TimeoutError):
+                self._pending_steps.remove(record.step)
+            raise
         if not await _call_in_thread(lambda: store.has_history(history, archives)):
             raise ExactringError(
                 f"step {history.record.step} in {store.directory} differs from what was written"
