@@ -18,7 +18,7 @@ A leader counts each vote at its last known holder. A former holder always knows
 finding the head and its first publication starts a new term. A vote goes to the machine, and then the zone, with the fewest. Received votes move on when a machine with fewer
 returns or joins, so a rolling restart leaves one on each. With fewer than two remaining machines nothing moves, as in the current run.
 
-**What failed.** At first a vote moved on only to a lower load. The independent test of this fix showed that a restarted voter then left it on a temporary machine. It now returns to its own voter.
+**What failed.** At first a vote moved on only to a lower load. The independent test of this fix showed that a restarted voter then left it on a temporary machine. It now returns to its own voter, at a leader's list or at that voter's start notice.
 
 **Rejected.** A mark that only makes the old disk wait for the receivers: two receivers would still be two quorums. Taking a transfer back when the receiver does not answer: a third machine may already know it.
 

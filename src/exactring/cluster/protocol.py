@@ -390,6 +390,7 @@ class Peers(Message, frozen=True):
     failure_timeout_s: float
     is_last: bool = False  # the coordinator has received SIGTERM
     lost_names: tuple[str, ...] = ()  # those of machines that lost_count includes
+    coordinator_urls: tuple[str, ...] = ()  # the worker's own, which it adds on receipt
 
 
 class ConfirmCopies(Message, frozen=True):

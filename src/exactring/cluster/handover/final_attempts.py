@@ -4,6 +4,9 @@ import logging
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from exactring.cluster.handover.held_runs import read_retired_disk_ids
 from exactring.cluster.handover.peer_book import (
     PeerState,
     confirm_addresses,
@@ -39,6 +42,8 @@ def finish_handover(directory: Path, tls: TlsContexts | None, noticed_at_s: floa
     A shutdown of one machine after the other ends with one peer, which then gets everything.
     """
     peers, sender = read_peers(directory), CopySender(directory, tls)
+    retired = read_retired_disk_ids(directory)
+    peers = replace(peers, machines=[p for p in peers.machines if p.machine.disk_id not in retired])
     timeout_s = compute_handover_timeout_s(peers.failure_timeout_s)
     names = {peer.machine.name for peer in peers.machines}.difference(peers.lost_names)
     seen_at_s = dict.fromkeys(names, noticed_at_s)

@@ -52,6 +52,10 @@ def read_peers(directory: Path) -> Peers:
         return Peers([], 0, DEFAULT_FAILURE_TIMEOUT_S)
 
 
+def is_other_cluster(peers: Peers, coordinator_urls: Iterable[str]) -> bool:
+    return bool(peers.coordinator_urls) and set(peers.coordinator_urls).isdisjoint(coordinator_urls)
+
+
 def get_peer_state(directory: Path, name: str) -> PeerState:
     return PeerState(_peer_states[_compute_state_index(directory, name)])
 
@@ -73,6 +77,7 @@ class PeerBook:
     def __init__(self, directory: Path, tls: TlsContexts | None) -> None:
         self._directory, self._tls = directory, tls
         self.is_leaving = False
+        self.start_listener: Callable[[Peer], None] = lambda _: None
 
     def store_leader_list(self, peers: Peers, is_complete: bool = False) -> None:
         """is_complete says that every running machine has had the time to connect to the leader.
@@ -84,7 +89,8 @@ class PeerBook:
         def update(previous: Peers) -> Peers:
             for peer in filter(self._has_left, set(peers.machines).difference(previous.machines)):
                 _set_peer_state(self._directory, peer.machine.name, PeerState.MAY_RUN)
-            if not self.is_leaving and len(peers.machines) >= MIN_PEER_COUNT:
+            is_long = not self.is_leaving and len(peers.machines) >= MIN_PEER_COUNT
+            if is_long or is_other_cluster(previous, peers.coordinator_urls):
                 return peers
             kept = [peer for peer in previous.machines if peer.machine.name not in names]
             if self.is_leaving:
@@ -129,6 +135,8 @@ class PeerBook:
             self._record_contact(name, notice.is_leaving)
             send_value(connection, self.is_leaving)
             self._update_peers(update)
+            if not notice.is_leaving:
+                self.start_listener(notice.sender)
 
     def _has_left(self, peer: Peer) -> bool:
         return get_peer_state(self._directory, peer.machine.name) == PeerState.HAS_LEFT

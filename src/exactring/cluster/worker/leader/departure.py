@@ -6,6 +6,8 @@ import logging
 import threading
 import time
 
+from msgspec.structs import replace
+
 from exactring.cluster import protocol
 from exactring.cluster.control.membership.peer_lists import compute_restart_wait_s
 from exactring.cluster.handover.final_attempts import (
@@ -13,7 +15,7 @@ from exactring.cluster.handover.final_attempts import (
     compute_handover_timeout_s,
     describe_shortfall,
 )
-from exactring.cluster.handover.peer_book import confirm_addresses, read_peers
+from exactring.cluster.handover.peer_book import confirm_addresses, is_other_cluster, read_peers
 from exactring.cluster.handover.peer_client import PeerClient
 from exactring.cluster.handover.sender import CopySender
 from exactring.cluster.handover.votes import balance_votes
@@ -54,7 +56,9 @@ class Departure:
         machine = MachineId(settings.machine, resources.history.read_disk_id())
         address = settings.advertised_host, training.endpoint.port
         self._own_peer = protocol.Peer(machine, address, settings.zone)
-        if settings.worker_index == 0 and self._peers.machines:
+        training.peer_book.start_listener = self._receive_start_notice
+        has_moved = is_other_cluster(self._peers, settings.coordinator_urls)
+        if settings.worker_index == 0 and self._peers.machines and not has_moved:
             self._notice_thread.submit(self._send_start_notices)
 
     @property
@@ -79,11 +83,14 @@ class Departure:
             self._is_handed_over.set()
 
     def receive_peers(self, peers: protocol.Peers) -> None:
+        peers = replace(peers, coordinator_urls=self._resources.settings.coordinator_urls)
         self._peers, self.is_leader_exit_planned = peers, peers.is_last
         self._is_address_known.set()
         if self._resources.settings.worker_index == 0:
             self._peer_thread.submit(lambda: self._training.peer_book.store_leader_list(peers))
-            self._vote_thread.submit(lambda: self._balance_votes(peers))
+            self._vote_thread.submit(
+                lambda: self._balance_votes(peers.machines if peers is self._peers else [])
+            )
             asyncio.get_running_loop().call_later(
                 compute_restart_wait_s(peers.failure_timeout_s),
                 self._complete_peer_list,
@@ -134,12 +141,13 @@ class Departure:
             if self._is_address_known.wait(interval_s):
                 return
 
-    def _balance_votes(self, peers: protocol.Peers) -> None:
-        resources = self._resources
-        if peers is self._peers and not self._training.copy_receiver.is_leaving:
-            clients = [
-                PeerClient(p, resources.tls, peers.failure_timeout_s) for p in peers.machines
-            ]
+    def _receive_start_notice(self, peer: protocol.Peer) -> None:
+        self._vote_thread.submit(lambda: self._balance_votes([peer]))
+
+    def _balance_votes(self, peers: list[protocol.Peer]) -> None:
+        resources, timeout_s = self._resources, self._peers.failure_timeout_s
+        if peers and not self._training.copy_receiver.is_leaving:
+            clients = [PeerClient(peer, resources.tls, timeout_s) for peer in peers]
             with contextlib.suppress(OSError):  # the votes stay until the next list
                 balance_votes(self._directory, resources.settings.zone, clients)
 

@@ -1,0 +1,85 @@
+"""What a worker's start does while no coordinator runs."""
+
+import asyncio
+import math
+import threading
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.handover.final_attempts import finish_handover
+from exactring.cluster.handover.peer_book import write_peers
+from exactring.cluster.protocol import Commit, Peer, Peers
+from exactring.cluster.record import MachineId
+from exactring.cluster.settings import WorkerSettings
+from exactring.cluster.worker.leader.departure import Departure
+from exactring.cluster.worker.resources import Resources
+from tests.cluster.test_handover_copies import TIMEOUT_S
+from tests.cluster.test_history_store import LEDGER, commit_entries
+from tests.cluster.test_vote_transfers import create_cluster  # noqa: F401
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def cluster(create_cluster):  # noqa: F811
+    return create_cluster([None] * 4, 2)
+
+
+def start_worker(machine, url):
+    """Return its Departure, once that has sent the start notices."""
+    path, endpoint = machine.path, SimpleNamespace(port=machine.peer.address[1])
+    settings = WorkerSettings(coordinator_urls=(url,), data_directory=path, machine=path.name)
+    training = SimpleNamespace(
+        endpoint=endpoint, peer_book=machine.peer_book, copy_receiver=machine.receiver
+    )
+    departure = Departure(Resources(settings, HistoryStore(path), None, None), training)
+    wait_for_thread(departure._notice_thread)
+    return departure
+
+
+def wait_for_thread(thread):
+    thread.submit((is_idle := threading.Event()).set)
+    assert is_idle.wait(TIMEOUT_S)
+
+
+async def join_cluster(machine, others, url):
+    departure = start_worker(machine, url)
+    departure.receive_peers(Peers([other.peer for other in others], 0, TIMEOUT_S))
+    wait_for_thread(departure._peer_thread)
+
+
+@pytest.mark.parametrize(("url", "expected_count"), [("first", 1), ("second", 0)])
+def test_start_notice_goes_only_to_peers_of_the_same_coordinator(cluster, url, expected_count):
+    (machine, other), notices = cluster.machines[:2], []
+    asyncio.run(join_cluster(machine, [other], "first"))
+    serve_notice = other.peer_book.serve_notice
+    other.peer_book.serve_notice = lambda *request: (
+        notices.append(request) or serve_notice(*request)
+    )
+    start_worker(machine, url)
+    assert len(notices) == expected_count
+
+
+def test_vote_returns_at_the_start_notice_of_its_voter(cluster):
+    machine, *others = cluster.machines
+    asyncio.run(join_cluster(machine, others, "url"))
+    for other in others:
+        start_worker(other, "url")
+    cluster.hand_over([machine], others)
+    assert not cluster.count_votes()["m0"]
+    start_worker(machine, "url")
+    wait_until(lambda: cluster.count_votes() == {"m0": 1, "m1": 1}, TIMEOUT_S)
+
+
+def test_retired_peers_do_not_prevent_a_shutdown(cluster):
+    machine, other = cluster.machines[:2]
+    machine.write_chunk(1, 0)
+    store = HistoryStore(machine.path)
+    assert commit_entries(store, 1, LEDGER[:2])
+    record = replace(store.read_stored_record(), sequence=2, retired_disk_ids=("x", "y"))
+    store.store_commit(Commit(record, "leader", None, []), [])
+    peers = [Peer(MachineId(name, name), other.peer.address, None) for name in "xy"]
+    write_peers(machine.path, Peers(peers, 0, 1.0))
+    assert finish_handover(machine.path, None, -math.inf) is None  # no IncompleteCopyError
