@@ -133,3 +133,9 @@ def test_next_term_has_an_intact_job(storage, tmp_path):
             return (await wait_until(lambda: candidate.driver)).get_status(False)
 
     assert asyncio.run(restart_term(msgspec.structs.replace(JOB))).state == "starting"
+
+
+@pytest.mark.parametrize("content", [b"-5", b"9" * 25])
+def test_epoch_outside_its_range_counts_as_lost(storage, backend, content):
+    backend[EPOCH_KEY] = content
+    assert asyncio.run(storage.read_epoch()) == 0

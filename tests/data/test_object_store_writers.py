@@ -110,7 +110,13 @@ def test_delayed_multipart_upload_replaces_nothing(server):
 
 
 @pytest.mark.parametrize(
-    "fault", ["drop_response", (501, "NotImplemented"), (412, "PreconditionFailed")]
+    "fault",
+    [
+        "drop_response",
+        (501, "NotImplemented"),
+        (400, "NotImplemented"),
+        (412, "PreconditionFailed"),
+    ],
 )
 def test_single_writer_outlasts_lost_responses_and_unsupported_conditions(
     server, monkeypatch, fault

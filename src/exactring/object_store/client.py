@@ -149,7 +149,7 @@ def _translate_response(url: str, error: Any) -> Exception:
     if http_status == 412 or code == "ConditionalRequestConflict":
         return PreconditionError(url)
     message = f"a request for {url} failed: {error}"
-    if http_status == 501:
+    if http_status == 501 or code == "NotImplemented":
         return UnsupportedRequestError(message)
     if http_status == 404 and code in ("404", "", None):
         return AmbiguousNotFoundError(message)

@@ -24,7 +24,7 @@ from exactring.cluster.disk.preprocessing_files import (
 )
 from exactring.cluster.disk.run_directory import EVENTS_FILE, read_event_log
 from exactring.cluster.rate_limit import RateLimiter
-from exactring.cluster.record import CommitRecord, History, list_revision_files
+from exactring.cluster.record import CommitRecord, History, Natural, list_revision_files
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
@@ -85,7 +85,7 @@ class CoordinatorStorage:
 
     async def read_epoch(self) -> int:
         """Earlier releases stored a bare integer."""
-        value = await self._read_value(EPOCH_KEY, _Epoch | int)
+        value = await self._read_value(EPOCH_KEY, _Epoch | Natural)
         return value.epoch if isinstance(value, _Epoch) else value or 0
 
     async def record_epoch(self, term_id: str, epoch: int) -> None:
