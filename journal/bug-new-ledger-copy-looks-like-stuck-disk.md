@@ -8,4 +8,4 @@
 
 **Fix.** Each page of the copy counts as progress.
 
-**Test.** `test_storing_a_copied_ledger_counts_as_progress_of_the_disk`, which failed without the fix.
+**Test.** `test_storing_a_copied_ledger_counts_as_progress_of_the_disk`, which failed without the fix. A rerun had no quarantine, but the host had less load.

@@ -8,6 +8,6 @@
 
 **Fix.** That time counts from the last chunk of any incomplete archive.
 
-**Test.** `test_restore_timeout_counts_from_the_last_progress_of_any_archive`, which failed without the fix.
+**Test.** `test_restore_timeout_counts_from_the_last_progress_of_any_archive`, which failed without the fix. A rerun of 9 minutes recomputed none.
 
 **Cost.** An archive that is damaged in the backup is recomputed only after the others are copied.

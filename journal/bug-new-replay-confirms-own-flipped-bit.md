@@ -10,4 +10,4 @@
 
 **Test.** `test_fault_in_the_parent_of_all_runners_gives_no_mismatch`, which failed without the fix.
 
-**Cost.** Such an attempt pays for the imports, and keeps its first thread count. The workers of a one-host replay with `--parallel-intervals 1` still share one parent, as those of `train` do.
+**Cost.** Such an attempt pays for the imports, and keeps its first thread count.
