@@ -1,19 +1,20 @@
-# The split into files decided whether a similar key is excluded
+# The split into files decides whether a similar key is excluded (open)
 
 **Found by.** The comparison of the documents' promises.
 
-**Symptom.** With `7` excluded, `007` stayed if one file had both, and was excluded if they were in two. So one table had two hashes.
+**Symptom.** With `7` excluded, `007` stays if one file has both, and is excluded if they are in two. So one table has two hashes.
 
-**Cause.** A file stood for one export.
+**No fix is possible.** The manual promised one hash for any split, and that a variant is excluded unless one input file has both spellings. Take the rows `7` and `007`.
+By the second promise, one file gives one excluded record and two files give two. By the first, both give the same.
 
-**Fix.** Reader version 4 judges by the rows (`key_styles.py`): two spellings are of two exports if each style has several keys and their rows do not overlap.
-Keeping every variant would train on an erased customer when an old and a padded export are read together, and excluding every one would lose the customer `007`.
+Three rules were built, and then undone. Each took two spellings for two exports if all keys of one style (case, padding, separators) preceded all of the other.
 
-The first version trusted the rows alone, and the independent test of this fix broke it both ways. It trained on an erased `09999` that was its file's only padded key,
-and excluded the rating `AAA` with `Aaa` in a sorted file. Such inputs have the same rows as ones with the opposite meaning. So where the files and the rows disagree,
-`prepare` refuses, and `--exclude-value` or `--lift-exclusion` of the variant decides, also in a cold start. The files never change a hash.
-The second version accepted separate files that had the same styles, and so trained on `ACME` beside `HSBC`. It also refused under a merely assumed decimal mark, as seed 408 of a property test showed.
+| Rule | Result |
+|---|---|
+| The rows decide, and files that alternate are refused | An erased `9999` was trained on as `09999`, its file's only padded key. In a sorted file, the rating `AAA` was excluded with `Aaa` |
+| Also refuse if each file has only its own style, or one has both exports | An erased `Acme` was trained on as `ACME` beside `HSBC` |
+| Refuse whenever the files and the rows disagree | It gave no second hash, but refused those three inputs, which the manual allows |
 
-**Test.** `test_no_split_between_a_key_and_its_variant_gives_another_hash` and `test_variant_needs_a_decision_if_the_files_and_the_rows_disagree` in `tests/data/test_key_variants.py`.
+The old rule only excludes too much, and prints that. It stays.
 
-**Cost.** Some inputs that were accepted need that decision.
+**Test.** `test_split_between_a_key_and_its_variant_keeps_the_dataset_hash` is expected to fail. `test_variant_is_excluded_unless_one_file_has_both` in `tests/data/test_key_variants.py` has the three inputs.

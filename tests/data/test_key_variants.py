@@ -130,57 +130,30 @@ def test_key_that_is_its_folded_form_has_one_digest(preparer):
 
 
 @pytest.mark.parametrize(
-    ("keys", "key", "variant", "is_distinct"),
+    ("files", "key", "expected_keys"),
     [
-        (["x", "Ab7", "ab7", "y"], "Ab7", "ab7", True),
-        (["6", "7", "8", "007"], "7", "007", True),
-        (["006", "007", "008", "7"], "7", "007", True),
-        (["7", "008", "9", "007"], "7", "007", True),
-        (["7", "12", "00007", "00012"], "7", "00007", False),
-        (["ab1", "cd2", "AB1", "EF3"], "AB1", "ab1", False),
-        (["yes", "no", "true", "false"], "yes", "true", False),
+        ([["7", "8"], ["007", "008"], ["5", "6"]], "7", {"7", "007"}),
+        ([["98", "99", "100"], ["099", "101"]], "99", {"99", "099"}),
+        ([["Acme", "HSBC", "Beta"], ["ACME", "HSBC", "Beta"]], "Acme", {"Acme", "ACME"}),
+        ([["AA", "AAA", "BBB", "Aa", "Aaa", "Baa"]], "Aaa", {"Aaa"}),
     ],
 )
-def test_no_split_between_a_key_and_its_variant_gives_another_hash(
-    preparer, keys, key, variant, is_distinct
-):
-    table, hashes = build_table(keys)[: len(keys)], set()
-    first, last = sorted(map(keys.index, (key, variant)))
-    for row in range(len(keys)):
-        inputs, values, options = [table[:row], table[row:]], [key], {}
-        if (first < row <= last) == is_distinct:
-            with pytest.raises(InputError, match="may be its spelling in another export"):
-                list_excluded(preparer, inputs, values)
-            values += [variant] * (not is_distinct)
-            options["lifted_exclusions"] = [f"loan={variant}"] * is_distinct
-        expected = [keys.index(key)] if is_distinct else [first, last]
-        assert list_excluded(preparer, inputs, values, **options) == expected
-        hashes.add(preparer.result.dataset_hash)
-    assert len(hashes) == 1
+def test_variant_is_excluded_unless_one_file_has_both(preparer, files, key, expected_keys):
+    tables = [build_table(keys)[: len(keys)] for keys in files]
+    rows = [item for keys in files for item in keys]
+    expected = [index for index, item in enumerate(rows) if item in expected_keys]
+    assert list_excluded(preparer, tables, [key]) == expected
+    assert list_excluded(preparer, tables, preprocessing=preparer.output) == expected
 
 
 @pytest.mark.parametrize(
-    ("files", "key", "variant"),
-    [
-        ([["7", "8"], ["007", "008"], ["5", "6"]], "7", "007"),
-        ([["Ann", "bob", "Eve"], ["ann", "bob", "joe"]], "Ann", "ann"),
-        ([["98", "99", "100"], ["099", "101"]], "99", "099"),
-        ([["Acme", "HSBC", "Beta"], ["ACME", "HSBC", "Beta"]], "Acme", "ACME"),
-        ([["Acme"], ["ACME"], ["x"]], "Acme", "ACME"),
-        ([["AAA", "AAA", "BBB", "Aaa", "Baa"]], "Aaa", "AAA"),
-    ],
+    ("key", "later"), [("1.2", ["1,2", "A", "B"]), ("1500.5", ["1.500,5", "A", "B"]), ("F", "011")]
 )
-def test_variant_needs_a_decision_if_the_files_and_the_rows_disagree(preparer, files, key, variant):
-    files = [[item for item in keys for _ in range(2)] for keys in files]
-    tables = [build_table(keys)[: len(keys)] for keys in files]
-    rows = [item for keys in files for item in keys]
-    with pytest.raises(InputError, match=f"--lift-exclusion loan={variant}"):
-        list_excluded(preparer, tables, [key])
-    expected = [index for index, item in enumerate(rows) if item in (key, variant)]
-    assert list_excluded(preparer, tables, [key, variant]) == expected
-    expected, lifted = [index for index in expected if rows[index] == key], [f"loan={variant}"]
-    assert list_excluded(preparer, tables, [key], lifted_exclusions=lifted) == expected
-    assert list_excluded(preparer, tables, preprocessing=preparer.output) == expected
+def test_variant_with_another_decimal_mark_or_flag_is_lifted(preparer, key, later):
+    list_excluded(preparer, build_table([key, "A", "B"]), [key])
+    table, options = build_table(later), {"preprocessing": preparer.output}
+    assert list_excluded(preparer, table, **options) == [0, 3]
+    assert not list_excluded(preparer, table, lifted_exclusions=[f"loan={later[0]}"], **options)
 
 
 @pytest.mark.parametrize("flags", [("true", "false"), ("1", "0"), ("Y", "N")])

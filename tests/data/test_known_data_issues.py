@@ -4,6 +4,7 @@ import contextlib
 import json
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -83,3 +84,22 @@ def test_excluded_integer_carries_over_to_three_decimals_or_is_refused(preparer)
     with contextlib.suppress(InputError):
         options = {"separator": ";", "preprocessing": preparer.output}
         assert select_rows(preparer, ["1,000", "2,000"], **options) == [0]
+
+
+@expect_failure("a variant of an excluded key stays only if one file has both spellings")
+def test_split_between_a_key_and_its_variant_keeps_the_dataset_hash(preparer):
+    table = pa.table({"id": ["x", "Ab7", "ab7", "y"], "age": range(4), "default": [0, 1, 0, 1]})
+    options = {"keys": ["id"], "excluded_filters": [exclude_values("id", "Ab7")]}
+    whole, *parts = (
+        preparer.write_file(format_csv(item.to_pydict())) for item in (table, table[:2], table[2:])
+    )
+    expected = preparer.prepare_inputs(whole, **options).dataset_hash
+    assert preparer.prepare_inputs(parts, **options).dataset_hash == expected
+
+
+@expect_failure("if nothing shows a decimal mark, the category 1.500 is 1.5")
+def test_excluded_category_carries_over_to_point_grouping_or_is_refused(preparer):
+    select_rows(preparer, [1500, 2], exclude_values("id", "1500"), categorical=["id"])
+    with contextlib.suppress(InputError):
+        options = {"separator": ";", "preprocessing": preparer.output}
+        assert select_rows(preparer, ["1.500", "2"], **options) == [0]

@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.ingest.tables.lines import get_text_buffers
+from exactring.ingest.tables.values.key_shapes import may_have_marks
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel, inline_kernel
 
@@ -19,6 +20,12 @@ _CASE_OFFSET = ord("a") - ord("A")
 _MIN_SEGMENTED_BYTES = 11  # as 123-45-6789 has; a short 1-23 is another key than 12-3
 _MIN_SEGMENTED_DIGIT_COUNT = 9  # as 12-3456789 has
 _ISO_DAY = r"^(?:19|20)\d\d-[01]\d-[0-3]\d$"
+_FRACTION_FORMS = (
+    (r"^(-?\d+)(?:\.(\d{3}))?(?:\.(\d{3}))?,(\d*[1-9])0*$", r"\1\2\3.\4"),
+    (r"^(-?\d+)\.(\d+)$", r"\1,\2"),
+    (r"^(-?\d+)\.(\d)$", r"\1,\20"),
+)
+_FLAG_FORMS = pa.array(list("TF01"), pa.large_string())  # reversed, it has the other form of each
 _IS_SEPARATOR = np.isin(np.arange(256), [_SPACE, _HYPHEN, _UNDERSCORE, _COMMA])
 _FLAG_WORDS = pa.array(["FALSE", "NO", "N", "TRUE", "YES", "Y"], pa.large_string())
 _FLAG_DIGITS = pa.array(list("000111"), pa.large_string())
@@ -99,6 +106,29 @@ def list_folded_forms(keys: pa.Array, has_second_forms: bool = True) -> tuple[pa
     # A zero before a separator stays, so without that separator 0-12 has new padding.
     padded = np.flatnonzero(pc.match_substring_regex(folded, r"^[^\d.]*0\d"))
     return pa.concat_arrays([folded, fold_keys(folded.take(padded))]), np.append(rows, rows[padded])
+
+
+def list_cell_forms(
+    keys: pa.Array, has_second_forms: bool = True, key_count: int | None = None
+) -> tuple[pa.Array, Int64Array]:
+    """Like list_folded_forms, and with the other decimal mark for the first key_count fractions.
+
+    A key keeps its comma only if nothing shows a decimal comma. Excluded keys lack these forms, so
+    1,10 is no variant of 1,1.
+    """
+    folded, rows = list_folded_forms(keys, has_second_forms)
+    if has_second_forms and may_have_marks(keys):
+        for pattern, replacement in _FRACTION_FORMS:
+            indices = np.flatnonzero(pc.match_substring_regex(keys[:key_count], pattern))
+            forms = pc.replace_substring_regex(keys.take(indices), pattern, replacement)
+            folded, rows = pa.concat_arrays([folded, forms]), np.append(rows, indices)
+    return folded, rows
+
+
+def list_flag_forms(folded: pa.Array) -> tuple[pa.Array, Int64Array]:
+    """Return 1 for each T among folded and T for each 1, likewise F and 0, and their indices."""
+    positions = pc.index_in(folded, _FLAG_FORMS)
+    return _FLAG_FORMS[::-1].take(positions.drop_null()), np.flatnonzero(positions.is_valid())
 
 
 def _add_separator_forms(keys: pa.Array, folded: pa.Array) -> tuple[pa.Array, Int64Array]:

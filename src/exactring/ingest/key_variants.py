@@ -1,6 +1,6 @@
 """Variants of excluded keys: other spellings with the same folded form (journal/weekly.md).
 
-A variant is excluded too, unless it is a distinct key: one export had both spellings when the
+A variant is excluded too, unless it is a distinct key: one file had both spellings when the
 exclusion was given, or --lift-exclusion named it.
 """
 
@@ -8,9 +8,7 @@ import functools
 import heapq
 import itertools
 import operator
-import shlex
 import threading
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 
@@ -20,17 +18,14 @@ import pyarrow.compute as pc
 
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT
 from exactring.datasets.stored_exclusions import StoredExclusion
-from exactring.errors import InputError
 from exactring.ingest.exclusions.carried_exclusions import (
     StoredMatcher,
     hash_column_keys,
     match_valid_cells,
 )
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
-from exactring.ingest.key_folding import list_folded_forms
-from exactring.ingest.key_styles import StyleSpans, compute_styles
+from exactring.ingest.key_folding import list_cell_forms, list_flag_forms, list_folded_forms
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
-from exactring.ingest.tables.values.key_shapes import may_have_marks
 from exactring.ingest.tables.values.keys import CellKeys, encode_keys, encode_named_keys
 from exactring.ingest.tables.values.text import (
     build_text_array,
@@ -38,12 +33,6 @@ from exactring.ingest.tables.values.text import (
 from exactring.job.arrays import Int32Array, Int64Array
 
 _MAX_LISTED_COUNT = 5
-_FRACTION_FORMS = (
-    (r"^(-?\d+),(\d*[1-9])0*$", r"\1.\2"),
-    (r"^(-?\d+)\.(\d+)$", r"\1,\2"),
-    (r"^(-?\d+)\.(\d)$", r"\1,\20"),
-)
-_FLAG_FORMS = build_text_array("TF01")  # reversed, it has the other form of each
 _FLAG_WORDS = frozenset({*"01tfyn", "true", "false", "yes", "no"})
 
 
@@ -55,8 +44,9 @@ class VariantSearch:
         self._has_exact_key = np.zeros(index.group_count, np.bool_)
         self._variants: set[tuple[str, int]] = set()  # with a group of each
 
-    def add_keys(self, keys: pa.Array) -> None:
-        folded, rows = _list_cell_forms(keys, self._has_second_forms)
+    def add_keys(self, keys: pa.Array, key_count: int | None = None) -> None:
+        """Those after the first key_count are further spellings of numbers."""
+        folded, rows = list_cell_forms(keys, self._has_second_forms, key_count)
         groups = self._index.find_groups(folded)
         if (groups >= 0).any():
             keys, groups = keys.take(rows[groups >= 0]), groups[groups >= 0]
@@ -65,17 +55,16 @@ class VariantSearch:
             variants = keys.filter(~is_exact).to_pylist()
             self._variants.update(zip(variants, groups[~is_exact].tolist(), strict=True))
 
+    def add_cells(self, encoded: CellKeys) -> None:
+        keys = encoded.get_keys().drop_null()
+        spellings = encoded.texts.filter(encoded.numbers.is_valid()).drop_null()
+        self.add_keys(pa.concat_arrays([keys, spellings]), len(keys))
+
     def list_variants(self, is_distinct: bool) -> list[str]:
         """Return those beside their excluded key if is_distinct is true, and else the others."""
         has_key = self._has_exact_key
         distinct = {key for key, group in self._variants if has_key[group]}
         return sorted(distinct if is_distinct else {key for key, _ in self._variants} - distinct)
-
-    def list_pairs(self) -> list[tuple[str, str]]:
-        """Return each variant that occurs beside an excluded key, with each key of its group."""
-        groups = [group for _, group in self._variants if self._has_exact_key[group]]
-        keys = self._index.list_keys(groups)
-        return sorted({(text, key) for text, group in self._variants for key in keys[group]})
 
 
 class FoldedIndex:
@@ -93,15 +82,6 @@ class FoldedIndex:
     def find_groups(self, folded_keys: pa.Array) -> Int32Array:
         """Return the index of each one's group, or a negative number."""
         return self._groups.find_categories(folded_keys) - RESERVED_CATEGORY_COUNT
-
-    def list_keys(self, groups: Sequence[int]) -> defaultdict[int, list[str]]:
-        """Return the keys of each of groups."""
-        folded, rows = list_folded_forms(self._keys, self.has_second_forms)
-        is_listed = np.isin(all_groups := self.find_groups(folded), groups)
-        keys, texts = defaultdict(list), self._keys.take(rows[is_listed]).to_pylist()
-        for group, text in zip(all_groups[is_listed].tolist(), texts, strict=True):
-            keys[group].append(text)
-        return keys
 
     def match_keys(self, keys: pa.Array) -> Mask:
         return self._key_table.find_categories(keys) >= RESERVED_CATEGORY_COUNT
@@ -127,7 +107,6 @@ class VariantMatcher:
         self._examples: list[str] = []
         self.distinct_keys: set[str] = set()  # that were found beside one of keys
         self._search_result: pa.Array | None = None
-        self._doubtful_pair: tuple[str, str] | None = None  # a variant and its excluded key
         self._has_only_flags: bool | None = None
         self._lock = threading.Lock()
 
@@ -138,7 +117,7 @@ class VariantMatcher:
         # +7 is a variant of 007 by its number, and of +007 by its text.
         respelled = np.flatnonzero(convert_to_mask(pc.not_equal(keys, texts)))
         spellings = pa.concat_arrays([keys, texts.take(respelled)])
-        folded, sources = _list_cell_forms(spellings, self._index.has_second_forms, len(keys))
+        folded, sources = list_cell_forms(spellings, self._index.has_second_forms, len(keys))
         if self._index.has_second_forms:
             flags, flag_rows = self._list_flag_forms(column, folded)
             folded, sources = (
@@ -163,17 +142,6 @@ class VariantMatcher:
             self._examples = heapq.nsmallest(_MAX_LISTED_COUNT + 1, examples)
         return np.isin(encoded.codes, rows)
 
-    def check_variants(self) -> None:
-        """Raise InputError if match_rows found a variant on which the files and rows disagree."""
-        if self._doubtful_pair is not None:
-            variant, key = self._doubtful_pair
-            argument = shlex.quote(f"{self.name}={variant}")
-            raise InputError(
-                f"column {self.name!r} has the excluded key {key!r}, and {variant!r}, which may be "
-                f"its spelling in another export. If so, pass --exclude-value {argument}; if it is "
-                f"another key, --lift-exclusion {argument}"
-            )
-
     def match_found_keys(self, keys: pa.Array) -> Mask:
         """Return which of the constructor's keys had a variant that was excluded."""
         folded, owners = list_folded_forms(keys, self._index.has_second_forms)
@@ -187,7 +155,7 @@ class VariantMatcher:
         if self._examples:
             messages.append(
                 f"{describe_keys(self.name, self._examples)}; those records are excluded too. "
-                "--lift-exclusion COLUMN=VALUE keeps one that is another key"
+                "With --preprocessing, --lift-exclusion COLUMN=VALUE keeps one that is another key"
             )
         return messages
 
@@ -207,53 +175,21 @@ class VariantMatcher:
         """Read the column of the whole input, at the first variant and only once."""
         with self._lock:
             if self._search_result is None:
-                is_exact = self._index.has_second_forms
-                keys = self._search_exports(column) if is_exact else self._search_files(column)
+                keys = []
+                for _, parts in itertools.groupby(_read_keys(column), operator.itemgetter(0)):
+                    search = VariantSearch(self._index)
+                    for _, encoded in parts:
+                        search.add_cells(encoded)
+                    keys += search.list_variants(is_distinct=True)
                 self._search_result = build_text_array(keys)
             return self._search_result
 
-    def _search_files(self, column: Column) -> list[str]:
-        """Reader version 3 took each file for one export."""
-        keys = []
-        for _, parts in itertools.groupby(_read_keys(column), operator.itemgetter(0)):
-            search = VariantSearch(self._index)
-            for _, encoded in parts:
-                search.add_keys(encoded.texts.drop_null())
-            keys += search.list_variants(is_distinct=True)
-        return keys
-
-    def _search_exports(self, column: Column) -> list[str]:
-        search, spans = VariantSearch(self._index), StyleSpans()
-        for _, encoded in _read_keys(column):
-            search.add_keys(encoded.get_keys().drop_null())
-            spans.add_rows(encoded.get_keys(), encoded.codes)
-        pairs = search.list_pairs()
-        styles = compute_styles(build_text_array(itertools.chain(*pairs))).reshape(-1, 2).tolist()
-        variants = build_text_array(variant for variant, _ in pairs)
-        is_decided = self._match_digests(self._distinct, variants)
-        folded, rows = _list_cell_forms(variants, has_second_forms=True)
-        is_decided[rows[self._match_digests(self._carried, folded)]] = True
-        file_indices, keys = _find_files(column, {*itertools.chain(*pairs)}), []
-        for (variant, key), item in itertools.compress(
-            zip(pairs, styles, strict=True), ~is_decided
-        ):
-            if not file_indices[key]:
-                continue
-            are_two_exports = spans.are_two_exports(*item)
-            if are_two_exports != file_indices[key].isdisjoint(file_indices[variant]):
-                self._doubtful_pair = self._doubtful_pair or (variant, key)
-            if not are_two_exports:
-                keys.append(variant)
-        return keys
-
     def _list_flag_forms(self, column: Column, folded: pa.Array) -> tuple[pa.Array, Int64Array]:
-        """Return 1 for each T among folded and T for each 1, likewise F and 0, and their indices.
+        """Return the results of list_flag_forms that are forms of an excluded key.
 
         T and F are also grades and sexes, so that needs a column with nothing but flags.
         """
-        positions = pc.index_in(folded, _FLAG_FORMS)
-        rows = np.flatnonzero(convert_to_mask(positions.is_valid()))
-        forms = _FLAG_FORMS[::-1].take(positions.drop_null())
+        forms, rows = list_flag_forms(folded)
         if len(rows) == 0:
             return forms, rows
         is_match = (self._index.find_groups(forms) >= 0) | self._match_digests(self._carried, forms)
@@ -262,34 +198,6 @@ class VariantMatcher:
                 self._has_only_flags = _has_only_flags(column)
         is_match &= bool(self._has_only_flags)
         return forms.filter(is_match), rows[is_match]
-
-
-def _list_cell_forms(
-    keys: pa.Array, has_second_forms: bool, key_count: int | None = None
-) -> tuple[pa.Array, Int64Array]:
-    """Like list_folded_forms, and with the other decimal mark for the first key_count fractions.
-
-    A key keeps its comma only if nothing shows a decimal comma. Excluded keys lack these forms, so
-    1,10 is no variant of 1,1.
-    """
-    folded, rows = list_folded_forms(keys, has_second_forms)
-    for pattern, replacement in (
-        _FRACTION_FORMS if has_second_forms and may_have_marks(keys) else ()
-    ):
-        indices = np.flatnonzero(pc.match_substring_regex(keys[:key_count], pattern))
-        forms = pc.replace_substring_regex(keys.take(indices), pattern, replacement)
-        folded, rows = pa.concat_arrays([folded, forms]), np.append(rows, indices)
-    return folded, rows
-
-
-def _find_files(column: Column, keys: set[str]) -> dict[str, set[int]]:
-    """Return the indices of the files that have each of keys in column."""
-    file_indices: dict[str, set[int]] = {key: set() for key in keys}
-    texts = build_text_array(keys)
-    for file_index, encoded in _read_keys(column) if keys else ():
-        for key in texts.filter(pc.is_in(texts, encoded.get_keys())).to_pylist():
-            file_indices[key].add(file_index)
-    return file_indices
 
 
 def _has_only_flags(column: Column) -> bool:

@@ -150,8 +150,7 @@ class PrepareOptions:
             raise InputError(f"--allow-unknown {self.allow_unknown[0]} needs --preprocessing")
         if self.weight_scale is not None and not 0 < self.weight_scale < math.inf:
             raise InputError(f"--weight-scale {self.weight_scale} must be positive and finite")
-        lifts_stored = self.lifted_exclusions and not self.excluded_filters  # else maybe a variant
-        if (lifts_stored or self.keep_vocabularies) and self.preprocessing is None:
+        if (self.lifted_exclusions or self.keep_vocabularies) and self.preprocessing is None:
             raise InputError("--lift-exclusion and --keep-vocabularies need --preprocessing")
         if self.min_category_count < 1:
             raise InputError(f"--min-category-count {self.min_category_count} must be at least 1")

@@ -32,7 +32,6 @@ from exactring.ingest.dataset_output import STAGED_DATASET_NAME, stage_dataset
 from exactring.ingest.distributions.drift import DriftCheck
 from exactring.ingest.distributions.training_statistics import TrainingStatistics
 from exactring.ingest.encoding import Encoder, get_reading_rules, load_encoder
-from exactring.ingest.exclusions.lifting import lift_new_variants
 from exactring.ingest.fitting.checks.diagnosis import diagnose_input
 from exactring.ingest.fitting.checks.kind_checks import UncertainKindError
 from exactring.ingest.fitting.checks.label_leaks import find_label_leaks
@@ -122,8 +121,6 @@ def prepare_dataset(
     carried = StoredExclusions()
     if stored is not None and original is None:
         carried = stored.list_exclusions(options, rules, dialect.reader_version)
-    elif options.lifted_exclusions:
-        carried = lift_new_variants(options, rules)
     selector = RowSelector(options, rules, carried.items, original, carried)
     with (
         stage_dataset(parse_path(output_directory)) as root,

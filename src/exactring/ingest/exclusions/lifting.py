@@ -10,7 +10,6 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import (
@@ -34,7 +33,7 @@ from exactring.ingest.exclusions.filters import classify_values
 from exactring.ingest.exclusions.matchers import build_matcher
 from exactring.ingest.exclusions.option_values import list_ambiguous_numbers, list_filter_texts
 from exactring.ingest.exclusions.released_items import upgrade_items
-from exactring.ingest.key_folding import list_folded_forms
+from exactring.ingest.key_folding import list_cell_forms, list_flag_forms, list_folded_forms
 from exactring.ingest.options import ColumnFilter, PrepareOptions, normalize_name
 from exactring.ingest.tables.values.key_shapes import split_by_shape
 from exactring.ingest.tables.values.notation import FixedNotation, NumberFormat
@@ -71,9 +70,7 @@ def carry_exclusions(
         else:
             kept = tuple(item for item in items if normalize_name(item.column) != name)
             lifted_columns.add(name)
-        if distinct := _digest_new_variant(text, options, rules):
-            kept = merge_exclusions([*kept, distinct])
-        elif kept == items:
+        if kept == items:
             raise InputError(
                 f"--lift-exclusion {text!r} matches no exclusion of {options.preprocessing}, which "
                 f"has exclusions on the columns {sorted({item.column for item in stored.items})}"
@@ -104,33 +101,6 @@ def carry_exclusions(
         lifted_items=lifted_items or msgspec.UNSET,
         lift_count=(stored.lift_count or 0) + is_counted or msgspec.UNSET,
     )
-
-
-def lift_new_variants(options: PrepareOptions, rules: ValueRules) -> StoredExclusions:
-    """Return the distinct keys that --lift-exclusion names in a command without --preprocessing."""
-    items = []
-    for text in options.lifted_exclusions:
-        if (item := _digest_new_variant(text, options, rules)) is None:
-            raise InputError(
-                f"--lift-exclusion {text!r} needs --preprocessing, since it names no variant of "
-                "an excluded key"
-            )
-        items.append(item)
-    return StoredExclusions(items=merge_exclusions(items))
-
-
-def _digest_new_variant(
-    text: str, options: PrepareOptions, rules: ValueRules
-) -> StoredExclusion | None:
-    """Return COLUMN=VALUE as a distinct key, if options exclude another spelling of VALUE."""
-    column, _, value = text.partition("=")
-    name, canonicalize = normalize_name(column), get_canonicalizer(rules)
-    filters = (item for item in options.excluded_filters if normalize_name(item.column) == name)
-    excluded = {canonicalize(other) for item in filters for other in list_filter_texts(item)}
-    keys = build_text_array([canonicalize(value)])
-    forms = list_folded_forms(build_text_array(excluded - {canonicalize(value)}))[0]
-    is_variant = pc.is_in(list_folded_forms(keys)[0], forms).true_count > 0
-    return digest_tokens(name, "distinct", keys) if is_variant else None
 
 
 def _lift_value(
@@ -178,7 +148,9 @@ def _lift_value(
             for folded in {*list_folded_forms(spellings)[0].to_pylist()} - {key}:
                 kept = _release_folded_form(kept, _digest_key(name, folded), digest)
     for key in keys:
-        folded_digest = digest_tokens(name, "text", list_folded_forms(build_text_array([key]))[0])
+        forms = list_cell_forms(build_text_array([key]))[0]
+        forms = pa.concat_arrays([forms, list_flag_forms(forms)[0]])
+        folded_digest = digest_tokens(name, "text", forms)
         if _has_digest(kept, folded_digest, "text") or _has_digest(kept, folded_digest, "folded"):
             distinct = digest_tokens(name, "distinct", build_text_array([key]))
             kept = merge_exclusions([*kept, distinct])

@@ -121,8 +121,6 @@ class RowFilter:
             rows = np.flatnonzero(~has_value[variants.name if is_exact else ""])
             column = get_column(variants.name).take_rows(rows)
             match_counts[rows] += match_valid_cells(column, variants.match_rows)[0]
-            if checks_cells:
-                variants.check_variants()
         is_excluded = match_counts > 0
         for name, match_cells, is_match in unchecked if checks_cells else ():
             if len(rows := np.flatnonzero(match_counts == is_match)) > 0:
