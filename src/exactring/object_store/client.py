@@ -190,6 +190,16 @@ def _reject_gateway_page(response_dict: dict[str, Any], **_: Any) -> None:
         response_dict.update(status_code=500, body=b"")
 
 
+def _reject_gateway_redirect(operation_model: Any, response_dict: dict[str, Any], **_: Any) -> None:
+    """After a redirect without a region, boto3 sends HeadBucket, and would recurse without end."""
+    http_status = response_dict["status_code"]
+    has_region = "x-amz-bucket-region" in map(str.lower, response_dict["headers"])
+    if operation_model.name == "HeadBucket" and http_status in (301, 302, 307) and not has_region:
+        from botocore.parsers import ResponseParserError
+
+        raise ResponseParserError(f"a redirect with status {http_status} names no region")
+
+
 def _create_client(limits: RequestLimits) -> Any:
     import boto3
     from botocore import UNSIGNED
@@ -198,6 +208,7 @@ def _create_client(limits: RequestLimits) -> Any:
     session = boto3.Session(region_name=os.environ.get("AWS_REGION") or None)
     session.events.register("before-parse.s3", _reject_cut_response)
     session.events.register("before-parse.s3", _reject_gateway_page)
+    session.events.register("before-parse.s3", _reject_gateway_redirect)
     config = Config(
         connect_timeout=limits.connect_timeout_s,
         read_timeout=limits.read_timeout_s,
