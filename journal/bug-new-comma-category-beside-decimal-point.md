@@ -13,7 +13,7 @@ Likewise an excluded `5,6` that matched nothing missed a later file with decimal
 2. An exclusion also compares a cell as its values, the cells that it selected and the key file were read (`cell_readings.py`).
 
 The independent test of this fix found that an excluded `2.5` still missed `2,5` where no column shows a mark. Each is now a variant of the other.
-Two cases without any mark stay open, with expected failures: `1,000` is not the excluded `1`, which would exclude loan 1000, and a file's separator decides whether `2,0` is `2`.
+A cell like `1.500`, which only an undecided comma would exclude, is refused. One case stays open, with an expected failure: without any mark, a file's separator decides whether `2,0` is `2`.
 
 | Rejected | Why |
 |---|---|

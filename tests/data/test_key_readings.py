@@ -182,6 +182,17 @@ def test_excluded_fraction_covers_its_comma_spelling_if_no_column_shows_a_mark(p
 def test_fraction_with_an_undecided_comma_is_a_variant_both_ways(preparer, role, first, second):
     for value, cell in ((first, second), (second, first)):
         select_rows(preparer, ["1", value], exclude_values("id", value), **{role: ["id"]})
-        assert select_rows(preparer, ["1", cell], separator=";", preprocessing=preparer.output) == [
-            1
-        ]
+        assert select_rows(preparer, ["1", cell], preprocessing=preparer.output) == [1]
+
+
+@pytest.mark.parametrize(
+    ("role", "value", "cell"),
+    [("keys", "1", "1,000"), ("categorical", "1500", "1.500"), ("categorical", "6.375", "6,375")],
+)
+def test_cell_that_an_undecided_mark_may_exclude_is_refused(preparer, role, value, cell):
+    select_rows(preparer, [value, "2"], exclude_values("id", value), **{role: ["id"]})
+    options = {"separator": ";", "preprocessing": preparer.output}
+    with pytest.raises(InputError, match="could be decimal or group thousands"):
+        select_rows(preparer, [cell, "2"], **options)
+    assert select_rows(preparer, [cell, "2"], dialect=Dialect(decimal_mark=","), **options) == [0]
+    assert select_rows(preparer, ["7,125", "2"], **options) == []

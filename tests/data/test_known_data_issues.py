@@ -78,14 +78,6 @@ def test_zero_fraction_has_one_key_in_files_with_different_separators(preparer):
     assert result.manifest.preprocessing.categorical_columns[0].cardinality == 4
 
 
-@expect_failure("if nothing shows a decimal mark, the key 1,000 stays as it is written")
-def test_excluded_integer_carries_over_to_three_decimals_or_is_refused(preparer):
-    select_rows(preparer, [1, 2], exclude_values("id", "1"), keys=["id"])
-    with contextlib.suppress(InputError):
-        options = {"separator": ";", "preprocessing": preparer.output}
-        assert select_rows(preparer, ["1,000", "2,000"], **options) == [0]
-
-
 @expect_failure("a variant of an excluded key stays only if one file has both spellings")
 def test_split_between_a_key_and_its_variant_keeps_the_dataset_hash(preparer):
     table = pa.table({"id": ["x", "Ab7", "ab7", "y"], "age": range(4), "default": [0, 1, 0, 1]})
@@ -95,11 +87,3 @@ def test_split_between_a_key_and_its_variant_keeps_the_dataset_hash(preparer):
     )
     expected = preparer.prepare_inputs(whole, **options).dataset_hash
     assert preparer.prepare_inputs(parts, **options).dataset_hash == expected
-
-
-@expect_failure("if nothing shows a decimal mark, the category 1.500 is 1.5")
-def test_excluded_category_carries_over_to_point_grouping_or_is_refused(preparer):
-    select_rows(preparer, [1500, 2], exclude_values("id", "1500"), categorical=["id"])
-    with contextlib.suppress(InputError):
-        options = {"separator": ";", "preprocessing": preparer.output}
-        assert select_rows(preparer, ["1.500", "2"], **options) == [0]

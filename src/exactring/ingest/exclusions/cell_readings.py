@@ -17,7 +17,7 @@ from exactring.ingest.tables.chunk import Column, Mask, convert_to_numpy
 from exactring.ingest.tables.values.key_decisions import ROUNDED_SHAPES
 from exactring.ingest.tables.values.key_shapes import AMBIGUOUS_PATTERNS, split_by_shape
 from exactring.ingest.tables.values.notation import FixedNotation, Notation, NumberFormat
-from exactring.ingest.tables.values.numbers import match_pattern
+from exactring.ingest.tables.values.numbers import match_pattern, refuse_ambiguous_marks
 from exactring.ingest.tables.values.text import encode_texts
 
 _LONG_INTEGER_PATTERNS = {"2^24": r"^[-+]?(?:\d[ ,']?){8}", "2^53": r"^[-+]?\d+(?:\D?\d{3}){5}$"}
@@ -107,7 +107,20 @@ class ReadingMatcher:
             if len(rows := np.flatnonzero(mask & ~is_match)) > 0:
                 part = replace(column.take_rows(rows), notation=build_notation(reading))
                 is_match[rows] = match_valid_cells(part, self.match_cells)[0]
+        if not self.is_range and has_text_type(column.cells):
+            self._refuse_undecided_cells(column, is_match)
         return is_match
+
+    def _refuse_undecided_cells(self, column: Column, is_match: Mask) -> None:
+        """Raise CellError for a cell like 1.500 that only a possible decimal comma selects."""
+        notation, name = column.notation, column.name
+        for shape, mask in split_by_shape(column.cells).items():
+            if shape in AMBIGUOUS_PATTERNS and notation.is_mark_undecided(name, shape):
+                comma = FixedNotation(notation.get_kind(name), NumberFormat(","))
+                is_selected, _ = match_valid_cells(
+                    replace(column, notation=comma), self.match_cells
+                )
+                refuse_ambiguous_marks(column, is_selected & mask & ~is_match)
 
     def _find_differences(
         self, column: Column, readings: Collection[CellReading]

@@ -112,6 +112,10 @@ class Notation:
             return NumberFormat(self.find_text_mark(name, shape))
         return self.find_number_format(name, shape)
 
+    def is_mark_undecided(self, name: str, shape: str) -> bool:
+        """Return whether nothing decides the mark of such keys, and their file may have either."""
+        return False
+
     def get_stored_readings(self, name: str) -> Sequence[CellReading]:
         """Return the readings of earlier datasets in which exclusions compare this column too."""
         return ()
@@ -414,6 +418,14 @@ class FileNotation(Notation):
             reading = CellReading(shape=shape, decimal_mark=mark)
             finder.key_decisions.texts.add_readings(name, [reading])
         return mark
+
+    def is_mark_undecided(self, name: str, shape: str) -> bool:
+        if not self._may_group_with_points:
+            return False
+        if self.get_kind(name) != "text":
+            return bool(self.find_number_format(name, shape).ambiguous_marks)
+        stored_marks = (self._finder.stored.text_marks or {}).get(name, {})
+        return shape not in stored_marks and self._find_file_mark(name) is None
 
     def _find_file_mark(self, name: str) -> str | None:
         """Return the mark that the options or the numeric columns give this text column."""
