@@ -13,4 +13,4 @@ Training is deterministic, so that is a proof, which a rule from the weight's si
 
 **Cost.** At least one full training in `init`, also with `--trials 0`.
 
-**Limits.** A dataset of over 1 GiB of records and the job of `init --warm-start` are not trained in advance. An overflow there exits with 3 and names the remedies.
+Warm starts and large datasets followed in [bug-new-warm-start-job-overflows.md](bug-new-warm-start-job-overflows.md).

@@ -7,12 +7,16 @@ import pyarrow as pa
 import pytest
 
 from exactring import api
+from exactring.errors import InputError
 from tests.support.bundles import train_and_export
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("weight", "trial_count"), [(64, 0), (50, 2)])
-def test_job_does_not_overflow(tmp_path, weight, trial_count):
+@pytest.mark.parametrize(
+    ("weight", "trial_count", "max_bytes"), [(64, 0, 2**30), (50, 2, 2**30), (64, 0, 1000)]
+)
+def test_job_does_not_overflow(tmp_path, monkeypatch, weight, trial_count, max_bytes):
+    monkeypatch.setattr("exactring.tuning.job_writer._MAX_TRIAL_BYTES", max_bytes)
     generator = np.random.default_rng(1)
     scores = generator.normal(size=2000)
     columns = {
@@ -28,3 +32,32 @@ def test_job_does_not_overflow(tmp_path, weight, trial_count):
     metrics = api.evaluate(bundle, table)
     assert metrics.step == result.steps and metrics.auc > 0.7
     assert result.validation_log_loss != math.inf
+
+
+def build_week(seed, negative_weight):
+    generator = np.random.default_rng(seed)
+    scores = generator.normal(size=1500)
+    labels = generator.random(1500) < 1 / (1 + np.exp(1 + 8 * scores))
+    keys = [f"Z{key}" for key in generator.integers(375, size=1500)]
+    weights = np.where(labels, 1, negative_weight)
+    return pa.table({"score": scores, "zip": keys, "weight": weights, "default": labels})
+
+
+@pytest.mark.slow
+def test_warm_start_that_overflows_is_refused_with_a_remedy(tmp_path):
+    options = api.PrepareOptions(label="default", weight="weight")
+    api.prepare(build_week(1, 1), tmp_path / "dataset", label=options)
+    api.init(tmp_path / "dataset", tmp_path / "job.toml", trials=0)
+    bundle = train_and_export(tmp_path / "job.toml", tmp_path).bundle
+
+    def write_next_job(name, scale):
+        options = api.PrepareOptions(label="default", preprocessing=bundle, weight_scale=scale)
+        api.prepare(build_week(2, 64), tmp_path / name / "dataset", label=options)
+        api.init(tmp_path / name / "dataset", tmp_path / name / "job.toml", warm_start=bundle)
+        return tmp_path / name / "job.toml"
+
+    with pytest.raises(InputError, match="lower --weight-scale"):
+        write_next_job("unscaled", None)
+    assert not (tmp_path / "unscaled/job.toml").exists()
+    next_bundle = train_and_export(write_next_job("scaled", 0.125), tmp_path / "scaled").bundle
+    assert api.evaluate(next_bundle, build_week(2, 64)).auc > 0.9

@@ -16,7 +16,7 @@ from exactring.datasets.manifest import read_data_summary, read_manifest
 from exactring.datasets.source import open_source
 from exactring.errors import InputError
 from exactring.ingest.options import normalize_name
-from exactring.job.arrays import UNIT_SAMPLE_WEIGHT, Batch
+from exactring.job.arrays import Batch
 from exactring.job.column_selection import list_selected_names
 from exactring.job.constraints import describe_constraints, resolve_constraints
 from exactring.job.layout import Layout
@@ -25,9 +25,10 @@ from exactring.numerics.sampling.excluded_records import collect_excluded_record
 from exactring.object_store import S3Path
 from exactring.saved_state.outputs import write_output_file
 from exactring.tuning.large_batch import choose_batch_factor, scale_job
+from exactring.tuning.overflow_check import find_rate_divisor, has_large_weights
 from exactring.tuning.search import MAX_UNSELECTED_COLUMN_COUNT, LocalSearch
 from exactring.tuning.settings import LARGE_RECORD_COUNT, Settings, build_job, choose_settings
-from exactring.tuning.trials import FOLD_COUNT, CrossValidation, Score, find_overflow
+from exactring.tuning.trials import FOLD_COUNT, CrossValidation, Score
 
 DEFAULT_TRIAL_COUNT = 20
 WIDE_TRIAL_COUNT = 30  # with the trials that select columns
@@ -36,8 +37,6 @@ WIDE_TRIAL_COUNT = 30  # with the trials that select columns
 # at most 0.001 AUC (journal/init.md); with 400, about 0.003 (journal/column-selection.md).
 _MAX_UNTUNED_COLUMN_COUNT = 100
 _MAX_CONFIRMATION_COUNT = 4
-_MAX_HALVING_COUNT = 8
-_MAX_UNCHECKED_WEIGHT = 4 * UNIT_SAMPLE_WEIGHT
 _MAX_TRIAL_BYTES = 1 << 30  # of records; each running fold holds a copy
 _MIN_CLASS_COUNT = 2 * FOLD_COUNT  # with fewer records of a class, trials would compare noise
 
@@ -81,7 +80,7 @@ def write_job_file(
             report_trial(len(scores), score)
 
     trial_count = _choose_trial_count(job, trial_count)
-    if has_large_weights := _has_large_weights(job, dataset):
+    if may_overflow := has_large_weights(job, JobPaths(dataset)):
         settings, job = _avoid_overflow(settings, job, dataset, 1)
     start_job = job
     if trial_count:
@@ -90,7 +89,7 @@ def write_job_file(
         settings = search.find_settings(settings, data)
         if scores:
             settings, job = _confirm_settings(settings, scores, validation, dataset)
-    if has_large_weights and scale_job(job, target_worker_count) != start_job:
+    if may_overflow and scale_job(job, target_worker_count) != start_job:
         settings, job = _avoid_overflow(settings, job, dataset, target_worker_count)
     job, score = scale_job(job, target_worker_count), scores.get(settings)
     score = score if score and math.isfinite(score.log_loss) else None
@@ -107,28 +106,20 @@ def write_job_file(
     )
 
 
-def _has_large_weights(job: Job, dataset: Path) -> bool:
-    """Return false also for a dataset that is too large to train on here."""
-    if not job.data.has_weights or _count_record_bytes(job) > _MAX_TRIAL_BYTES:
-        return False
-    return bool(_read_included_records(job, dataset).weights.max() > _MAX_UNCHECKED_WEIGHT)
-
-
 def _avoid_overflow(
     settings: Settings, job: Job, dataset: Path, worker_count: int
 ) -> tuple[Settings, Job]:
-    """Halve the learning rate until job, scaled to worker_count, trains to its last step.
-
-    A delta is a sample's weight times a product of the model's weights, which grow with the rate.
-    """
+    """Halve the learning rate until job, scaled to worker_count, trains to its last step."""
     columns = {item.column: item.index for item in job.model.columns or ()}
-    source, bitmaps = open_source(job, dataset), open_bitmaps(job, JobPaths(dataset))
-    for _ in range(_MAX_HALVING_COUNT):
-        if (error := find_overflow(scale_job(job, worker_count), source, bitmaps)) is None:
-            return settings, job
-        settings = settings._replace(learning_rate=settings.learning_rate / 2)
-        job = build_job(settings, job.data, columns)
-    raise InputError(f"no learning rate suits the weights; lower --weight-scale: {error}")
+
+    def divide_rate(divisor: int) -> tuple[Settings, Job]:
+        divided = settings._replace(learning_rate=settings.learning_rate / divisor)
+        return divided, build_job(divided, job.data, columns)
+
+    def build_scaled_job(divisor: int) -> tuple[Job, JobPaths]:
+        return scale_job(divide_rate(divisor)[1], worker_count), JobPaths(dataset)
+
+    return divide_rate(find_rate_divisor(build_scaled_job))
 
 
 def _count_record_bytes(job: Job) -> int:

@@ -21,7 +21,7 @@ from exactring.job.job_file import (
     describe_job_file,
 )
 from exactring.job.layout import Layout
-from exactring.job.spec import Job, hash_job
+from exactring.job.spec import Job, JobPaths, hash_job
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.outputs import write_output_file
 from exactring.tuning.job_writer import (
@@ -32,8 +32,9 @@ from exactring.tuning.job_writer import (
     read_constraints,
 )
 from exactring.tuning.large_batch import scale_job
+from exactring.tuning.overflow_check import find_rate_divisor, has_large_weights
 
-_RATE_FACTOR = Decimal("0.25")
+_RATE_DIVISOR = 4
 
 
 def write_next_job_file(
@@ -59,9 +60,10 @@ def write_next_job_file(
         table["model"]["monotonic"] = describe_constraints(constraints)  # must be the bundle's
     table["data"]["path"] = str(dataset.resolve())
     table["model"]["warm_start"] = str(bundle_directory.resolve())
-    with tempfile.TemporaryDirectory(prefix="exactring-") as name:  # refuses what `train` would
-        (draft_path := Path(name) / "job.toml").write_text("".join(_format_table(table)), "utf-8")
-        job, _ = load_job_or_bundle(draft_path)
+    job, paths = _load_table(table)
+    if has_large_weights(job, paths):
+        divisor = find_rate_divisor(lambda value: _load_table(_divide_rates(table, value)))
+        job, _ = _load_table(table := _divide_rates(table, divisor))
     table["data"]["path"] = format_relative_path(dataset, output_path)
     table["model"]["warm_start"] = format_relative_path(bundle_directory, output_path)
     count = job.data.included_count
@@ -87,12 +89,25 @@ def _choose_table(parent: Job, record_count: int, worker_count: int) -> dict[str
     steps = math.ceil(parent.steps * Fraction(record_count, parent.data.included_count))
     table = describe_job_file(scale_job(replace(parent, steps=min(steps, MAX_STEPS)), worker_count))
     del table["data"]["synthetic"]
-    if parent.model.warm_start_hash is None:  # else its rates are already those of a warm start
-        optimizer = table["optimizer"]
-        for name in [name for name in optimizer if name.endswith("learning_rate")]:
-            rate = round(optimizer[name] * _RATE_FACTOR, MAX_DECIMAL_PLACES).normalize()
-            optimizer[name] = max(rate, Decimal(MIN_LEARNING_RATE))
-    return table
+    # The rates of a parent with a warm start are already divided.
+    return _divide_rates(table, _RATE_DIVISOR if parent.model.warm_start_hash is None else 1)
+
+
+def _divide_rates(table: dict[str, Any], divisor: int) -> dict[str, Any]:
+    if divisor == 1:
+        return table
+    optimizer = dict(table["optimizer"])
+    for name in [name for name in optimizer if name.endswith("learning_rate")]:
+        rate = round(optimizer[name] / Decimal(divisor), MAX_DECIMAL_PLACES).normalize()
+        optimizer[name] = max(rate, Decimal(MIN_LEARNING_RATE))
+    return table | {"optimizer": optimizer}
+
+
+def _load_table(table: dict[str, Any]) -> tuple[Job, JobPaths]:
+    """Raise InputError for a job file that `train` would refuse."""
+    with tempfile.TemporaryDirectory(prefix="exactring-") as name:
+        (draft_path := Path(name) / "job.toml").write_text("".join(_format_table(table)), "utf-8")
+        return load_job_or_bundle(draft_path)
 
 
 def _format_table(table: dict[str, Any]) -> Iterator[str]:

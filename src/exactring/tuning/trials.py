@@ -1,7 +1,6 @@
 """The cross-validated score of some settings. It is the same on every machine."""
 
 import math
-from contextlib import closing
 from typing import NamedTuple
 
 import numpy as np
@@ -153,18 +152,6 @@ def _build_narrow_job(settings: Settings, data: DataSummary, columns: Int64Array
         replace(item, index=int(columns.searchsorted(item.index))) for item in settings.monotonic
     )
     return build_job(settings._replace(monotonic=constraints), summarize_columns(data, columns))
-
-
-def find_overflow(job: Job, source: RecordSource, bitmaps: Bitmaps) -> OverflowRefusal | None:
-    """Train job on all cores, and return the error that ends it, if any."""
-    with closing(ThreadPool(count_available_cores())) as pool:
-        trainer = LocalTrainer(job, source, pool, bitmaps=bitmaps)
-        try:
-            for _ in range(job.steps):
-                trainer.run_step()
-        except OverflowRefusal as error:
-            return error
-    return None
 
 
 def _train_and_predict(
