@@ -33,3 +33,24 @@ def test_training_files_are_scored_and_other_files_refused(tmp_path, caplog, has
         for inputs in renamed, [write_rows(sources[0], renamed[0]), sources[1]]:
             with pytest.raises(InputError, match="unknown keys"):
                 model.predict(inputs)
+
+
+@pytest.mark.parametrize(
+    ("column", "values"),
+    [
+        ("servicer", ["Acme", "Cedar", "Birch", "ACME"]),
+        ("cohort", ["q1", "q2", "q3", "q4"]),
+    ],
+)
+def test_training_file_under_another_partition_value_is_refused(tmp_path, column, values):
+    paths = [tmp_path / "in" / f"{column}={value}" / "a.csv" for value in values]
+    for index in range(3):
+        write_rows(paths[index], build_rows(index))
+    options = {"excluded_filters": [ColumnFilter(column=column, values=[values[2]])]}
+    options = {"excluded_rows": [(80, 120)]} if column == "cohort" else options
+    with api.load_model(build_bundle(tmp_path, tmp_path / "in", keys=["id"], **options)) as model:
+        paths[1].unlink()
+        assert len(model.predict(tmp_path / "in")) == 80
+        paths[0].parent.rename(paths[3].parent)
+        with pytest.raises(InputError, match="unknown keys"):
+            model.predict(tmp_path / "in")

@@ -1,6 +1,7 @@
 """`evaluate` and `predict`: a saved model applied to raw rows, in bounded memory."""
 
 import logging
+from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import Any, Self
@@ -10,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from exactring.datasets.stored_exclusions import BundleLineage
+from exactring.datasets.stored_exclusions import BundleLineage, StoredExclusions
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import ExactringError, InputError
 from exactring.ingest.distributions.drift import DriftError
@@ -29,6 +30,7 @@ from exactring.scoring.evaluation import Evaluator
 from exactring.scoring.metrics import Evaluation, Float64Array
 from exactring.scoring.saved_model import SavedModel, Scorer, load_model
 from exactring.scoring.segments import SegmentColumns
+from exactring.scoring.training_partitions import is_excluded_partition, is_recorded_period
 
 PROBABILITY_COLUMN = "probability"
 
@@ -56,10 +58,12 @@ class Model:
         self._table_pool = OrderedPool()
         with source.open_preprocessing(self._saved.job) as directory:
             self._encoder = InputEncoder(directory, dataset_hash, self._table_pool)
-        self._lineage = None
+        self._lineage, self._exclusions = None, StoredExclusions()
         with suppress(ExactringError, OSError, *DECODE_ERRORS):  # scores do not depend on it
             content = source.read_lineage(self._saved.job) or b"{}"
-            self._lineage = msgspec.json.decode(content, type=BundleLineage).dataset
+            lineage = msgspec.json.decode(content, type=BundleLineage)
+            self._lineage = lineage.dataset
+            self._exclusions = lineage.exclusions or StoredExclusions()
         self.preprocessing = self._encoder.profile.preprocessing
         self.training_histograms = self._encoder.profile.histograms
         self._scorer = Scorer(self._saved, thread_count)
@@ -209,10 +213,33 @@ class Model:
             for rows in self._encoder.encode_rows(inputs, **options):
                 yield rows, self._scorer.score_batch(rows.batch)
         except DriftError as error:  # raised after the last row
-            if not self._are_training_files(inputs, options.get("dialect") or Dialect()):
+            dialect = options.get("dialect") or Dialect()
+            if not self._are_training_files(inputs, dialect) or any(
+                self._has_unknown_partitions(inputs, dialect, name) for name in error.problems
+            ):
                 raise
-            for problem in error.problems:
+            for problem in error.problems.values():
                 options.get("warn", _logger.warning)(problem)
+
+    def _has_unknown_partitions(self, inputs: Inputs, dialect: Dialect, column: str) -> bool:
+        """Return whether column is refused for partition values that the lineage does not have."""
+        assert self._lineage is not None
+        items, rules = self._exclusions.items, self.preprocessing.rules
+        sources = [
+            source
+            for source in list_sources(inputs, lambda _: None)
+            if column in map(normalize_name, source.partition_values)
+            and not is_recorded_period(source, column, self._lineage)
+            and not is_excluded_partition(source, column, items, rules, dialect, self._table_pool)
+        ]
+        parts = self._encoder.encode_rows(
+            sources, with_labels=False, dialect=dialect, warn=lambda _: None
+        )
+        try:
+            deque(parts if sources else (), maxlen=0)
+        except DriftError as error:
+            return column in error.problems
+        return False
 
     def _are_training_files(self, inputs: Inputs, dialect: Dialect) -> bool:
         """Return whether each of inputs is a source file of the dataset, and is read as it was."""

@@ -54,11 +54,11 @@ _MAX_INSPECTED_KEY_COUNT = 64
 
 
 class DriftError(InputError):
-    """problems describes each refused column."""
+    """problems describes each refused column, by its name."""
 
-    def __init__(self, message: str, problems: Sequence[str] = ()) -> None:
+    def __init__(self, message: str, problems: dict[str, str] | None = None) -> None:
         super().__init__(message)
-        self.problems = problems
+        self.problems = problems or {}
 
 
 class _Finding(NamedTuple):
@@ -157,17 +157,17 @@ class DriftCheck:
         ):
             if column not in findings or finding.is_refused > findings[column].is_refused:
                 findings[column] = finding
-        problems = []
+        problems = {}
         for column, (text, is_refused) in sorted(findings.items()):
             name = self._profile.names[column]
             if is_refused and self._profile.can_refuse and name not in self._allowed_names:
-                problems.append(f"column {name!r}: {text}")
+                problems[name] = f"column {name!r}: {text}"
             else:
                 warn(f"column {name!r}: {text}")
         if problems:
             raise DriftError(
-                f"{'. '.join(problems)}. Check the spelling, type and unit against the training "
-                "files, or pass --allow-unknown COLUMN",
+                f"{'. '.join(problems.values())}. Check the spelling, type and unit against "
+                "the training files, or pass --allow-unknown COLUMN",
                 problems,
             )
 

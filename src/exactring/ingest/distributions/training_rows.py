@@ -46,7 +46,7 @@ class TrainingRowsCheck:
             try:
                 drift_check.report_findings(warn)
             except DriftError as error:
-                for problem in error.problems:
+                for problem in error.problems.values():
                     warn(problem)
 
     def _is_training_input(self) -> bool:
