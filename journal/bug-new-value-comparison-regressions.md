@@ -10,6 +10,6 @@
 | A float32 amount above 131,072 differed from its CSV text: a copy passed, and an honest `rebuild` failed. A time of day hid a copy too | Its hundredths were hashed, which its shortest text lacks. A time had a zero fraction | Those digits have their own hash, which a float32 column lacks. The fraction is trimmed |
 
 Many small files with a rare label were also slow, because equal labels led to hashing every column. Files under 32 rows are now told apart
-by name first, and the others by three columns. A float16 column still hides a copy: its shortest text is another float32, also as a feature.
+by name first, and the others by three columns. For float16, see [bug-new-float16-hides-copy.md](bug-new-float16-hides-copy.md).
 
 **Test.** The last tests of `tests/data/test_duplicate_files.py` and `tests/audit/test_erased_sources.py`; seen to fail without the fix.

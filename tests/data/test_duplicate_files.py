@@ -135,3 +135,15 @@ def test_named_index_of_a_data_frame_hides_no_copy(preparer):
         preparer.prepare_inputs([path, copy], keys=["id"])
     pq.write_table(table.set_column(0, "id", pa.array(range(40))), other := path.with_name("b.pq"))
     assert preparer.prepare_inputs([copy, other], keys=["id"]).manifest.record_count == 80
+
+
+@pytest.mark.parametrize("format_value", [str, lambda value: repr(float(value))])
+def test_float16_column_hides_no_copy(preparer, format_value):
+    rates = np.random.default_rng(0).uniform(0, 20, 40).astype(np.float16)
+    columns = {"rate": rates, "default": [0, 1] * 20}
+    path = preparer.write_file(format_csv(columns | {"rate": list(map(format_value, rates))}))
+    pq.write_table(pa.table(columns), copy := path.with_suffix(".parquet"))
+    with pytest.raises(InputError, match="has the same content as"):
+        preparer.prepare_inputs([path, copy])
+    pq.write_table(pa.table(columns | {"rate": np.nextafter(rates, np.float16(99))}), copy)
+    assert preparer.prepare_inputs([path, copy]).manifest.record_count == 80

@@ -11,6 +11,8 @@ from collections.abc import Hashable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 from exactring.datasets.manifest import ValueRules
 from exactring.errors import InputError
@@ -112,12 +114,14 @@ def _read_chunks(
 class _RowComparison:
     def __init__(self, label: str, dialect: Dialect, rules: ValueRules, pool: OrderedPool) -> None:
         self._label, self._dialect, self._rules, self._pool = label, dialect, rules, pool
+        self._float16_names: set[str] = set()
 
     def find_equal_rows(self, files: list[Source]) -> Iterator[tuple[Source, Source]]:
         """Yield the pairs with equal values. Only files whose first rows agree are read whole."""
         heads = {item.name: self._hash_values(item, _HEAD_ROW_COUNT, []) for item in files}
         keys = (_build_group_key(item, heads[item.name]) for item in files)
         for candidates in _group_files(files, keys):
+            self._float16_names = {*itertools.chain(*map(_list_float16_names, candidates))}
             # A copy may lack ignored columns.
             names = sorted(set.intersection(*(heads[item.name].names for item in candidates)))
             sampled_names = names[:: -(-len(names) // _SAMPLED_COLUMN_COUNT)]
@@ -148,7 +152,9 @@ class _RowComparison:
                 all_names = set(chunk.spellings)
                 selected = {normalize_name(self._label), *names}
                 for name in selected & {*rows.table.column_names}:
-                    hashers[name].add_cells(_serialize_column(rows.get_column(name, self._rules)))
+                    cells = _serialize_column(rows.get_column(name, self._rules))
+                    is_float16 = name in self._float16_names
+                    hashers[name].add_cells(_round_to_float16(cells) if is_float16 else cells)
                 if (row_count := row_count + rows.row_count) == max_row_count:
                     break
         except InputError:
@@ -179,6 +185,19 @@ def _serialize_column(column: Column) -> SerializedCells:
             parse_dates(column.take_rows(np.arange(1)))  # fails early for most other columns
             return serialize_numbers(parse_dates(column))
     return serialize_cells(column, converts_dates=False)
+
+
+def _list_float16_names(source: Source) -> list[str]:
+    if source.format == "parquet":
+        with contextlib.suppress(OSError, pa.ArrowException), source.path.open("rb") as file:
+            return [normalize_name(x.name) for x in pq.read_schema(file) if x.type == pa.float16()]
+    return []
+
+
+def _round_to_float16(cells: SerializedCells) -> SerializedCells:
+    """The shortest text of a float16, such as 0.1 for 0.09998, is another float32."""
+    with np.errstate(over="ignore", invalid="ignore"):
+        return cells._replace(numbers=np.frombuffer(cells.numbers, "<f4").astype("<f2").tobytes())
 
 
 def _get_stem(source: Source) -> str:
