@@ -23,5 +23,8 @@ fix. The spreadsheet and the data frame there are imitations of their spellings.
 
 **Limits:** An edit that looks like saving again passes, such as dropped leading zeros or seconds in an ignored column. It changes no
 record. A bundle of a released commit has no cell hashes, so nothing can tell an edit from an erasure there; its warning says so.
+That bundle has only the SHA-256 of the whole file, which needs the erased bytes, and the encoded records, which the edit keeps
+(`test_lineage_without_cell_hashes_refuses_an_edit`, expected to fail). The rule for other than numeric and date features was later
+[narrowed](bug-new-rebuild-rejects-converted-cells.md).
 
 **Cost:** With any excluded record, `prepare` reads the input once more, including the ignored columns. That pass has no checkpoints.

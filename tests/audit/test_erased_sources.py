@@ -189,3 +189,85 @@ def test_float32_amounts_may_be_saved_as_text(tmp_path, number_type):
     rows = build_rows(0).set_column(1, "income", amounts.cast(number_type))
     copy = write_rows(tmp_path / "a.csv", rows[1:])
     assert rebuild_dataset(bundle, copy, tmp_path / "out").unmatched_sources == [str(source)]
+
+
+def erase_with_notes(directory, notes, saved_notes, edit_document=lambda _: None):
+    """Return the result of `rebuild` after an erasure that also replaces the ignored column."""
+
+    def write_source(cells, start):
+        rows = build_rows(0).set_column(2, "note", pa.array(cells * 20))[start:]
+        if isinstance(cells[0], str):
+            return write_rows(directory / "a.csv", rows)
+        pq.write_table(rows, directory / "a.parquet")
+        return directory / "a.parquet"
+
+    bundle = build_bundle(directory, write_source(notes, 0), keys=["id"], excluded_rows=[(0, 1)])
+    edit_lineage(bundle, edit_document)
+    return rebuild_dataset(bundle, write_source(saved_notes, 1), directory / "out")
+
+
+@pytest.mark.parametrize(
+    ("notes", "saved_notes"),
+    [([[1, None], [2]], [[1.0, None], [2.0]]), ([timedelta(0, 1), None], [10**6, None])],
+)
+def test_converted_type_is_named_and_not_refused(tmp_path, notes, saved_notes):
+    (warning,) = erase_with_notes(tmp_path, notes, saved_notes).warnings
+    assert "the columns ['note'] were edited, or converted" in warning
+
+
+def test_converted_texts_are_named_and_not_refused(tmp_path):
+    conversions = [
+        ("t", "true"),
+        ("09:30", "09:30:00"),
+        ("31 Jan 2020 20:56:01", "2020-01-31 20:56:01"),
+        ("Friday, January 31, 2020", "Fri Jan 31 2020"),
+        ("ABCDEF01-0000-4000-8000-00000000000A", "abcdef01-0000-4000-8000-00000000000a"),
+        ("4000000000000123", "4000000000000120"),
+        ("123456789012", "1.23457E+11"),
+        ("0.123456789", "0.12"),
+        ("SEPT2", "2-Sep"),
+        ("0x1F", "31"),
+        ("=1+1", "2"),
+        ("Zoë Smith", "Zo? Smith"),
+    ]
+    names = [f"note{index:02}" for index in range(len(conversions))]
+
+    def write_source(index, labels):
+        columns = {name: [pair[index]] * 40 for name, pair in zip(names, conversions, strict=True)}
+        rows = pa.table(build_rows(0).to_pydict() | columns | {"default": labels * 20})
+        return write_rows(tmp_path / "a.csv", rows[index:])
+
+    options = {"keys": ["id"], "ignore": ["note", *names], "excluded_rows": [(0, 1)]}
+    bundle = build_bundle(tmp_path, write_source(0, ["yes", "no"]), **options)
+    result = rebuild_dataset(bundle, write_source(1, ["true", "false"]), tmp_path / "out")
+    assert str(["default", *names]) in result.warnings[0]
+
+
+def test_replaced_identifiers_are_refused(tmp_path):
+    with pytest.raises(MismatchError, match="column 'note'"):
+        erase_with_notes(tmp_path, ["L1", "L2"], ["OTHER-L1", "OTHER-L2"])
+
+
+@pytest.mark.xfail(strict=True, reason="the edit cannot be told from a conversion by a tool")
+def test_edit_outside_the_stable_forms_is_refused(tmp_path):
+    with pytest.raises(MismatchError):
+        erase_with_notes(tmp_path, ["09:30", "10:30"], ["09:30", "11:30"])
+
+
+@pytest.mark.xfail(strict=True, reason="an earlier release stored no hash of the included cells")
+def test_lineage_without_cell_hashes_refuses_an_edit(tmp_path):
+    def remove_hashes(document):
+        del document["dataset"]["sources"][0]["cell_hashes"]
+
+    with pytest.raises(MismatchError):
+        erase_with_notes(tmp_path, ["L1", "L2"], ["L1", "L3"], remove_hashes)
+
+
+def test_erasing_the_only_evidence_of_a_decimal_mark_is_accepted(tmp_path):
+    rows = build_rows(0).set_column(2, "note", pa.array(["1,234"] * 40))
+    rows = rows.set_column(1, "income", pa.array(["0,5", *map(str, range(39))]))
+    options, source = pyarrow.csv.WriteOptions(delimiter=";"), tmp_path / "a.csv"
+    pyarrow.csv.write_csv(rows, source, options)
+    bundle = build_bundle(tmp_path, source, keys=["id"], excluded_rows=[(0, 1)])
+    result = rebuild_dataset(bundle, write_rows(source, rows[1:]), tmp_path / "out")
+    assert result.unmatched_sources == [str(source)]

@@ -62,6 +62,8 @@ class LineageChecker:
         self.variant_records: dict[str, int] = {}  # by such a column, its first trained variant
         self._editable_names: set[str] = set()  # of the sources that had an excluded record
         self._visited_names: set[str] = set()
+        # By source name, the columns that differ in a way that saving the file may have caused.
+        self.unproved_columns: dict[str, list[str]] = {}
 
     def check_rows(self, rows: IncludedRows, rules: ValueRules) -> None:
         chunk, start = rows.chunk, rows.chunk.first_index
@@ -123,11 +125,20 @@ class LineageChecker:
         for (item, source), actual in zip(present, hashes, strict=True):
             if item.is_identical or (expected := item.record.cell_hashes) is None:
                 continue
-            columns = [f"column {x!r}" for x, _ in expected.digits.items() - actual.digits.items()]
+            names = {name for name, _ in expected.digits.items() - actual.digits.items()}
+            converted_names = set()
+            for name, (value_hash, notation_hash) in expected.columns.items():
+                actual_value_hash, actual_notation_hash = actual.columns.get(name, (None, None))
+                if actual_value_hash != value_hash:
+                    names.add(name)
+                if actual_notation_hash != notation_hash:
+                    converted_names.add(name)
+            self.unproved_columns[source.name] = sorted(
+                (names & converted_names) | (actual.columns.keys() - expected.columns.keys())
+            )
+            columns = [f"column {name!r}" for name in names - converted_names]
             if actual.used != expected.used:
                 columns.append("one of the used columns")
-            if expected.unused not in (None, actual.unused):
-                columns.append("one of the ignored columns")
             if columns:
                 raise MismatchError(
                     f"{source.name} has included records with other cells than "

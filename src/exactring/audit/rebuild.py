@@ -150,7 +150,8 @@ class _DatasetBuilder:
             checker.check_cell_hashes,
         )
         edited = [item for item in pairing if not item.is_identical]
-        warnings = list(map(_describe_substitute, edited)) + [
+        warnings = [_describe_substitute(item, checker.unproved_columns) for item in edited]
+        warnings += [
             f"the exclusions on column {name!r} were not checked: {LINEAGE_NAME} has no values "
             "that can be compared with its cells"
             for name in sorted(checker.unchecked_columns)
@@ -245,13 +246,18 @@ def _decode_options(bundle: Bundle, lineage: DatasetLineage) -> tuple[PrepareOpt
     return options, dialect
 
 
-def _describe_substitute(item: PairedSource) -> str:
+def _describe_substitute(item: PairedSource, unproved_columns: dict[str, list[str]]) -> str:
     start = (
         f"no input has SHA-256 {item.record.sha256} of {item.record.name!r}, so it is not proved"
     )
     if item.source is None:
         return f"{start}; the dataset includes none of its records"
-    if (hashes := item.record.cell_hashes) and hashes.unused:
+    if names := unproved_columns.get(item.source.name):
+        return (
+            f"{start}; {item.source.name} gives the same encoded records, but the columns {names} "
+            "were edited, or converted by the tool that saved it"
+        )
+    if (hashes := item.record.cell_hashes) and hashes.has_unused:
         return f"{start}; {item.source.name} has other bytes, and the same included records"
     return f"{start}; {item.source.name} has other bytes, and gives the same encoded records"
 

@@ -21,8 +21,9 @@ _TIME_PARTITION = re.compile(
 class CellHashes(msgspec.Struct, frozen=True, kw_only=True):
     """The hashes of the values of a source's included records (docs/data-formats.md)."""
 
-    used: str  # the label, the weight, the features and the keys
-    unused: str | None = None  # all other columns; None if they cannot be read
+    used: str  # the weight, and the features that are numbers or dates
+    columns: dict[str, tuple[str, str]] = {}  # each other column's values, and its notation
+    has_unused: bool = False  # false if the columns that `prepare` does not use cannot be read
     digits: dict[str, str] = {}  # by column: what float32 omits of its large numbers
 
 

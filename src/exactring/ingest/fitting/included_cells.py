@@ -25,6 +25,7 @@ from exactring.ingest.tables.cell_hashes import (
     serialize_numbers,
 )
 from exactring.ingest.tables.chunk import Chunk
+from exactring.ingest.tables.notation_hashes import serialize_notation
 from exactring.ingest.tables.reader import TableReader
 from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Source
@@ -115,17 +116,21 @@ class IncludedCellHasher:
             elif kind == "date":
                 columns[name] = serialize_numbers(np.floor(parse_dates(column) / 60))
             else:
-                columns[name] = serialize_cells(column)
+                notation = serialize_notation(column)
+                columns[name] = serialize_cells(column)._replace(notation=notation)
         return columns
 
     def _combine_hashes(self, hashers: dict[str, CellHasher], has_unused: bool) -> CellHashes:
-        def hash_columns(names: set[str]) -> str:
-            hashes = {name: hashers[name].compute_hash() for name in sorted(names)}
-            return hashlib.sha256(msgspec.json.encode(hashes)).hexdigest()
-
+        parsed, columns = {}, {}
+        for name, hasher in sorted(hashers.items()):
+            if self._kinds.get(name) in ("number", "date"):
+                parsed[name] = hasher.compute_hash()
+            else:
+                columns[name] = hasher.compute_hash(), hasher.compute_notation_hash()
         digits = {name: hashers[name].compute_digits_hash() for name in sorted(hashers)}
         return CellHashes(
-            used=hash_columns(hashers.keys() & self._kinds.keys()),
-            unused=hash_columns(hashers.keys() - self._kinds.keys()) if has_unused else None,
+            used=hashlib.sha256(msgspec.json.encode(parsed)).hexdigest(),
+            columns=columns,
+            has_unused=has_unused,
             digits={name: value for name, value in digits.items() if value},
         )

@@ -52,6 +52,7 @@ class SerializedCells(NamedTuple):
     numbers: bytes
     digits: bytes  # of the numbers that are too large for float32 to hold their hundredths
     texts: bytes = b""
+    notation: bytes = b""  # of serialize_notation
 
 
 class CellHasher:
@@ -59,17 +60,21 @@ class CellHasher:
 
     def __init__(self) -> None:
         self._numbers, self._digits, self._texts = (hashlib.sha256() for _ in range(3))
-        self._has_digits = False
+        self._notation, self._has_digits = hashlib.sha256(), False
 
     def add_cells(self, cells: SerializedCells) -> None:
         self._numbers.update(cells.numbers)
         self._digits.update(cells.digits)
         self._texts.update(cells.texts)
+        self._notation.update(cells.notation)
         self._has_digits |= bool(cells.digits)
 
     def compute_hash(self) -> str:
         """Return the hash of the texts, and of the numbers as float32."""
         return hashlib.sha256(self._numbers.digest() + self._texts.digest()).hexdigest()
+
+    def compute_notation_hash(self) -> str:
+        return self._notation.hexdigest()[:16]
 
     def compute_digits_hash(self) -> str | None:
         """Return None if the column has no large number, or is of type float32."""
@@ -94,20 +99,20 @@ def serialize_cells(column: Column, converts_dates: bool = True) -> SerializedCe
     cells = column.cells
     if pa.types.is_floating(cells.type):
         return serialize_numbers(convert_to_numpy(cells))
-    encoded = pc.dictionary_encode(_convert_to_strings(column), null_encoding="encode")
+    encoded = pc.dictionary_encode(convert_to_strings(column), null_encoding="encode")
     codes, texts = convert_to_numpy(encoded.indices), pc.utf8_trim(encoded.dictionary, SPACES)
     is_missing = pc.is_in(texts, build_text_array(["", *DEFAULT_MISSING_VALUES]))
     texts = pc.if_else(is_missing, None, texts)
     values = _parse_any_numbers(column, texts)
     is_text = convert_to_mask(texts.is_valid()) & np.isnan(values)
-    rounded, units, _ = serialize_numbers(values[codes])
+    rounded, units, *_ = serialize_numbers(values[codes])
     bits = np.frombuffer(rounded, "<u4") + is_text[codes]  # another NaN than a missing value
     texts = _normalize_texts(pc.if_else(is_text, texts, None))
     texts = _convert_dates(texts) if converts_dates else texts
     return SerializedCells(bits.tobytes(), units, join_lines(texts.take(codes[is_text[codes]])))
 
 
-def _convert_to_strings(column: Column) -> pa.Array:
+def convert_to_strings(column: Column) -> pa.Array:
     cells = column.cells
     try:
         if pa.types.is_nested(cells.type):
