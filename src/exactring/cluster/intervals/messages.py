@@ -93,4 +93,5 @@ class TaskInput(Struct, frozen=True, kw_only=True):
     checkpoint_path: str  # the bundle's checkpoints, which a machine need not be able to read
     stores_last_step: bool  # otherwise the last snapshot is only hashed
     requires_last_step: bool  # readers of the run directory need it, so its write may not fail
+    failure_timeout_s: float
     save_interval_s: float | None

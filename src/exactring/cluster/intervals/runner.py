@@ -5,6 +5,7 @@ compared with the ledger, so a wrong value cannot pass.
 """
 
 import logging
+import os
 import signal
 import threading
 import time
@@ -30,6 +31,8 @@ from exactring.step.ledger_entries import build_start_entry, build_step_entry
 from exactring.step.local_trainer import LocalTrainer
 
 HEARTBEAT_INTERVAL_S = 0.1
+BLOCKED_TIMEOUT_COUNT = 60  # failure timeouts without processor time, after which a runner exits
+MIN_PROCESSOR_TIME_S = 0.005  # in all of those
 
 _logger = logging.getLogger(__name__)
 
@@ -53,6 +56,7 @@ class IntervalRunner:
         self._pool = ThreadPool(get_thread_count())
         self._matched_step = 0
         self._is_stopping = False
+        self._heartbeat_time_s = 0.0  # the processor time of that thread
         self._problem: str | None = None
 
     def run_interval(self, settings: WorkerSettings) -> None:
@@ -60,6 +64,8 @@ class IntervalRunner:
         threading.Thread(target=self._send_heartbeats, name="heartbeat", daemon=True).start()
         task = self._assignment.task
         task_input = self._retry_request(lambda: self._client.read_task_input(task))
+        timeout_s = task_input.failure_timeout_s
+        threading.Thread(target=self._exit_when_blocked, args=(timeout_s,), daemon=True).start()
         trainer = self._load_trainer(task_input, settings)
         first_step, entries = trainer.step, task_input.entries
         if mismatch := _compare_first_step(trainer, entries[first_step - task.start_step]):
@@ -134,7 +140,20 @@ class IntervalRunner:
     def _send_heartbeats(self) -> None:
         while True:
             self._report()
+            self._heartbeat_time_s = time.thread_time()
             time.sleep(HEARTBEAT_INTERVAL_S)
+
+    def _exit_when_blocked(self, failure_timeout_s: float) -> None:
+        """A call into a hung mount may never return. A long step, however, uses the processor."""
+        used_s, blocked_count = 0.0, 0
+        while blocked_count < BLOCKED_TIMEOUT_COUNT:
+            time.sleep(failure_timeout_s)
+            blocked_count += 1
+            total_s = time.process_time() - time.thread_time() - self._heartbeat_time_s
+            if total_s > used_s + MIN_PROCESSOR_TIME_S:
+                used_s, blocked_count = total_s, 0
+        _logger.error("restarting, because the runner is blocked")
+        os._exit(0)  # its interval is assigned again, and no crash is counted
 
     def _report(self, **results: Any) -> None:
         self._send_report(

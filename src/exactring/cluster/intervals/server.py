@@ -212,6 +212,7 @@ class _Server:
             checkpoint_path=str(self._intervals.checkpoint_directory),
             stores_last_step=self._intervals.is_one_host or not ends_at_checkpoint,
             requires_last_step=self._intervals.is_one_host,
+            failure_timeout_s=run.options.failure_timeout_s,
             save_interval_s=run.options.save_interval_s,
         )
         return web.Response(body=msgspec.msgpack.encode(task_input))
