@@ -19,6 +19,10 @@ text of every cell, except those of three forms that tools keep (short numbers, 
 and an equal notation, so every changed cell had the same stable form before and after. An unforeseen conversion changes the notation,
 and the result names that column as unproved. The notation includes the decimal mark by which a cell such as `1,234` was read.
 
+Then 30 unusual CSV columns and 15 Parquet types were saved as CSV and Parquet by DuckDB, pandas and Polars (2 of the 12 saves failed in the
+tool). That gave two more false verdicts, now fixed and tested: `24:00:00` counted as a stable time, and a 128-bit integer of Polars, which
+PyArrow cannot read, as an alteration. The latter exits with 2.
+
 **Test.** The tests of converted texts and types in `tests/audit/test_erased_sources.py`; seen to fail without the fix. Its tests of edits are unchanged.
 
 **Cost.** An edit that changes no encoded record is only named if its column's notation changes too, as from `10:30` to `11:30` or to an

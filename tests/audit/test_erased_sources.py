@@ -1,5 +1,6 @@
 """In a file with erased records, `rebuild` accepts another spelling and refuses another value."""
 
+import base64
 import csv
 import random
 from datetime import datetime, timedelta
@@ -10,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring.audit.rebuild import rebuild_dataset
-from exactring.errors import MismatchError
+from exactring.errors import InputError, MismatchError
 from tests.audit.test_rebuild import JOB, build_bundle, build_rows, edit_lineage, write_rows
 from tests.support.bundles import train_and_export
 
@@ -218,6 +219,7 @@ def test_converted_type_is_named_and_not_refused(tmp_path, notes, saved_notes):
 def test_converted_texts_are_named_and_not_refused(tmp_path):
     conversions = [
         ("t", "true"),
+        ("2020-01-01 24:00:00", "2020-01-02 00:00:00"),
         ("09:30", "09:30:00"),
         ("31 Jan 2020 20:56:01", "2020-01-31 20:56:01"),
         ("Friday, January 31, 2020", "Fri Jan 31 2020"),
@@ -263,11 +265,26 @@ def test_lineage_without_cell_hashes_refuses_an_edit(tmp_path):
         erase_with_notes(tmp_path, ["L1", "L2"], ["L1", "L3"], remove_hashes)
 
 
-def test_erasing_the_only_evidence_of_a_decimal_mark_is_accepted(tmp_path):
-    rows = build_rows(0).set_column(2, "note", pa.array(["1,234"] * 40))
-    rows = rows.set_column(1, "income", pa.array(["0,5", *map(str, range(39))]))
+def test_unchanged_cell_may_be_read_with_another_decimal_mark(tmp_path):
+    def build_table(mark):
+        rows = build_rows(0).set_column(2, "note", pa.array(["1,234"] * 40))
+        return rows.set_column(1, "income", pa.array([f"{index}{mark}5" for index in range(40)]))
+
     options, source = pyarrow.csv.WriteOptions(delimiter=";"), tmp_path / "a.csv"
-    pyarrow.csv.write_csv(rows, source, options)
+    pyarrow.csv.write_csv(build_table(","), source, options)
     bundle = build_bundle(tmp_path, source, keys=["id"], excluded_rows=[(0, 1)])
-    result = rebuild_dataset(bundle, write_rows(source, rows[1:]), tmp_path / "out")
+    result = rebuild_dataset(bundle, write_rows(source, build_table(".")[1:]), tmp_path / "out")
     assert result.unmatched_sources == [str(source)]
+
+
+def test_file_with_an_unsupported_type_gets_no_verdict(tmp_path):
+    """Polars saves a 23-digit identifier as a 128-bit integer, which PyArrow cannot read."""
+    rows = build_rows(0).set_column(2, "note", pa.array(range(40), pa.int32()))
+    source = write_rows(tmp_path / "a.csv", rows)
+    bundle = build_bundle(tmp_path, source, keys=["id"], excluded_rows=[(0, 1)])
+    schema = rows.schema.serialize().to_pybytes().replace(b"\1\x20\0\0\0", b"\1\x80\0\0\0")
+    with pq.ParquetWriter(copy := tmp_path / "a.pq", rows.schema, store_schema=False) as writer:
+        writer.write_table(rows[1:])
+        writer.add_key_value_metadata({"ARROW:schema": base64.b64encode(schema)})
+    with pytest.raises(InputError, match="more than 64 bits"):
+        rebuild_dataset(bundle, copy, tmp_path / "out")

@@ -68,7 +68,8 @@ def rebuild_dataset(
             try:
                 return builder.build_dataset(pairing, form, notation)
             except (InputError, MismatchError) as error:
-                if isinstance(error, FalseLineageError) or isinstance(error.__cause__, OSError):
+                is_unreadable = isinstance(error.__cause__, OSError | NotImplementedError)
+                if isinstance(error, FalseLineageError) or is_unreadable:
                     raise
                 if isinstance(error, InputError) and builder.checker.is_finished:
                     raise

@@ -18,7 +18,7 @@ from exactring.ingest.tables.values.numbers import match_pattern
 
 # A spreadsheet rounds longer fractions, and replaces a 16th digit by 0.
 _NUMBER = r"^-?(?:\d{1,15}|[1-8]\d{14}[1-9]|\d{1,8}\.\d\d?0*)$"
-_LOCAL_TIME = r"^\d{4}-\d\d-\d\d(?:[ T]\d\d:\d\d(?::\d\d(?:\.0+)?)?)?$"
+_LOCAL_TIME = r"^\d{4}-\d\d-\d\d(?:[ T](?:[01]\d|2[0-3]):[0-5]\d(?::[0-5]\d(?:\.0+)?)?)?$"
 _TEXT = r"^[A-Za-z][\w .,@'/-]*$"
 # Text that a tool may write for a parsed cell:
 # a Boolean or missing value, a UUID, a duration or a date.
