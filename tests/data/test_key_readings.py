@@ -94,29 +94,17 @@ def test_key_that_is_a_global_missing_value_is_excluded_on_every_route(preparer)
     assert list_job_excluded(preparer.output, 'column = "id"\nvalues = [999, 1000]') == [1, 3]
 
 
-@pytest.mark.parametrize("categorical", [[], ["id"]])
-@pytest.mark.parametrize(("key_format", "code"), [("{}", "999"), ("{:05}", "999"), ("{}", "0999")])
-def test_range_selects_a_key_that_is_a_global_missing_value(
-    preparer, key_format, code, categorical
-):
-    cells = list(map(key_format.format, range(997, 1002)))
-    options = {"keys": ["id"], "categorical": categorical, "missing_values": [code]}
-    assert select_rows(preparer, cells, exclude_range("id", "998", "1000"), **options) == [1, 2, 3]
-    assert select_rows(preparer, cells, preprocessing=preparer.output) == [1, 2, 3]
+def test_range_around_a_key_that_is_a_global_missing_value_is_refused(preparer):
+    cells, bounds = range(997, 1002), exclude_range("id", "998", "1000")
+    options = {"keys": ["id"], "missing_values": ["999"]}
+    with pytest.raises(InputError, match="'999', which is a --missing-value of all columns"):
+        select_rows(preparer, cells, bounds, **options)
+    assert select_rows(preparer, cells, bounds, exclude_values("id", "999"), **options) == [1, 2, 3]
+    assert select_rows(preparer, cells, bounds, numeric=["id"], **options) == [1, 3]
+    assert select_rows(preparer, cells, bounds, keys=["id"], missing_values=["id=999"]) == [1, 3]
     select_rows(preparer, cells, **options)
-    section = 'column = "id"\nminimum = 998\nmaximum = 1000'
-    assert list_job_excluded(preparer.output, section) == [1, 2, 3]
-
-
-@pytest.mark.parametrize(("numeric", "code"), [(["id"], "999"), ([], "id=999")])
-def test_range_skips_the_missing_value_of_a_numeric_or_named_column(preparer, numeric, code):
-    cells, options = (
-        range(997, 1001),
-        {"keys": ["id"], "numeric": numeric, "missing_values": [code]},
-    )
-    assert select_rows(preparer, cells, exclude_range("id", "998"), **options) == [1, 3]
-    select_rows(preparer, cells, **options)
-    assert list_job_excluded(preparer.output, 'column = "id"\nminimum = 998') == [1, 3]
+    with pytest.raises(InputError, match="'999', which is a --missing-value of all columns"):
+        list_job_excluded(preparer.output, 'column = "id"\nminimum = 998')
 
 
 @pytest.mark.parametrize("reader_version", [3, 4])
@@ -152,6 +140,13 @@ def test_key_that_was_a_float_from_the_start_carries_over(preparer, dtype, value
     for _ in range(3):
         assert list_excluded(preparer.prepare_inputs(table, **options)) == [0]
         options = {"preprocessing": preparer.output}
+
+
+@pytest.mark.parametrize(("key_format", "code"), [("{:05}", "999"), ("{}", "0999")])
+def test_range_around_a_padded_global_missing_value_is_refused(preparer, key_format, code):
+    cells, bounds = list(map(key_format.format, range(997, 1002))), exclude_range("id", "998")
+    with pytest.raises(InputError, match="which is a --missing-value of all columns"):
+        select_rows(preparer, cells, bounds, keys=["id"], missing_values=[code])
 
 
 @pytest.mark.parametrize("role", ["keys", "numeric"])

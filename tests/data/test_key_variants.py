@@ -176,3 +176,9 @@ def test_distinct_key_stays_although_another_exclusion_selected_its_rows(prepare
     table = build_table(["7", "007", "8"])
     assert list_excluded(preparer, table, ["7"], excluded_rows=[(1, 2), (4, 5)]) == [0, 1, 3, 4]
     assert list_excluded(preparer, table, preprocessing=preparer.output) == [0, 3]
+
+
+def test_flag_beside_an_excluded_letter_is_another_key(preparer):
+    table = build_table("01T")
+    assert list_excluded(preparer, table, ["T"]) == [2, 5]
+    assert list_excluded(preparer, table, preprocessing=preparer.output) == [2, 5]

@@ -44,9 +44,10 @@ class VariantSearch:
         self._has_exact_key = np.zeros(index.group_count, np.bool_)
         self._variants: set[tuple[str, int]] = set()  # with a group of each
 
-    def add_keys(self, keys: pa.Array, key_count: int | None = None) -> None:
-        """Those after the first key_count are further spellings of numbers."""
-        folded, rows = list_cell_forms(keys, self._has_second_forms, key_count)
+    def add_keys(self, keys: pa.Array) -> None:
+        self._add_forms(keys, *list_cell_forms(keys, self._has_second_forms))
+
+    def _add_forms(self, keys: pa.Array, folded: pa.Array, rows: Int64Array) -> None:
         groups = self._index.find_groups(folded)
         if (groups >= 0).any():
             keys, groups = keys.take(rows[groups >= 0]), groups[groups >= 0]
@@ -56,9 +57,15 @@ class VariantSearch:
             self._variants.update(zip(variants, groups[~is_exact].tolist(), strict=True))
 
     def add_cells(self, encoded: CellKeys) -> None:
+        """Like add_keys, with the spellings of numbers, and with T and F as flags."""
         keys = encoded.get_keys().drop_null()
         spellings = encoded.texts.filter(encoded.numbers.is_valid()).drop_null()
-        self.add_keys(pa.concat_arrays([keys, spellings]), len(keys))
+        spellings = pa.concat_arrays([keys, spellings])
+        folded, rows = list_cell_forms(spellings, self._has_second_forms, len(keys))
+        self._add_forms(spellings, folded, rows)
+        if self._has_second_forms:
+            flags, flag_rows = list_flag_forms(folded)
+            self._add_forms(spellings, flags, rows[flag_rows])
 
     def list_variants(self, is_distinct: bool) -> list[str]:
         """Return those beside their excluded key if is_distinct is true, and else the others."""

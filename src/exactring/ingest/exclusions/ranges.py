@@ -72,15 +72,20 @@ class ValueRange:
         self._global_codes = [
             code
             for code in (list_global_codes(rules, name) if self.kind == "number" else ())
-            if Decimal(self.minimum or "-inf") <= Decimal(code) <= Decimal(self.maximum or "inf")
+            if self.minimum != self.maximum
+            and Decimal(self.minimum or "-inf") <= Decimal(code) <= Decimal(self.maximum or "inf")
         ]
 
     def match_rows(self, column: Column) -> Mask:
         bounds = zip(_OPERATORS, (self.minimum, self.maximum), strict=True)
         ends = {name: end for name, end in bounds if end is not None}
         if self.kind == "number":
-            is_hidden = convert_to_mask(find_hidden_keys(column, self._global_codes).is_valid())
-            return _compare_numbers(column, ends) | is_hidden
+            column.refuse_rows(
+                convert_to_mask(find_hidden_keys(column, self._global_codes).is_valid()),
+                f"which is a --missing-value of all columns, but may be a key, and {self._start}. "
+                "Split the range at that value, and if it is a key, exclude it as a value",
+            )
+            return _compare_numbers(column, ends)
         if self.kind == "text":
             self._refuse_ordered_cells(column, list(ends.values()))
         compare = compare_texts if self.kind == "text" else _compare_instants

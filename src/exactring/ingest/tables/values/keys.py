@@ -105,8 +105,7 @@ def list_global_codes(rules: ValueRules, column_name: str) -> list[str]:
 def find_hidden_keys(column: Column, global_codes: Sequence[str]) -> pa.Array:
     """Return each row's key if it is one of global_codes and may be an identifier, else null."""
     notation, name = column.notation, column.name
-    is_numeric = notation.get_feature_kind(name) in ("number", "date")
-    if not global_codes or is_numeric or notation.get_kind(name) == "date":
+    if not global_codes or notation.get_feature_kind(name) or notation.get_kind(name) == "date":
         return pa.nulls(len(column.cells), pa.large_string())
     keys = (encoded := encode_named_keys(column)).get_keys()
     integers = pc.replace_substring_regex(keys, r"^0+(\d)", r"\1")
