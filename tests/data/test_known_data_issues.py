@@ -87,3 +87,10 @@ def test_split_between_a_key_and_its_variant_keeps_the_dataset_hash(preparer):
     )
     expected = preparer.prepare_inputs(whole, **options).dataset_hash
     assert preparer.prepare_inputs(parts, **options).dataset_hash == expected
+
+
+@expect_failure("an earlier release did not store that 1.2 is another key than the excluded 1,2")
+def test_released_exclusion_of_a_comma_key_keeps_the_fraction_beside_it(preparer):
+    cells, options = ["1,2", "1.2", "A"], {"categorical": ["id"], "dialect": RELEASED}
+    assert select_rows(preparer, cells, exclude_values("id", "1,2"), **options) == [0]
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
