@@ -10,6 +10,7 @@ They still enter without one if the members do not suffice, as under one leader.
 **What failed.** This fix was undone once, because the simulator's history of seed 2526 stayed paused with it. That was a
 [fault of the simulated operator](changed-tests-review.md), which the changed timing had only reached. The first form also required a generation that still ran,
 so one crash during the change of leader ended the protection.
+The independent test of this fix showed that joiners also ended the wait for a late member, and so made themselves necessary. That wait now counts only former members.
 
 **Test.** `tests/simulation/test_probation.py`.
 

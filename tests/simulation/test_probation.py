@@ -36,3 +36,12 @@ def test_a_new_leader_admits_no_joiner_without_probation(monkeypatch, member_cou
 
 def test_joiners_pass_their_probation_if_the_generation_ended_without_a_leader(monkeypatch):
     check_probation(monkeypatch, create_world(7, step_count=2000, replicas=3), crashed_count=1)
+
+
+def test_joiners_do_not_end_the_wait_for_a_late_member(monkeypatch):
+    world = create_world(7, step_count=2000, min_workers=7)
+    run_until_step(world, 20)
+    [worker] = world.workers[max(world.workers)]
+    worker.is_paused = True
+    world.clock.call_later(0.6, worker.resume)
+    check_probation(monkeypatch, world)

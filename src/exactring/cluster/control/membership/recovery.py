@@ -536,6 +536,12 @@ class Recovery:
         return members if len(members) < len(workers) else []
 
     def _is_settled(self, worker_count: int) -> bool:
+        """Joiners do not count for the absent members of an earlier leader's generation."""
+        hellos = [] if self.has_started else [item.hello for item in self._roster.workers.values()]
+        machines = {hello.machine for hello in hellos if hello.ring_size}
+        member_count = sum(hello.machine in machines for hello in hellos)
+        if 0 < member_count < self._roster.largest_ring_size:
+            worker_count = min(worker_count, member_count)
         return self._timers.is_settled(worker_count, self.has_started)
 
     def _get_last_step(self) -> int:
