@@ -10,13 +10,13 @@ from msgspec.structs import replace
 
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.handover.final_attempts import finish_handover
-from exactring.cluster.handover.peer_book import write_peers
+from exactring.cluster.handover.peer_book import read_peers, write_peers
 from exactring.cluster.protocol import Commit, Peer, Peers
 from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.leader.departure import Departure
 from exactring.cluster.worker.resources import Resources
-from tests.cluster.test_handover_copies import TIMEOUT_S
+from tests.cluster.test_handover_copies import TIMEOUT_S, build_chunk
 from tests.cluster.test_history_store import LEDGER, commit_entries
 from tests.cluster.test_vote_transfers import create_cluster  # noqa: F401
 from tests.support.waiting import wait_until
@@ -51,15 +51,14 @@ async def join_cluster(machine, others, url):
 
 
 @pytest.mark.parametrize(("url", "expected_count"), [("first", 1), ("second", 0)])
-def test_start_notice_goes_only_to_peers_of_the_same_coordinator(cluster, url, expected_count):
-    (machine, other), notices = cluster.machines[:2], []
+def test_start_notice_adds_only_a_peer_of_the_same_coordinator(cluster, url, expected_count):
+    (machine, other), is_served = cluster.machines[:2], threading.Event()
     asyncio.run(join_cluster(machine, [other], "first"))
     serve_notice = other.peer_book.serve_notice
-    other.peer_book.serve_notice = lambda *request: (
-        notices.append(request) or serve_notice(*request)
-    )
+    other.peer_book.serve_notice = lambda *request: serve_notice(*request) or is_served.set()
     start_worker(machine, url)
-    assert len(notices) == expected_count
+    assert is_served.wait(TIMEOUT_S)
+    assert len(read_peers(other.path).machines) == expected_count
 
 
 def test_vote_returns_at_the_start_notice_of_its_voter(cluster):
@@ -83,3 +82,17 @@ def test_retired_peers_do_not_prevent_a_shutdown(cluster):
     peers = [Peer(MachineId(name, name), other.peer.address, None) for name in "xy"]
     write_peers(machine.path, Peers(peers, 0, 1.0))
     assert finish_handover(machine.path, None, -math.inf) is None  # no IncompleteCopyError
+
+
+@pytest.mark.parametrize("has_other_peers", [False, True])
+def test_peer_with_another_coordinator_url_is_the_last_resort(cluster, has_other_peers):
+    moved, leaver, *others = cluster.machines[::-1]
+    leaver.store.write_chunks(1, [build_chunk(1, index) for index in range(32)])
+    asyncio.run(join_cluster(moved, [leaver], "first"))
+    known = moved.peer if has_other_peers else replace(moved.peer, address=leaver.peer.address)
+    peers = [known, *(other.peer for other in others if has_other_peers)]
+    write_peers(leaver.path, Peers(peers, 0, TIMEOUT_S))
+    start_worker(moved, "second")
+    wait_until(lambda: moved.peer in read_peers(leaver.path).machines, TIMEOUT_S)
+    finish_handover(leaver.path, None, -math.inf)
+    assert bool(moved.store.list_states()) != has_other_peers

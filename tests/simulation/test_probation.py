@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.simulation.scaling import kill_machines
+from tests.simulation.scaling import count_events, kill_machines
 from tests.simulation.test_correlated_faults import create_world, run_until_step
 from tests.simulation.test_large_clusters import restart_coordinator
 from tests.simulation.worker import Worker
@@ -42,6 +42,13 @@ def test_joiners_do_not_end_the_wait_for_a_late_member(monkeypatch):
     world = create_world(7, step_count=2000, min_workers=7)
     run_until_step(world, 20)
     [worker] = world.workers[max(world.workers)]
-    worker.is_paused = True
-    world.clock.call_later(0.6, worker.resume)
+    worker.is_paused, election_count = True, count_events(world, "leader_elected")
+
+    def resume_after_election():
+        if count_events(world, "leader_elected") > election_count:
+            world.clock.call_later(0.3, worker.resume)
+        else:
+            world.clock.call_later(0.01, resume_after_election)
+
+    resume_after_election()
     check_probation(monkeypatch, world)

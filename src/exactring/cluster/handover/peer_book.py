@@ -38,6 +38,7 @@ class PeerState(enum.IntEnum):
     MAY_RUN = 0  # even if its last known address refuses connections
     HAS_CURRENT_ADDRESS = 1  # so it has ended or is restarting if that address refuses
     HAS_LEFT = 2  # so it does not run unless it answers
+    HAS_MOVED = 3  # the same, and it may serve another cluster
 
 
 def write_peers(directory: Path, peers: Peers) -> None:
@@ -76,7 +77,7 @@ class PeerBook:
 
     def __init__(self, directory: Path, tls: TlsContexts | None) -> None:
         self._directory, self._tls = directory, tls
-        self.is_leaving = False
+        self.is_leaving = self.has_moved = False
         self.start_listener: Callable[[Peer], None] = lambda _: None
 
     def store_leader_list(self, peers: Peers, is_complete: bool = False) -> None:
@@ -102,6 +103,9 @@ class PeerBook:
             machines = [*peers.machines, *kept]
             return replace(peers, machines=machines, lost_names=(*peers.lost_names, *lost_names))
 
+        for name in names.difference(peers.lost_names):
+            if get_peer_state(self._directory, name) == PeerState.HAS_MOVED:
+                _set_peer_state(self._directory, name, PeerState.MAY_RUN)
         confirm_addresses(self._directory, peers.lost_names)
         self._update_peers(update)
 
@@ -111,7 +115,9 @@ class PeerBook:
 
         def send_notice(peer: Peer) -> bool:
             try:
-                has_notice = PeerClient(peer, self._tls, timeout_s).send_notice(own, is_leaving)
+                has_notice = PeerClient(peer, self._tls, timeout_s).send_notice(
+                    own, is_leaving, self.has_moved
+                )
             except OSError:
                 return False
             self._record_contact(peer.machine.name, has_notice)
@@ -127,19 +133,22 @@ class PeerBook:
         def update(previous: Peers) -> Peers:
             if notice.is_leaving or notice.sender in previous.machines:
                 return previous
-            others = (peer for peer in previous.machines if peer.machine.name != name)
+            others = [peer for peer in previous.machines if peer.machine.name != name]
+            if notice.has_moved and others == previous.machines:
+                return previous
             return replace(previous, machines=[*others, notice.sender])
 
         if has_disk_id(self._directory, notice.disk_id):
-            _set_peer_state(self._directory, name, PeerState.MAY_RUN)
+            state = PeerState.HAS_MOVED if notice.has_moved else PeerState.MAY_RUN
+            _set_peer_state(self._directory, name, state)
             self._record_contact(name, notice.is_leaving)
             send_value(connection, self.is_leaving)
             self._update_peers(update)
-            if not notice.is_leaving:
+            if not (notice.is_leaving or notice.has_moved):
                 self.start_listener(notice.sender)
 
     def _has_left(self, peer: Peer) -> bool:
-        return get_peer_state(self._directory, peer.machine.name) == PeerState.HAS_LEFT
+        return get_peer_state(self._directory, peer.machine.name) >= PeerState.HAS_LEFT
 
     def _record_contact(self, name: str, is_peer_leaving: bool) -> None:
         if is_peer_leaving:

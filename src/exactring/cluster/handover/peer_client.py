@@ -55,9 +55,9 @@ class PeerClient:
         with self._open_request(ListingRequest(self.peer.machine.disk_id, runs)) as connection:
             return receive_value(connection, PeerListing)
 
-    def send_notice(self, sender: Peer, is_leaving: bool) -> bool:
+    def send_notice(self, sender: Peer, is_leaving: bool, has_moved: bool) -> bool:
         """Return whether the peer is leaving."""
-        notice = PeerNotice(self.peer.machine.disk_id, sender, is_leaving)
+        notice = PeerNotice(self.peer.machine.disk_id, sender, is_leaving, has_moved)
         with self._open_request(notice) as connection:
             return receive_value(connection, bool)
 

@@ -21,6 +21,7 @@ from exactring.cluster.handover.held_runs import (
     read_retired_disk_ids,
     summarize_run,
 )
+from exactring.cluster.handover.peer_book import PeerState, get_peer_state
 from exactring.cluster.handover.peer_client import PeerClient
 from exactring.cluster.handover.votes import VoteSender, offer_history
 from exactring.cluster.network.handover_messages import (
@@ -94,6 +95,7 @@ class CopySender:
             listings = {c: reply for c, reply in replies.items() if isinstance(reply, PeerListing)}
             receivers = [self._create_receiver(*item) for item in listings.items()]
             staying = [item for item in receivers if not listings[item.client].is_leaving]
+            staying = self._exclude_moved(staying)
             result.staying_count = len(self._exclude_retired(self._directory, staying))
             result.answering_names = [client.peer.machine.name for client in listings]
             result.leaving_names = [c.peer.machine.name for c in listings if listings[c].is_leaving]
@@ -125,6 +127,13 @@ class CopySender:
         for (path, step), keys in confirmed.items():
             keys.intersection_update(runs[path].chunks.get(step, ()) if path in runs else ())
         return _Receiver(client, runs, listing.free_byte_count - RESERVED_BYTES, confirmed)
+
+    def _exclude_moved(self, receivers: list[_Receiver]) -> list[_Receiver]:
+        """Machines that may serve another cluster are used only if too few others stay."""
+        names = {item: item.client.peer.machine.name for item in receivers}
+        states = {item: get_peer_state(self._directory, name) for item, name in names.items()}
+        members = [item for item in receivers if states[item] != PeerState.HAS_MOVED]
+        return members if len(members) >= REQUIRED_COPY_COUNT else receivers
 
     def _exclude_retired(self, path: Path, receivers: list[_Receiver]) -> list[_Receiver]:
         """A retired machine runs until a leader refuses it."""

@@ -68,6 +68,7 @@ class PeerNotice(Struct, frozen=True, tag=True):
     disk_id: str
     sender: Peer
     is_leaving: bool
+    has_moved: bool  # it has other coordinator URLs than when it got its list of peers
 
 
 HandoverRequest = ListingRequest | ChunkOffer | HistoryOffer

@@ -57,8 +57,8 @@ class Departure:
         address = settings.advertised_host, training.endpoint.port
         self._own_peer = protocol.Peer(machine, address, settings.zone)
         training.peer_book.start_listener = self._receive_start_notice
-        has_moved = is_other_cluster(self._peers, settings.coordinator_urls)
-        if settings.worker_index == 0 and self._peers.machines and not has_moved:
+        training.peer_book.has_moved = is_other_cluster(self._peers, settings.coordinator_urls)
+        if settings.worker_index == 0 and self._peers.machines:
             self._notice_thread.submit(self._send_start_notices)
 
     @property
