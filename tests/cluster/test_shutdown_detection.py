@@ -108,3 +108,14 @@ def test_list_of_a_short_term_erases_no_running_peer(tmp_path):
         assert all(directory.has_chunk(1, 0) for directory in staying)
         leaver.peer_book.store_leader_list(Peers([other.peer], 0, 60.0), is_complete=True)
         assert read_peers(leaver.path).machines == [other.peer]
+
+
+def test_peers_that_the_last_leader_never_saw_do_not_prevent_a_shutdown(tmp_path, caplog):
+    with ExitStack() as stack:
+        leaver = DataDirectory(tmp_path, None, stack)
+        leaver.write_chunk(1, 0)
+        peers = [Peer(MachineId(name, name), leaver.peer.address, None) for name in "xy"]
+        for machines in (peers, []):
+            leaver.peer_book.store_leader_list(Peers(machines, 0, 6.0))
+        finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)
+        assert "no other machine runs" in caplog.text

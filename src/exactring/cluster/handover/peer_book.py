@@ -94,8 +94,8 @@ class PeerBook:
             if is_long or is_other_cluster(previous, peers.coordinator_urls):
                 return peers
             kept = [peer for peer in previous.machines if peer.machine.name not in names]
+            confirm_addresses(self._directory, (peer.machine.name for peer in kept))
             if self.is_leaving:
-                confirm_addresses(self._directory, (peer.machine.name for peer in kept))
                 lost_names = [name for name in previous.lost_names if name not in names]
             else:
                 kept = [p for p in kept if not (names if self._has_left(p) else is_complete)]
