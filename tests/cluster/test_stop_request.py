@@ -16,7 +16,7 @@ def test_stop_takes_only_a_later_proposal_as_a_confirmation(published_sequence, 
     """Record 7 is being recorded when the request arrives, and no voter confirms a read."""
     driver = Mock(record_count=6, has_ended=False, is_done=True)
     driver.leader.publisher.proposed_sequence = 7
-    driver.get_status = lambda is_confirmed: Status(
+    driver.get_status = lambda is_confirmed, answers_stop: Status(
         state="stopped", saved_step=111 if is_confirmed else None
     )
     driver.read = AsyncMock(side_effect=lambda build_answer: build_answer(driver.leader, False))

@@ -60,6 +60,7 @@ class Handler(BaseHTTPRequestHandler):
         checksum = base64.b64encode(zlib.crc32(self.server.content).to_bytes(4))
         self.send_response(200)
         self.send_header("Content-Length", byte_count)
+        self.send_header("x-amz-request-id", "1")
         self.send_header("x-amz-checksum-crc32", checksum.decode())
         self.end_headers()
 

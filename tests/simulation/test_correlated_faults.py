@@ -267,10 +267,21 @@ def test_readers_are_not_told_to_wait_for_a_job_that_trains_or_lacks_workers():
 
 
 @pytest.mark.parametrize(
-    ("free_save_count", "expected_counts"), [(3, (3, None)), (6, (3, 6)), (100, (6, 6))]
+    ("has_many_chunks", "free_save_count", "expected_counts"),
+    [
+        (True, 3, (3, None)),
+        (True, 6, (3, 6)),
+        (True, 100, (6, 6)),
+        (False, 3, (3, None)),
+        (False, 6, (3, 5)),  # three machines hold over twice the mean share, and lack room
+        (False, 100, (6, 6)),
+    ],
 )
-@pytest.mark.usefixtures("many_chunks")
-def test_spare_copies_leave_room_for_saves_and_archives(free_save_count, expected_counts):
+def test_spare_copies_leave_room_for_saves_and_archives(
+    request, has_many_chunks, free_save_count, expected_counts
+):
+    if has_many_chunks:
+        request.getfixturevalue("many_chunks")
     world = create_world(8, archive_interval=25)
     save_byte_count = 3 * STATE_BYTES_PER_VALUE * Layout(world.run.job).parameter_count // 8
     world.free_byte_counts = dict.fromkeys(world.workers, free_save_count * save_byte_count)
