@@ -51,7 +51,7 @@ Seeds 10,000 to 10,029 passed in each of 20 scenarios, of which four were new co
 | `test_abandoned_save_…` | As strict by reading: `min_workers=3` makes the watched machine a member of the blocked generation. `BOUNDED_DISK` allows only the spare saves that the record names. |
 | The minority leader | Right: three of five voters are no read quorum. Progress is required with five of seven. |
 | The 40,000 steps | As strict: every step is still compared, and the crash is after step 40,000. |
-| `test_raw_columns` | As strict: the declarations only avoid the refusal of undeclared codes. Every level is still compared. |
+| `test_raw_columns.py` | As strict: the declarations only avoid the refusal of undeclared codes. Every level is still compared. |
 | `test_integrity.py` | `--recompute-fraction 1` is now the default. |
 | `test_an_abort_at_every_frame_is_recovered` | The version that failed chose frames by their order; the present one by their keys. It passed on one core. |
 | The bit-flip campaigns | See [bit-flip-campaign.md](bit-flip-campaign.md). |
@@ -70,18 +70,70 @@ A third review, which wrote none of these changes, compared each with the test t
 | `is_table=False` in `bit_flips.py` | As strict: callers without the argument flip writable memory, as at e7e2432. |
 | The start order in `test_follower_takes_over_with_the_values_of_an_edit` | Weaker: the follower no longer ran while the edit was published, which was the bug's trigger. **Restored** as a second case. Its leader has a long failure timeout, so that it does not resign while its machines start. The review wrote this case itself; its assertions are unchanged. |
 
+## Tests changed since d76b007
+
+A fourth review, which wrote none of these changes and edited no test, read each of them. It also ran the earlier forms of the fault tests below on the new code.
+
+| Change | Verdict |
+|---|---|
+| `spare_copies=0` in `test_leader_that_gets_sigterm_…` and `test_quarantine_of_a_flapping_machine_…` | As strict: five machines had no spare copies before. With the default, both fail with no copy of the saved step, but that is no bug. They terminate every machine that has a chunk, which is now four of five. That is a shutdown, whose last copy the simulator does not make. With the default and any three of the four, all 8 cases pass. |
+| `spare_copies=0` in `test_chunk_lost_after_the_last_save_is_repaired` | As strict. With the default only its precondition fails, since two copies remain. The third was restored on each of the three disks. |
+| `many_chunks` in `test_spare_copies_leave_room_for_saves_and_archives` | Weaker: another workload kept the old expectation. The old job gets 5 copies instead of 6 with six free saves. That is right, because three of its machines hold 2.1 to 2.6 times the mean, and lack room for three saves. **Restored:** both jobs run now, and all six cases pass. |
+| `--failure-timeout 60` in `test_follower_takes_over_with_the_values_of_an_edit` | Accepted, although it raises a limit. The original wrongly assumed that a leader without machines never resigns. Only that leader has the long timeout; the successor and all assertions are unchanged. Without the option, the case passed three of three runs at a load of about 100. |
+| `test_job_that_has_ended_recomputes_its_lost_checkpoint`; `test_capacity.py`; the two counts of a model's downloaded bytes | As strict: exact expectations of documented changes. |
+| The model check | Stricter. The earlier configurations keep their actions and invariants, and each new rule has a mutation that the search catches. One gap is new: after a vote's transfer the product skips the rule for zones, which the model does not, and no configuration has both. |
+| The simulator's `Leaving` and `file_system_id`; the fixtures for handovers and S3 | As strict: they follow the protocol. |
+| The mocks in `test_stop_request.py` and `test_object_store_tls.py` | As strict: a new argument, and the request id that S3 sends. No assertion changed. |
+| `bit_flips.py` | Stricter: it also compares the weights hash, and reports an older step. A broken HTTP response is repeated within the same timeout. |
+| The `accept` defect in `test_damaged_coordinator.py` (new since d76b007) | As strict: the first form crashed the coordinator's start-up check, before the event loop that it was meant for. |
+| Nine expected failures of `test_known_data_issues.py` that moved to other files | As strict or stricter. Their original forms pass too. |
+| `test_range_of_a_job_includes_the_float32_key_at_its_end`, an expected failure that was replaced | Weaker: it required the selection, and its successor requires a refusal. Not restored, because [selecting gave CSV and Parquet different hashes](bug-new-float32-range-loses-end.md). |
+| Two commands of `test_release_1.py` take an upgrade step | As strict about the bytes. But a documented command of that release no longer runs unchanged; see the refusals below. |
+| `test_each_altered_field_…` passes the forged job hash too | As strict: without it, the new refusal would make every case pass. |
+| The marker of a switch; both copies of `best.json`; the paused runner; `upload_file`; bodies that became functions | As strict: other set-ups with the same assertions. |
+| The paused write; the deleted backup; further seeds and cases; removed `xfail` marks | Stricter. |
+
 ## Promises that became weaker
 
-| Promise | Now | Assessment |
+The comparison is with the manual of e7e2432.
+
+| Promise | Now | Which was wrong |
 |---|---|---|
-| Z10: exit within max(25 s, 4T) | That long without progress; then exit code 5 | The cost of not losing data |
-| Z11: an idle job keeps its voters | Not if most leave at once, or a machine has joined since the last save | A trade for Z9; it is a change of the promise |
-| Z5: at most a minute is recomputed | If the disks have room, and the copies take under 15 s | Only the document changed for slow networks |
-| U1, P2: output is complete or absent, and has one writer | Not in an object store; a bundle also not in a mount point or under a read-only parent | No reader accepts the remains |
-| U4: the chain hash covers the excluded ranges | Only those of steps in the ledger | Only the document changed |
-| P1: any split into files gives one hash | Except for similar spellings of an excluded key | Only the document changed |
-| P15: 1.5 to 2.2 GB | Up to 3 GiB | Corrected to the measurement |
-| F4: reader versions repeat old datasets | Except the inputs that the changelog lists | Only the document changed |
-| Archives are never deleted | They go with their exported run | Already so in `operations.md` |
+| P2: an output has one writer | **Restored**, also in an object store that has conditional writes | The code |
+| X5: a variant stays if one input file has both | **Restored**, after three other rules were undone. More spellings are variants now: `t`, `f` and `2,5`. So it is **newly weaker** for an earlier release's exclusion of `1,2` beside `1.2` | The code. The last case is an [open regression](bug-new-released-exclusion-gains-variant.md), and the manual was not changed for it |
+| F4: old datasets can be repeated | **Restored** for `rebuild`. Not for what 2dec89c misread, a source that changed while it was read, or a damaged download | The code for one range, and the changelog's list otherwise. The exceptions are effects of earlier bugs, and weaken the promise |
+| P15: 1.5 to 2.2 GB | **Nearly restored**: 2.2 GiB, which is 7% more | The code, which needed 3 GiB. The unit was changed to match the remaining peak of 2.24 GB |
+| Z11: an idle job keeps its voters | **Restored** for stopped and finished jobs. Weaker for a paused job that most voters leave at once | The code for the first. The exception changes released behaviour and its promise, in favour of M6, which contradicted it |
+| Z5: at most a minute is recomputed | The sentence is back, and holds below six machines too. But the conditions only moved down the page: room for three saves, and copies within 30 s. **Newly weaker** (Z4): with room for one spare save, the old one goes first | The code for small clusters. The document for disk space and slow networks. The gap is the price of spare saves on disks that had none |
+| U4: the chain hash covers the excluded ranges | **Still weaker.** An altered or added later exclusion no longer passes, but the removal of all does, unless the job hash is given. The table in `audit.md` has the old words, and the text below it the exception | The document: it contradicted the stable hashes of published steps. A known issue |
+| P1: any split into files gives one hash | **Still weaker**, for similar spellings of an excluded key. Without any decimal mark, `2,0` also depends on a file's separator | The document for the first, which contradicted X5. The second is an open bug |
+| U1, P2: output is complete or absent | **Still weaker**: not in an object store; a bundle also not in a mount point or under a read-only parent | The document. No reader accepts the remains |
+| U13: `rebuild` exits with 4 for an altered file | **Still weaker** for a file with an excluded record, if the bundle is of an earlier release or a tool may have converted the column | The code, which is fixed for other edits. The rest is weakened to match a known issue |
+| Z10: exit within max(25 s, 4T) | **Still weaker**: that long without progress; then exit code 5 | The document, whose limit lost data |
+| Archives are never deleted | They go with their exported run | The document; `operations.md` said so |
 | `rebuild` uses the indices that excluded values selected | It tries 32 pairings of files, then exits with 2 | A new limit |
 | The job keeps its exit code if the last backup fails | It exits with 5 | Stricter, but a change for scripts |
+| A3, N14: every connection is mutual TLS | **Newly weaker** in words: a link within one host is only authenticated, and `etcd://` is plaintext | The document. The released manual had both exceptions elsewhere, and the code is unchanged |
+| B2, B3: resume from the saved step; steps only move forward | **Newly weaker** in words: after a recomputation; within a `run_id`, and without `--accept-unknown-saves` | The [document](promise-conflicts.md); the exceptions were on other pages |
+| Once every voter has answered, the leader proceeds | **Newly weaker**: not with two voters, no stored record, and one empty or restored disk | The document and the code, which moved the saved step back |
+| A shutdown of all machines exits with 0 | **Newly weaker**: 5 without a coordinator, if peers vanished without notice | The code, which took silence for a shutdown |
+
+## New refusals of use that the released manual allows
+
+These were added since d76b007. The changelog's upgrade steps have the earlier ones.
+
+| Use | Why it is refused | Can the refused use be correct? |
+|---|---|---|
+| `verify --expect CHAIN_HASH` of an unfinished bundle with a later exclusion | That hash does not cover it | Yes: an honest bundle needs the job hash too |
+| `--preprocessing` of format 1 with excluded records; it used to warn | The values were not stored | Yes, if they were excluded by index or are passed again |
+| A range over a cell that only a global `--missing-value` makes missing, in a column that is no feature | It may be an identifier | Yes: `90..` on days past due with the code 999 was right |
+| Two files with the same values | The rows would count twice | Rarely |
+| A float that stands for several integers, in a column with exclusions | An erasure could be missed | Yes, for exclusions of an earlier release, which did not record the keys' length |
+| A cell like `1.500` that only an undecided decimal comma would exclude | Likewise | Yes |
+| A job's exact float32 digits, its string `"1,5"` for a number, and its dates or periods that `--date-format` reads otherwise | They selected other records, or none | No |
+| A job's dates that a `--date-format` could change, on a copy without `notation.json` | The format is unknown | Yes |
+| `rebuild` with an edited cell in an ignored column of an erased file | The file is altered | No |
+| `init` with weights that overflow at every learning rate | Its job would fail | No |
+| `worker --data-dir` on a directory of `train`; API lists of other than strings or numbers | They damaged the directory, or raised a built-in error | No |
+| A new leader waits after a voter's directory was copied, moved or given another owner: for all of fewer than five voters, and with two and no store, for the operator | It may be a restore | Yes |
+| `stop` and SIGTERM exit with 5 if the backup of an ended job cannot be read | It may be damaged | Yes, during an outage |
