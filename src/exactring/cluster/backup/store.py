@@ -24,6 +24,7 @@ from exactring.cluster.backup.shards import (
     read_file,
     write_file,
 )
+from exactring.cluster.backup.upload_owner import UploadOwner
 from exactring.cluster.record import (
     EMPTY_HASH,
     CheckpointId,
@@ -278,20 +279,43 @@ class BackupStore:
                     self._checks.discard_result(path)
 
     def delete_abandoned_uploads(
-        self, head_step: int, retained_steps: Collection[int], failed_steps: Collection[int]
+        self,
+        head_step: int,
+        retained_steps: Collection[int],
+        failed_steps: Collection[int],
+        owner: UploadOwner,
     ) -> None:
-        """Delete the checkpoints before head_step that no manifest names, except retained_steps.
+        """Delete what interrupted backups have left before head_step, except retained_steps.
 
-        After the newest manifest, only failed_steps are deleted: another's may still arrive.
+        failed_steps are those that owner has uploaded, and whose manifest it has not in flight.
         """
         named_steps = {step for step, _, _ in self._list_manifests()}
-        newest_step = max(named_steps, default=0)
-        named_steps.update(c.step for item in self.read_manifests() for c in item.record.archives)
+        newest_step, manifests = max(named_steps, default=0), list(self.read_manifests())
+        retained_steps = {*retained_steps, *(c.step for m in manifests for c in m.record.archives)}
         for step, path in self._list_steps(CHECKPOINTS_NAME):
-            is_abandoned = step < head_step and (step < newest_step or step in failed_steps)
-            if is_abandoned and step not in named_steps and step not in retained_steps:
+            if step >= head_step or step in named_steps or step in retained_steps:
+                continue
+            if step < newest_step or not self._may_get_manifest(step, failed_steps, owner):
                 _delete_path(path)
                 self._checks.discard_result(path)
+        if len(named_steps) > RETAINED_MANIFEST_COUNT and newest_step <= head_step:
+            newest = next(self.read_manifests(newest_step), None)
+            if newest and self.is_intact(newest):
+                self.delete_old_steps(newest_step, retained_steps)
+
+    def _may_get_manifest(
+        self, step: int, failed_steps: Collection[int], owner: UploadOwner
+    ) -> bool:
+        """Another leader may be paused, and the request of one that has exited may be delayed."""
+        names = list_files(self.checkpoints.get_step_directory(step), "*.shard")
+        other_names = [name for name in names if not name.startswith(owner.prefix)]
+        if not other_names:
+            return step not in failed_steps
+        return (
+            (len(other_names) < len(names) and step not in failed_steps)
+            or not all(map(owner.is_from_exited_process, other_names))
+            or step in dict(self._list_steps(_LEDGERS_NAME))  # written before the manifest
+        )
 
     def _build_refusal(self, problem: str) -> InputError:
         return InputError(f"--backup {self.directory} cannot take this job: {problem}")

@@ -13,6 +13,7 @@ from exactring.background import start_daemon_call
 from exactring.cluster import protocol
 from exactring.cluster.backup.shards import ShardIndex, find_missing_shards, list_files
 from exactring.cluster.backup.store import BackupStore
+from exactring.cluster.backup.upload_owner import UploadOwner
 from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoint
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.checkpoint_upload import CheckpointUpload, SendToWorker
@@ -46,6 +47,7 @@ class BackupWriter:
         self._ledger_check, self._event_log, self._send = ledger_check, event_log, send
         self.probe = StoreProbe(store.directory, settings.run.options.failure_timeout_s)
         self._connection_ids: dict[tuple[str, int], int] = {}  # by worker address
+        self._owner = UploadOwner(settings.run_directory)
         self._upload: CheckpointUpload | None = None
         self._has_finished_attempt = False  # the last one, as far as its manifest
         self._uploaded_head: CheckpointId | None = None
@@ -141,7 +143,9 @@ class BackupWriter:
         record = self._get_history().record
         archive_steps = [item.step for item in record.archives]
         failed_steps = self._uploaded_steps - self._pending_steps
-        delete = partial(self._store.delete_abandoned_uploads, failed_steps=failed_steps)
+        delete = partial(
+            self._store.delete_abandoned_uploads, failed_steps=failed_steps, owner=self._owner
+        )
         await self._delete_steps(delete, record.step, archive_steps)
 
     async def _delete_steps(
@@ -227,7 +231,9 @@ class BackupWriter:
         }
         avoided = {*self._failed_machines, *self._leader.get_status(False).quarantined_machines}
         path, checkpoints = str(self._store.directory), self._store.checkpoints
-        upload = self._upload = CheckpointUpload(path, step, manifest, holders, avoided, self._send)
+        upload = self._upload = CheckpointUpload(
+            path, step, manifest, holders, avoided, self._send, id_prefix=self._owner.prefix
+        )
         directory = checkpoints.get_step_directory(step)
         try:
             await upload.upload_chunks()

@@ -29,8 +29,10 @@ class CheckpointUpload:
         holders: Mapping[int, ChunkHolder],
         avoided_machines: Collection[str],
         send: SendToWorker,
+        *,
+        id_prefix: str = "",
     ) -> None:
-        self.upload_id = secrets.token_hex(8)
+        self.upload_id = id_prefix + secrets.token_hex(8)
         self.problems: dict[str, str] = {}  # by machine
         self.shards: dict[str, Shard] = {}  # by name
         self._backup_path, self._step, self._hashes = backup_path, step, split_hashes(manifest)

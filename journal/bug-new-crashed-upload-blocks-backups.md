@@ -1,0 +1,18 @@
+# One crash of the coordinator ended all backups on a small disk
+
+**Found by** the independent test of the fixes to the operator's tools. With room for three checkpoints, a kill during a backup made every later one fail with ENOSPC.
+
+**Cause.** An earlier process's upload, or its third manifest, was deleted only after a new manifest, for which there was no room.
+
+**Fix.** A shard's name starts with ids of the coordinator's directory, process and term. Before an attempt, the leader deletes an upload of an earlier
+holder of its directory's lock, if that has no ledger: the ledger is written before the manifest is sent. It also deletes a third step if the newest is intact.
+
+**Rejected.** Deleting the older retained step makes room in every case, but the backup must keep two. Deleting any upload without a ledger races with a paused leader.
+
+**A second bug**, a lead from reading that the test reproduced: a leader whose own upload of a step failed deleted its predecessor's upload of the same step,
+whose manifest was in flight. Now the shards' names decide, not the step.
+
+**Tests.** `tests/cluster/test_backup_cleanup.py`. The tester's script passed with `--after-manifest`, and in two of three runs without. In the third, the abandoned
+upload was deleted and one backup succeeded, and later ones failed with ENOSPC. Probably the ledgers filled the disk: it has room for 1,150 entries in all three.
+
+**Open.** The upload of another directory, of an earlier boot, or with a ledger stays until a later manifest exists (`xfail` case `other`).

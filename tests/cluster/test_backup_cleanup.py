@@ -1,0 +1,76 @@
+"""What a leader deletes of the interrupted backups of its predecessors, before it has room."""
+
+import shutil
+
+import pytest
+
+from exactring.cluster.run_reader import open_run
+from tests.support.backups import flip_bit, train_job, write_revision
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def train_until(tmp_path, monkeypatch):
+    """Return a function that trains with a backup, which has no room at the given failpoint."""
+    job = write_revision(tmp_path / "job.toml")
+    monkeypatch.setenv("EXACTRING_FAILPOINTS", str(tmp_path))
+
+    def train_steps(step, failpoint=None, run_name="run"):
+        if failpoint:
+            (tmp_path / failpoint).write_text("error")
+        options = "--backup", tmp_path / "backup", "--failure-timeout", 1, "--until-step", step
+        train_job(job, tmp_path / run_name, *options, exit_code=5 if failpoint else 0)
+        if failpoint:
+            (tmp_path / failpoint).unlink()
+
+    train_steps(5)
+    return train_steps
+
+
+def list_shards(directory, step):
+    return list(directory.glob(f"backup/checkpoints/step-{step:09d}/*.shard"))
+
+
+@pytest.mark.parametrize(
+    "run_name",
+    [
+        "run",
+        pytest.param(
+            "other",
+            marks=pytest.mark.xfail(strict=True, reason="its writer may only be paused"),
+        ),
+    ],
+)
+def test_the_upload_of_an_exited_coordinator_is_deleted(train_until, tmp_path, run_name):
+    train_until(10, "backup.before_manifest")
+    assert list_shards(tmp_path, 10)
+    train_job(tmp_path / "job.toml", tmp_path / run_name, "--until-step", 15)
+    train_until(20, "backup.write_shard", run_name)
+    assert open_run(tmp_path / "backup").read_status().backup_step == 5
+    assert not list_shards(tmp_path, 10)
+
+
+@pytest.mark.parametrize("is_newest_damaged", [False, True])
+def test_an_interrupted_cleanup_is_completed(train_until, tmp_path, is_newest_damaged):
+    earlier = shutil.copytree(tmp_path / "backup", tmp_path / "earlier")
+    train_until(10)
+    train_until(15)
+    shutil.copytree(earlier, tmp_path / "backup", dirs_exist_ok=True)
+    for path in list_shards(tmp_path, 15) if is_newest_damaged else ():
+        flip_bit(path)
+    train_job(tmp_path / "job.toml", tmp_path / "run", "--until-step", 18)
+    train_until(20, "backup.write_shard")
+    assert bool(list_shards(tmp_path, 5)) == is_newest_damaged
+    assert list_shards(tmp_path, 10) and list_shards(tmp_path, 15)
+
+
+def test_a_failed_upload_keeps_the_same_step_of_an_earlier_leader(train_until, tmp_path):
+    train_until(10)
+    manifests = {path: path.read_bytes() for path in tmp_path.glob("backup/manifests/step-*10-*")}
+    for path in manifests:
+        path.unlink()
+    train_until(20, "backup.write_shard")  # its first upload is of step 10
+    for path, content in manifests.items():  # the earlier leader's delayed request
+        path.write_bytes(content)
+    assert open_run(tmp_path / "backup").read_status().backup_step == 10
