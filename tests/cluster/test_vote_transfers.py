@@ -176,3 +176,12 @@ def test_retired_disks_receive_nothing(create_cluster):
     store.checkpoints.write_chunks(4, [build_chunk(4, index) for index in range(32)])
     cluster.hand_over(cluster.machines[:1], cluster.machines[1:])
     assert [item.checkpoints.list_states() for item in retired_stores] == [{4: []}] * 2
+
+
+def test_vote_does_not_return_to_a_voter_that_holds_another(create_cluster):
+    cluster = create_cluster([None] * 4, 3)
+    m0, m1, m2, m3 = cluster.machines
+    cluster.hand_over([m0], [m2, m3])
+    cluster.hand_over([m1], [m0, m2, m3])
+    cluster.balance_votes([m0, m2, m3])
+    assert cluster.count_votes() == {"m0": 1, "m2": 1, "m3": 1}

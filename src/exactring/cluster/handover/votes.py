@@ -70,16 +70,21 @@ class VoteSender:
     def balance_votes(self, zone: str | None) -> None:
         """Pass on received votes to their own voters, or else to machines with a lower load."""
         with wait_for_lock(self._path / _LOCK_FILE):
-            self._return_votes()
+            self._return_votes(must_stay_balanced=True)
             for vote in filter(_is_received, self.list_votes()):
                 get_load = self._measure_loads(vote, zone)
                 clients = self._rank_clients(vote, get_load)
                 self._transfer_vote(vote, [c for c in clients if get_load(c) < get_load(None)])
             self._notify_holders()
 
-    def _return_votes(self) -> None:
+    def _return_votes(self, must_stay_balanced: bool = False) -> None:
+        """With must_stay_balanced, a voter gets its vote only if no machine holds fewer votes."""
         for vote in self.list_votes():
             voters = [c for c, item in self.listings.items() if item.disk_id == vote.voter_disk_id]
+            if voters and must_stay_balanced:
+                get_load = self._measure_loads(vote, None)
+                min_count = min(get_load(c).vote_count for c in (None, *self.listings))
+                voters = [c for c in voters if get_load(c).vote_count == min_count]
             self._transfer_vote(vote, voters)
 
     def _map_holder_disk_ids(self) -> dict[str, str]:
