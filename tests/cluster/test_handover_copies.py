@@ -26,6 +26,7 @@ from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.surplus_deletion import delete_surplus
 from exactring.errors import IncompleteCopyError
 from exactring.transport.endpoint import Endpoint
+from tests.cluster.test_history_store import LEDGER, commit_entries
 
 TIMEOUT_S = 60.0
 
@@ -157,3 +158,23 @@ def test_copies_of_later_saves_do_not_extend_the_timeout(create_directories):
         assert other.has_chunk(step, 0)
         times_s.add(sender.advanced_at_s)
     assert len(times_s) == 1
+
+
+def test_ledger_goes_to_two_zones(create_directories):
+    leaver, *others = create_directories("baab")
+    for directory in (leaver, *others[:2]):
+        store = HistoryStore(directory.path)
+        assert commit_entries(store, 1, LEDGER[:5])
+        store.mark_published((1, 1))
+    result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
+    assert result.is_complete
+    assert others[2].peer.machine in result.machines  # the leaver has no chunk to confirm
+
+
+@pytest.mark.xfail(strict=True, raises=IncompleteCopyError, reason="they may have new addresses")
+def test_shutdown_succeeds_if_the_peers_exited_before_this_machine_listened(tmp_path):
+    with ExitStack() as stack:
+        leaver, *others = (DataDirectory(tmp_path / f"m{i}", None, stack) for i in range(3))
+    leaver.write_chunk(7, 0)
+    write_peers(leaver.path, Peers([other.peer for other in others], 0, 1.0))
+    finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)

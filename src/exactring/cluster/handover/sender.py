@@ -191,16 +191,19 @@ class CopySender:
             return None
         holders: list[_Receiver] = []
         # Those that have the history come first, and then those with the most room.
-        for receiver in sorted(
-            receivers,
+        candidates = sorted(
+            (receiver for receiver in receivers if not receiver.has_failed),
             key=lambda r: (r.runs[path].stored_order < own.published_order, -r.free_byte_count),
-        ):
-            if len(holders) < REQUIRED_COPY_COUNT and not receiver.has_failed:
-                try:
-                    if offer_history(path, self._runs[path], receiver.client):
-                        holders.append(receiver)
-                except OSError as error:
-                    receiver.has_failed = isinstance(error, TimeoutError)
+        )
+        while len(holders) < REQUIRED_COPY_COUNT:
+            if (receiver := _choose_receiver(iter(candidates), holders)) is None:
+                break
+            candidates.remove(receiver)
+            try:
+                if offer_history(path, self._runs[path], receiver.client):
+                    holders.append(receiver)
+            except OSError as error:
+                receiver.has_failed = isinstance(error, TimeoutError)
         return holders
 
     def _plan_offers(
