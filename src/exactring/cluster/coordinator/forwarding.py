@@ -28,6 +28,8 @@ class Forwarder:
         if FORWARDED_HEADER in request.headers:  # two followers may each take the other as leader
             return None
         url, body = leader_url + request.path_qs, await request.read()
+        if self._session.closed:  # a handler may outlive the server's shutdown
+            return None
         try:
             async with self._session.request(
                 request.method, url, data=body or None, allow_redirects=False
@@ -40,6 +42,8 @@ class Forwarder:
 
     async def fetch(self, url: str) -> bytes:
         """Return the body of a successful GET, and else no bytes."""
+        if self._session.closed:
+            return b""
         try:
             async with self._session.get(url, allow_redirects=False) as response:
                 return await response.read() if response.ok else b""
