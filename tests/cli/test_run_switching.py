@@ -9,8 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from exactring import api
+from exactring.audit.export import export_bundle
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import hash_chunk_state
+from exactring.cluster.client import CoordinatorClient
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.inactive_runs import describe_runs, finish_switch, request_switch
 from exactring.cluster.protocol import Commit, Promise
@@ -304,3 +306,25 @@ main()
         leaver.terminate()
         assert leaver.wait(TIMEOUT_S) == 0
     assert not (tmp_path / "connected").exists()
+
+
+@pytest.mark.slow
+def test_export_that_overlaps_an_edit_does_not_mark_the_run(tmp_path, weeks, monkeypatch):
+    @contextlib.contextmanager
+    def serve_job(extra):
+        job = write_job_file(tmp_path / "1.toml", extra=extra)
+        with weeks.start_week(job, "first", "--until-step", 2):
+            wait_for_status(weeks.url, lambda s: s.state == "stopped" and s.saved_step == 2)
+            yield CoordinatorClient(weeks.url)
+
+    reports, report_export = [], CoordinatorClient.report_export
+    monkeypatch.setattr(CoordinatorClient, "report_export", lambda _, *item: reports.append(item))
+    weeks.start_machines()
+    with serve_job(""):
+        export_bundle(weeks.url, tmp_path / "bundle-1")
+    with serve_job(format_exclusion(4)) as client:
+        report_export(client, *reports[0])
+        export_bundle(weeks.url, tmp_path / "bundle-2")
+        assert client.read_history().record.exported_step is None
+        report_export(client, *reports[1])
+        wait_until(lambda: client.read_history().record.exported_step == 2, TIMEOUT_S)

@@ -14,7 +14,7 @@ from exactring.audit.verify import Verification, check_bundle, verify_bundle
 from exactring.checkpoint.manifest import split_hashes
 from exactring.checkpoint.model_file import write_model_file
 from exactring.checkpoint.store import CheckpointStore
-from exactring.cluster.record import CheckpointId, History
+from exactring.cluster.record import EMPTY_HASH, CheckpointId, History
 from exactring.cluster.run_reader import RunReader, open_run
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, SIGNATURE_SUFFIX, SIGNER_NAME
 from exactring.datasets.regular_files import open_regular_file
@@ -72,13 +72,15 @@ def export_bundle(
             problems = _write_bundle(source, open_run(run, credentials), directory)
         _seal_bundle(directory, signing_key)
         verification = check_bundle(bundle := Bundle(directory))
+        lineage_hash = bundle.checksums.get(LINEAGE_NAME, EMPTY_HASH)
     if problems:
         raise IncompleteCopyError(
             f"{output_directory} is a valid bundle, but lacks {len(problems)} archives: "
             f"{problems[0]}"
         )
     if isinstance(source, ClusterSource):
-        source.report_export(bundle.summary.run_id, verification.checkpoint_steps)
+        run_id, job_hash = bundle.summary.run_id, bundle.summary.job_hash
+        source.report_export(run_id, job_hash, lineage_hash, verification.checkpoint_steps)
     return verification
 
 

@@ -128,9 +128,12 @@ class CoordinatorClient:
         """Have the run keep a save from min_step on for a minute, and return its step."""
         return _decode_json(self._request_with_retries("POST", f"/v1/pin?min_step={min_step}"), int)
 
-    def report_export(self, run_id: str, checkpoint_steps: Sequence[int]) -> None:
+    def report_export(
+        self, run_id: str, job_hash: str, lineage_hash: str, checkpoint_steps: Sequence[int]
+    ) -> None:
         """Tell the leader that a bundle has these checkpoints; without that, the run is kept."""
-        body = msgspec.json.encode({"run_id": run_id, "checkpoint_steps": checkpoint_steps})
+        revision = {"run_id": run_id, "job_hash": job_hash, "lineage_hash": lineage_hash}
+        body = msgspec.json.encode({**revision, "checkpoint_steps": checkpoint_steps})
         self._request_with_retries("POST", "/v1/exported", body)
 
     def _request_with_retries(self, method: str, path: str, body: bytes | None = None) -> bytes:

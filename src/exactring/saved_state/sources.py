@@ -181,11 +181,13 @@ class ClusterSource:
         )
         return _truncate_history(history, step)
 
-    def report_export(self, run_id: str, checkpoint_steps: list[int]) -> None:
+    def report_export(
+        self, run_id: str, job_hash: str, lineage_hash: str, checkpoint_steps: list[int]
+    ) -> None:
         """Let the machines of an ended run delete it when they take up later jobs."""
         if client := find_client(self._reader):
             with suppress(ExactringError):  # the machines then keep it
-                client.report_export(run_id, checkpoint_steps)
+                client.report_export(run_id, job_hash, lineage_hash, checkpoint_steps)
 
     def copy_checkpoint(
         self, history: History, checkpoint: CheckpointId, store: CheckpointStore

@@ -83,6 +83,8 @@ class ExportReported:
     """A bundle of the run has been written, with the checkpoints of these steps."""
 
     run_id: str
+    job_hash: str
+    lineage_hash: str
     checkpoint_steps: tuple[int, ...]
 
 

@@ -467,11 +467,13 @@ class Leader:
 
 
 def _record_export(publisher: Publisher, event: events.ExportReported) -> None:
-    """Let the machines delete the run some day, if the bundle has its head and its archives."""
+    """Let the machines delete the run some day, if the bundle has its revision and its saves."""
     record = publisher.latest.record if publisher.latest else None
     if record and record.public_run_id == event.run_id and record.exported_step != record.step:
         steps = {record.step, *(item.step for item in record.archives)}
-        if steps.issubset(event.checkpoint_steps):
+        has_job = record.job_hashes[-1] == event.job_hash
+        has_lineage = record.lineage_hash in (None, event.lineage_hash)
+        if has_job and has_lineage and steps.issubset(event.checkpoint_steps):
             publisher.amend(exported_step=record.step)
 
 

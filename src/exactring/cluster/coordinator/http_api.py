@@ -280,7 +280,7 @@ async def _post_exported(request: web.Request, driver: LeaderDriver) -> web.Resp
     try:
         driver.dispatch(msgspec.json.decode(await request.read(), type=ExportReported))
     except DECODE_ERRORS as error:
-        raise web.HTTPBadRequest(text=f"expected run_id and checkpoint_steps: {error}") from error
+        raise web.HTTPBadRequest(text=f"invalid export report: {error}") from error
     return web.Response()
 
 
