@@ -116,3 +116,25 @@ def test_paused_job_resumes_with_replacements_after_most_voters_have_left(group_
         world.add_machine()
     run_for(world, 10)
     assert world.published.record.step > step + 10
+
+
+@pytest.mark.parametrize(
+    "joins_first",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="they keep their votes")),
+    ],
+)
+def test_stopped_job_is_readable_with_replacements_after_most_voters_have_left(joins_first):
+    world = create_stopped_world(5)
+    names = list_voters(world)[:3]
+    if not joins_first:
+        terminate_machines(world, names)
+    for _ in names:
+        world.add_machine()
+    run_for(world, 5)
+    if joins_first:
+        terminate_machines(world, names)
+    restart_coordinator(world)
+    run_for(world, 10)
+    assert read_saved_step(world) == 20
