@@ -7,8 +7,8 @@
 **Fix.** A machine keeps the peers that a short list omits, unless they gave notice, until that leader has served it for 12T or 30 s.
 
 **What failed.** Retired machines stayed too, and the independent test of this fix got exit code 5 for a shutdown. They no longer count: `test_retired_peers_do_not_prevent_a_shutdown`.
-So did machines that had been down for the whole term. One that refuses connections now counts as shut down.
+So did machines that had been down for the whole term. Counting them as shut down [lost data](bug-new-crashed-peers-not-awaited.md), and was undone.
 
-**Cost.** After so short a term, two former peers whose addresses are silent give a shutdown exit code 5.
+**Cost.** After so short a term, two absent former peers [give a shutdown exit code 5](bug-new-shutdown-without-notices.md).
 
 **Test.** `tests/cluster/test_shutdown_detection.py::test_list_of_a_short_term_erases_no_running_peer`.

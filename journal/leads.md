@@ -41,3 +41,8 @@ load than cores, so their durations are upper bounds. A link names the bug's own
 | Two validators delete each other's checkpoint | Not tried: `best/` [has a lock](bug-new-second-train-replaces-best.md) now. |
 | `compile` trusts its marker | [Fixed](bug-new-compile-trusts-marker.md) |
 | `worker` accepts a `train` directory | [Fixed](bug-new-worker-blocks-train-directory.md) |
+| An export that overlaps an edit | [Fixed](bug-new-export-overlaps-edit.md) |
+| A handover ignores zones for the ledger | Reproduced between data directories, and [fixed](bug-new-ledger-handover-ignores-zones.md) |
+| A follower's traceback at its shutdown | Reproduced only by calling the closed client, and [fixed](bug-new-forwarder-closed-at-shutdown.md) |
+| A stale voter keeps a run that the others have deleted | Reproduced, and [open](bug-new-stale-voter-revives-deleted-run.md) |
+| SIGTERM during the start, in a shutdown of all machines, gives exit code 5 | Reproduced, and [open](bug-new-shutdown-without-notices.md) |

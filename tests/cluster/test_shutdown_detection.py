@@ -110,6 +110,7 @@ def test_list_of_a_short_term_erases_no_running_peer(tmp_path):
         assert read_peers(leaver.path).machines == [other.peer]
 
 
+@pytest.mark.xfail(strict=True, raises=IncompleteCopyError, reason="they may have crashed")
 def test_peers_that_the_last_leader_never_saw_do_not_prevent_a_shutdown(tmp_path, caplog):
     with ExitStack() as stack:
         leaver = DataDirectory(tmp_path, None, stack)
@@ -119,3 +120,31 @@ def test_peers_that_the_last_leader_never_saw_do_not_prevent_a_shutdown(tmp_path
             leaver.peer_book.store_leader_list(Peers(machines, 0, 6.0))
         finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)
         assert "no other machine runs" in caplog.text
+
+
+def test_crashed_peers_that_a_short_term_omits_are_awaited(tmp_path, monkeypatch):
+    with ExitStack() as stack:
+        leaver, *others = (DataDirectory(tmp_path / name, None, stack) for name in "abc")
+        leaver.write_chunk(1, 0)
+        for peers in ([other.peer for other in others], []):
+            leaver.peer_book.store_leader_list(Peers(peers, 0, 60.0))
+        for other in others:  # they close each connection until the first retry
+            monkeypatch.setattr(other.receiver, "serve_request", lambda *_: None)
+        clock = SimpleNamespace(monotonic=time.monotonic, sleep=lambda _: monkeypatch.undo())
+        monkeypatch.setattr(final_attempts, "time", clock)
+        finish_handover(leaver.path, None, time.monotonic())
+        assert all(other.has_chunk(1, 0) for other in others)
+
+
+def test_silent_peers_with_another_coordinator_url_are_no_shutdown(tmp_path):
+    with ExitStack() as stack:
+        leaver, *others = (DataDirectory(tmp_path / name, None, stack) for name in "abc")
+        leaver.write_chunk(1, 0)
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        peers = [Peer(other.peer.machine, listener.getsockname(), None) for other in others]
+        write_peers(leaver.path, Peers(peers, 0, 1.0))
+        for other, peer in zip(others, peers, strict=True):
+            other.peer_book.has_moved = True
+            assert other.peer_book.send_notices(peer, [leaver.peer], 60) == []
+        with pytest.raises(IncompleteCopyError):
+            finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)

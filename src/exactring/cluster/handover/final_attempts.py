@@ -88,7 +88,7 @@ def _may_run(directory: Path, name: str, result: Confirmation) -> bool:
     state = get_peer_state(directory, name)
     if name in result.refusing_names:
         return state == PeerState.MAY_RUN
-    return name not in result.answering_names and state < PeerState.HAS_LEFT
+    return name not in result.answering_names and state != PeerState.HAS_LEFT
 
 
 def describe_shortfall(result: Confirmation) -> str:

@@ -38,7 +38,7 @@ class PeerState(enum.IntEnum):
     MAY_RUN = 0  # even if its last known address refuses connections
     HAS_CURRENT_ADDRESS = 1  # so it has ended or is restarting if that address refuses
     HAS_LEFT = 2  # so it does not run unless it answers
-    HAS_MOVED = 3  # the same, and it may serve another cluster
+    HAS_MOVED = 3  # it started with other coordinator URLs, so it may serve another cluster
 
 
 def write_peers(directory: Path, peers: Peers) -> None:
@@ -94,8 +94,8 @@ class PeerBook:
             if is_long or is_other_cluster(previous, peers.coordinator_urls):
                 return peers
             kept = [peer for peer in previous.machines if peer.machine.name not in names]
-            confirm_addresses(self._directory, (peer.machine.name for peer in kept))
             if self.is_leaving:
+                confirm_addresses(self._directory, (peer.machine.name for peer in kept))
                 lost_names = [name for name in previous.lost_names if name not in names]
             else:
                 kept = [p for p in kept if not (names if self._has_left(p) else is_complete)]
