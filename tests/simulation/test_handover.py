@@ -11,7 +11,12 @@ from tests.simulation.test_correlated_faults import (
     destroy_machines,
     run_until_step,
 )
-from tests.simulation.test_large_clusters import get_leader, list_voters, restart_coordinator
+from tests.simulation.test_large_clusters import (
+    get_leader,
+    list_voters,
+    read_saved_step,
+    restart_coordinator,
+)
 from tests.simulation.world import run_for
 
 NOTICE_S = 6  # failure timeouts, as 30 s are by default
@@ -152,6 +157,16 @@ def test_failed_job_is_handed_over():
     world.clock.run_until(60, lambda: world.final_status)
     run_for(world, 2)
     assert terminate_machines(world, world.list_copies(20, 0)) < 2
+    assert_two_copies(world)
+
+
+def test_failed_job_stays_readable_after_most_voters_leave_at_once():
+    world = create_world(5, replicas=2, overflow_step=30)
+    world.clock.run_until(60, lambda: world.final_status)
+    run_for(world, 2)
+    assert terminate_machines(world, list_voters(world)[:3]) < 2
+    run_for(world, 5)
+    assert read_saved_step(world) == 29
     assert_two_copies(world)
 
 

@@ -197,7 +197,7 @@ class Handover:
         """Return whether no vote is left to move.
 
         An idle run keeps its voters, or a shutdown would leave only two. They go if machines have
-        joined to replace them, or if a paused run could never admit a replacement
+        joined to replace them, or if a paused or failed run could never admit a replacement
         (journal/bug-new-idle-leave-removes-voters.md).
         """
         assert publisher.published is not None
@@ -216,9 +216,10 @@ class Handover:
 
     def _prevents_resumption(self, voters: Membership) -> bool:
         recovery, names = self._state.recovery, self._context.leaving_machines
-        is_paused = recovery is not None and not (recovery.is_complete or self._state.failure)
+        is_paused = recovery is not None and not recovery.is_complete
+        has_failed = self._state.failure is not None
         remaining_count = sum(voter.name not in names for voter in voters)
-        return is_paused and remaining_count < count_write_quorum(len(voters))
+        return (is_paused or has_failed) and remaining_count < count_write_quorum(len(voters))
 
     def _end_membership(self, generation: Generation, staying: list[Machine]) -> None:
         if self._has_chunks_to_move(generation):
