@@ -23,6 +23,17 @@ def test_no_flipped_bit_of_the_best_record_deletes_the_best_checkpoint(tmp_path)
         assert (best.read_record(), any(tmp_path.rglob("*.manifest"))) == (record, True)
 
 
+def test_a_deleted_best_record_is_read_from_its_copy(tmp_path):
+    best, hashes = BestCheckpoint(tmp_path), {"chain_hash": "1" * 64, "rows_hash": "2" * 64}
+    assert best.read_record(is_required=True) is None
+    best.store.write_manifest(102, b"manifest")
+    record = BestRecord(checkpoint=CheckpointId(102, "0" * 64), log_loss=0.5, **hashes)
+    best.offer_record(record)
+    (tmp_path / "best/best.json").unlink()
+    best.delete_candidates()
+    assert (best.read_record(), any(tmp_path.rglob("*.manifest"))) == (record, True)
+
+
 def test_export_takes_damaged_manifests_from_the_machines(tmp_path):
     options = api.RunOptions(archive_interval=4)
     api.train(write_job_file(tmp_path / "job.toml"), run := tmp_path / "run", options=options)

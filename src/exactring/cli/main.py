@@ -23,6 +23,7 @@ from exactring.cli import (
     plan_command,
 )
 from exactring.cli.error_stream import ignore_log_write_errors
+from exactring.cli.standard_streams import discard_unwritable_output, replace_closed_streams
 from exactring.errors import ExactringError
 from exactring.object_store import parse_path
 
@@ -86,19 +87,31 @@ for _module in (
         app.command(_name)(_accept_object_paths(_run_command))
 
 
+def _run_application() -> None:
+    try:
+        app(prog_name="exactring")
+    except SystemExit as request:
+        if not request.code:  # another exit code has precedence over a failed write
+            sys.stdout.flush()
+        raise
+
+
 def main() -> None:
     # No command uses BLAS, which would reserve a thread and buffers for each core of the host.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    replace_closed_streams()
     if isinstance(raw := getattr(sys.stdout, "buffer", None), io.RawIOBase):
         # Under PYTHONUNBUFFERED, a write to a full disk would be cut without an error.
         settings = sys.stdout.encoding, sys.stdout.errors
         sys.stdout = io.TextIOWrapper(io.BufferedWriter(raw), *settings, line_buffering=True)
     ignore_log_write_errors()
     try:
-        app(prog_name="exactring")
+        _run_application()
     except ExactringError as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(error.exit_code)
     except OSError as error:  # such as a full disk
         print(f"error: {error}", file=sys.stderr)
         sys.exit(ExactringError.exit_code)
+    finally:
+        discard_unwritable_output()

@@ -120,7 +120,9 @@ def open_client(url: str, limits: RequestLimits = READ_LIMITS) -> Iterator[Any]:
         raise StoreUnavailableError(f"a request for {url} failed: {error}") from error
     except Exception as error:
         # A credential provider raises built-in types, such as RuntimeError for expired keys.
-        modules = (frame.f_globals.get("__name__") for frame, _ in walk_tb(error.__traceback__))
+        modules = {frame.f_globals.get("__name__") for frame, _ in walk_tb(error.__traceback__)}
+        if "botocore.parsers" in modules and isinstance(error, ValueError):  # such as for a date
+            raise StoreUnavailableError(f"the response for {url} is malformed: {error}") from error
         if "botocore.credentials" not in modules:
             raise
         raise StoreUnavailableError(f"there are no valid credentials for {url}: {error}") from error
@@ -153,6 +155,8 @@ def _translate_response(url: str, error: Any) -> Exception:
         return UnsupportedRequestError(message)
     if http_status == 404 and code in ("404", "", None):
         return AmbiguousNotFoundError(message)
+    if http_status == 401:  # some gateways answer a revoked key with it
+        _cache.reload_credentials()
     if http_status not in (400, 403, 404) or code in ("RequestTimeout", "404", "", None):
         return StoreUnavailableError(message)
     _cache.reload_credentials()

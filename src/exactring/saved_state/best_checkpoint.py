@@ -42,12 +42,12 @@ class BestCheckpoint:
         """A damaged record without an intact copy counts as none, unless is_required."""
         try:
             return _decode_record(self._record_path)
-        except FileNotFoundError:
-            return None
         except (OSError, *DECODE_ERRORS) as error:
             for directory in sorted(self.store.list_step_directories(), reverse=True):
                 with suppress(OSError, *DECODE_ERRORS):
                     return _decode_record(directory / _RECORD_NAME)
+            if isinstance(error, FileNotFoundError):
+                return None
             if not (is_required or isinstance(error, OSError)):
                 return None
             raise InputError(f"cannot read {self._record_path}: {error}") from error

@@ -107,6 +107,7 @@ class BackupScheduler:
         self._deferred_messages: list[tuple[float, int, protocol.CoordinatorMessage]] = []
         self._stored_content: object = None  # of the last attempt, if it succeeded
         self._final_content: object = None  # for which the last backup succeeded or timed out
+        self._may_compare = False  # an attempt has succeeded since a last backup timed out
         self._is_comparison_due = False  # the last backup is to be repeated
         self._final_deadline_s = math.inf
         self._has_attempted = asyncio.Event()
@@ -123,7 +124,7 @@ class BackupScheduler:
 
     def request_comparison(self) -> None:
         """Repeat a last backup that has succeeded, because its files may have changed since."""
-        if self._leader.is_done and self._stored_content is not None:
+        if self._leader.is_done and self._may_compare:
             self._is_comparison_due = True
 
     def send_after_final_backup(
@@ -242,7 +243,7 @@ class BackupScheduler:
         self._final_deadline_s = min(self._final_deadline_s, deadline_s)
         if self._problem is None or now_s >= self._final_deadline_s:
             self._final_content, self._final_deadline_s = content, math.inf
-            self._is_comparison_due = False
+            self._is_comparison_due, self._may_compare = False, self._problem is None
             self._send_deferred_messages()
 
     async def _try_backup(self, writer: BackupWriter, record: CommitRecord) -> bool:
@@ -260,5 +261,5 @@ class BackupScheduler:
         finally:
             self._has_attempted.set()
         self._step, self._problem, self._final_deadline_s = record.step, None, math.inf
-        self._stored_content = describe_content(record)
+        self._stored_content, self._may_compare = describe_content(record), True
         return True

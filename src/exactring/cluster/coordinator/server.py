@@ -203,6 +203,8 @@ async def _wait_for_end(
         if settings.store_url is not None and reported_term_id != driver.term_id:
             reported_term_id = driver.term_id
             await storage.write_outcome(driver.term_id, status, not settings.exit_when_done)
+            if driver.has_ended:  # its connections are closed, so the next term delivers Done
+                continue
             driver.release_done()
         if settings.exit_when_done:
             return status
