@@ -65,6 +65,22 @@ def test_unexported_run_outlives_all_its_machines_during_a_parallel_replay(tmp_p
         assert cluster.export_steps() == [10, 20, 25]
 
 
+@pytest.mark.slow
+def test_machines_that_leave_before_the_first_peer_list_hand_over_to_new_ones(tmp_path, bundle):
+    with ExitStack() as stack:
+        cluster = ProcessCluster(tmp_path, stack)
+        terminate_process(cluster.train_until_step(25, "ab"))
+        options = "--listen", cluster.url.removeprefix("http://"), "--parallel-intervals", 3
+        options += "--failure-timeout", 15  # the delay of the first list
+        with start_command("coordinator", bundle, "--run-dir", tmp_path / "audit", *options):
+            for name in "cd":
+                cluster.machines[name] = start_machine(stack, cluster.url, tmp_path / name)
+            wait_for_status(cluster.url, lambda status: status.machine_count == 4)
+            cluster.remove_machines("ab")
+            for name in "cd":
+                assert list((tmp_path / name).glob("**/step-000000025/*.chunks"))
+
+
 def test_peer_lists_wait_for_all_reports_and_name_silent_machines_but_no_leavers():
     directory = PeerDirectory(failure_timeout_s=5.0)
 

@@ -82,16 +82,20 @@ class _ServiceProcess:
         noticed_at_s = time.monotonic()
         polling.cancel()
         departure.announce(lambda _: None)
-        if (await self._update_peers()).peers:
+        while (reply := await self._update_peers()) and reply.peers is None:
+            await asyncio.sleep(RETRY_INTERVAL_S)  # the stored list may lack new machines
+        if reply:
             departure.receive_release(protocol.Release(is_handed_over=False))
         await departure.wait_until_released()
         return noticed_at_s
 
     async def _poll_peers(self) -> None:
         while True:
-            await asyncio.sleep((await self._update_peers()).report_interval_s)
+            reply = await self._update_peers()
+            await asyncio.sleep(reply.report_interval_s if reply else RETRY_INTERVAL_S)
 
-    async def _update_peers(self) -> PeerReply:
+    async def _update_peers(self) -> PeerReply | None:
+        """Return None if no coordinator answers."""
         report = PeerReport(self._own_peer, self._departure.is_announced)
         for url in self._settings.coordinator_urls:
             with suppress(ExactringError):  # the Agent notices that too
@@ -101,4 +105,4 @@ class _ServiceProcess:
                     self._peers = reply.peers
                     self._departure.receive_peers(reply.peers)
                 return reply
-        return PeerReply(None, RETRY_INTERVAL_S)
+        return None

@@ -33,6 +33,8 @@ class PeerDirectory:
         peers = Peers(
             [peer for peer, _ in items], len(lost_names), timeout_s, lost_names=lost_names
         )
+        if now_s < self._complete_at_s:  # a leaving machine reports again
+            return PeerReply(None, interval_s)
         if report.is_leaving:
             del self._peers[name]
-        return PeerReply(peers if now_s >= self._complete_at_s else None, interval_s)
+        return PeerReply(peers, interval_s)
