@@ -11,6 +11,7 @@ import pytest
 
 from exactring import api, locks
 from exactring.cli.main import main
+from exactring.datasets import manifest
 from tests.support.commands import COMMAND, COMMAND_TIMEOUT_S, run_command, write_job_file
 
 
@@ -32,6 +33,24 @@ def test_a_disk_fault_at_a_coordinators_start_is_no_usage_error(tmp_path, number
     assert (result.returncode, "Traceback" in result.stderr) == (exit_code, False)
 
 
+@pytest.mark.parametrize(
+    ("number", "exit_code"), [(errno.EIO, 1), (errno.ESTALE, 1), (errno.ENOENT, 2)]
+)
+def test_an_outage_of_the_dataset_at_a_coordinators_start_is_no_usage_error(
+    tmp_path, number, exit_code
+):
+    (tmp_path / "dataset").mkdir()
+    (job := tmp_path / "job.toml").write_text(
+        'seed = 1\nsteps = 5\nglobal_batch_size = 8\n[data]\npath = "dataset"\n'
+        "[model]\nhidden_sizes = [8]\n"
+    )
+    command = [sys.executable, "-m", "tests.cli.test_unusable_directories", str(number)]
+    command += ["coordinator", job, "--run-dir", tmp_path / "run", "--listen", "127.0.0.1:0"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
+    assert os.strerror(number) in result.stderr and str(tmp_path / "dataset") in result.stderr
+    assert (result.returncode, "Traceback" in result.stderr) == (exit_code, False)
+
+
 @pytest.mark.slow
 def test_kernels_compile_without_access_to_their_cache(tmp_path, monkeypatch):
     arguments = "samples", write_job_file(tmp_path / "job.toml"), "--step", "1"
@@ -49,6 +68,6 @@ def raise_os_error(number, *_):
     raise OSError(number, os.strerror(number))
 
 
-if __name__ == "__main__":  # the command line, with a disk on which no lock file can be opened
-    locks.open_output = partial(raise_os_error, int(sys.argv.pop(1)))
+if __name__ == "__main__":  # the command line, with a disk on which locks and manifests fail
+    locks.open_output = manifest.read_regular_file = partial(raise_os_error, int(sys.argv.pop(1)))
     main()

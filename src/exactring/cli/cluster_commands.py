@@ -147,6 +147,7 @@ def run_coordinator(
     from exactring.cluster.intervals.server import run_interval_coordinator
     from exactring.cluster.launch.logs import configure_logging
     from exactring.saved_state.bundle import is_bundle
+    from exactring.transient_errors import reclassify_disk_faults
 
     configure_logging("coordinator")
     host, port = parse_listen_address(listen)
@@ -177,10 +178,12 @@ def run_coordinator(
         recompute_fraction=recompute_fraction,
     )
     replay_from_step = (from_step or 0) if is_replay else None
-    settings = CoordinatorSettings(
-        run=load_run_settings(
+    with reclassify_disk_faults():
+        run = load_run_settings(
             job, execution, run_directory, dataset=dataset, replay_from_step=replay_from_step
-        ),
+        )
+    settings = CoordinatorSettings(
+        run=run,
         run_directory=run_directory,
         host=host,
         port=port,
