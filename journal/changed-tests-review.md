@@ -87,10 +87,11 @@ A fourth review, which wrote none of these changes and edited no test, read each
 | `bit_flips.py` | Stricter: it also compares the weights hash, and reports an older step. A broken HTTP response is repeated within the same timeout. |
 | The `accept` defect in `test_damaged_coordinator.py` (new since d76b007) | As strict: the first form crashed the coordinator's start-up check, before the event loop that it was meant for. |
 | Nine expected failures of `test_known_data_issues.py` that moved to other files | As strict or stricter. Their original forms pass too. |
-| `test_range_of_a_job_includes_the_float32_key_at_its_end`, an expected failure that was replaced | Weaker: it required the selection, and its successor requires a refusal. Not restored, because [selecting gave CSV and Parquet different hashes](bug-new-float32-range-loses-end.md). |
+| `test_job_selects_a_float32_key_by_its_shortest_digits_and_refuses_others` replaced an expected failure | Weaker: that required the exact digits to select the key, and this requires a refusal. Not restored, because [selecting gave CSV and Parquet different hashes](bug-new-float32-range-loses-end.md). |
 | Two commands of `test_release_1.py` take an upgrade step | As strict about the bytes. But a documented command of that release no longer runs unchanged; see the refusals below. |
 | `test_each_altered_field_…` passes the forged job hash too | As strict: without it, the new refusal would make every case pass. |
 | The marker of a switch; both copies of `best.json`; the paused runner; `upload_file`; bodies that became functions | As strict: other set-ups with the same assertions. |
+| Two cases of `test_job_does_not_overflow` and `test_peers_that_the_last_leader_never_saw_…` (both new since d76b007) became expected failures | Weaker: their fixes were undone, for `init` and for the [shutdown](bug-new-crashed-peers-not-awaited.md). The assertions are unchanged, and the marks are strict. |
 | The paused write; the deleted backup; further seeds and cases; removed `xfail` marks | Stricter. |
 
 ## Promises that became weaker
@@ -100,7 +101,7 @@ The comparison is with the manual of e7e2432.
 | Promise | Now | Which was wrong |
 |---|---|---|
 | P2: an output has one writer | **Restored**, also in an object store that has conditional writes | The code |
-| X5: a variant stays if one input file has both | **Restored**, after three other rules were undone. More spellings are variants now: `t`, `f` and `2,5`. So it is **newly weaker** for an earlier release's exclusion of `1,2` beside `1.2` | The code. The last case is an [open regression](bug-new-released-exclusion-gains-variant.md), and the manual was not changed for it |
+| X5: a variant stays if one input file has both | **Restored**, after three other rules were undone. More spellings are variants now: `t`, `f` and `2,5`. Their [regression](bug-new-released-exclusion-gains-variant.md) for released exclusions is fixed | The code |
 | F4: old datasets can be repeated | **Restored** for `rebuild`. Not for what 2dec89c misread, a source that changed while it was read, or a damaged download | The code for one range, and the changelog's list otherwise. The exceptions are effects of earlier bugs, and weaken the promise |
 | P15: 1.5 to 2.2 GB | **Nearly restored**: 2.2 GiB, which is 7% more | The code, which needed 3 GiB. The unit was changed to match the remaining peak of 2.24 GB |
 | Z11: an idle job keeps its voters | **Restored** for stopped and finished jobs. Weaker for a paused job that most voters leave at once | The code for the first. The exception changes released behaviour and its promise, in favour of M6, which contradicted it |
@@ -116,7 +117,7 @@ The comparison is with the manual of e7e2432.
 | A3, N14: every connection is mutual TLS | **Newly weaker** in words: a link within one host is only authenticated, and `etcd://` is plaintext | The document. The released manual had both exceptions elsewhere, and the code is unchanged |
 | B2, B3: resume from the saved step; steps only move forward | **Newly weaker** in words: after a recomputation; within a `run_id`, and without `--accept-unknown-saves` | The [document](promise-conflicts.md); the exceptions were on other pages |
 | Once every voter has answered, the leader proceeds | **Newly weaker**: not with two voters, no stored record, and one empty or restored disk | The document and the code, which moved the saved step back |
-| A shutdown of all machines exits with 0 | **Newly weaker**: 5 without a coordinator, if peers vanished without notice | The code, which took silence for a shutdown |
+| A shutdown of all machines exits with 0 | **Newly weaker**: 5 without a coordinator, if peers vanished without notice | The code, which took silence for a shutdown. But the new sentence also covers an [open regression](bug-new-shutdown-without-notices.md), in which an orderly shutdown exits with 5. So it is in part weakened to match a bug |
 
 ## New refusals of use that the released manual allows
 
@@ -124,9 +125,9 @@ These were added since d76b007. The changelog's upgrade steps have the earlier o
 
 | Use | Why it is refused | Can the refused use be correct? |
 |---|---|---|
-| `verify --expect CHAIN_HASH` of an unfinished bundle with a later exclusion | That hash does not cover it | Yes: an honest bundle needs the job hash too |
+| `verify --expect CHAIN_HASH` of a bundle with an exclusion after its last step, even a finished one | That hash does not cover it | Yes: an honest bundle needs the job hash too |
 | `--preprocessing` of format 1 with excluded records; it used to warn | The values were not stored | Yes, if they were excluded by index or are passed again |
-| A range over a cell that only a global `--missing-value` makes missing, in a column that is no feature | It may be an identifier | Yes: `90..` on days past due with the code 999 was right |
+| A range over a cell that only a global `--missing-value` makes missing, in a `--key` column that is no feature | It may be an identifier | Yes: `90..` on days past due with the code 999 was right |
 | Two files with the same values | The rows would count twice | Rarely |
 | A float that stands for several integers, in a column with exclusions | An erasure could be missed | Yes, for exclusions of an earlier release, which did not record the keys' length |
 | A cell like `1.500` that only an undecided decimal comma would exclude | Likewise | Yes |
