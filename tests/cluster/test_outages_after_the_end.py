@@ -35,6 +35,21 @@ async def lose_lease(*_, **__):
 CoordinatorStorage.write_outcome = lose_lease
 main()
 """
+WRITE_FAILING_COORDINATOR = """
+from exactring.cli.main import main
+from exactring.cluster.coordinator.storage import OUTCOME_KEY, CoordinatorStorage, StoreError
+
+write_value = CoordinatorStorage._write_value
+
+async def fail_first_outcome(self, term_id, key, value):
+    if key == OUTCOME_KEY:
+        CoordinatorStorage._write_value = write_value
+        raise StoreError("the store is unreachable")
+    await write_value(self, term_id, key, value)
+
+CoordinatorStorage._write_value = fail_first_outcome
+main()
+"""
 SLOWLY_RETRYING_COORDINATOR = """
 from exactring.cli.main import main
 from exactring.cluster.coordinator import backups
@@ -75,3 +90,16 @@ def test_a_stop_repeats_a_comparison_that_has_failed(tmp_path, monkeypatch):
         wait_for_status(url, lambda status: status.backup_error)
         marker.write_bytes(content)
         assert "backup is incomplete" not in run_command("stop", url).stderr
+
+
+def test_a_failed_write_of_the_outcome_is_repeated(tmp_path, monkeypatch):
+    job = write_job_file(tmp_path / "job.toml")
+    options = "--store", f"sqlite://{tmp_path}/store.sqlite"
+    monkeypatch.setattr(commands, "COMMAND", [sys.executable, "-c", WRITE_FAILING_COORDINATOR])
+    with ExitStack() as stack:
+        _, url = start_coordinator(stack, job, tmp_path / "run", *options)
+        options = "--exit-when-done", "--threads", 1
+        workers = [start_machine(stack, url, tmp_path / name, *options) for name in "ab"]
+        assert [item.wait(COMMAND_TIMEOUT_S) for item in workers] == [0, 0]
+    content = b"".join(path.read_bytes() for path in tmp_path.glob("store.sqlite*"))
+    assert b"is_delivered" in content

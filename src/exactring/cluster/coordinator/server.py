@@ -44,6 +44,7 @@ from exactring.errors import InputError
 from exactring.locks import DirectoryLock, compute_directory_id
 from exactring.transient_errors import reclassify_disk_faults
 
+OUTCOME_ATTEMPT_COUNT = 3  # each lasts as long as the lease, so an outage ends the term first
 SHUTDOWN_TIMEOUT_S = 1.0
 ERROR_EXIT_TIMEOUT_S = 30  # with damaged memory, the event loop may never finish its tasks
 ACCEPT_BATCH_SIZE = 16  # TLS handshakes that start between two turns of the connected workers
@@ -202,7 +203,11 @@ async def _wait_for_end(
                 continue
         if settings.store_url is not None and reported_term_id != driver.term_id:
             reported_term_id = driver.term_id
-            await storage.write_outcome(driver.term_id, status, not settings.exit_when_done)
+            is_final = not settings.exit_when_done
+            for _ in range(OUTCOME_ATTEMPT_COUNT):
+                is_stored = await storage.write_outcome(driver.term_id, status, is_final)
+                if is_stored or driver.has_ended:
+                    break
             if driver.has_ended:  # its connections are closed, so the next term delivers Done
                 continue
             driver.release_done()

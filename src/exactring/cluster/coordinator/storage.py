@@ -160,12 +160,15 @@ class CoordinatorStorage:
 
         await asyncio.wrap_future(self._disk_thread.submit(write_mirror))
 
-    async def write_outcome(self, term_id: str, status: Status, is_delivered: bool) -> None:
+    async def write_outcome(self, term_id: str, status: Status, is_delivered: bool) -> bool:
+        """Return whether the store has confirmed the write."""
         value = encode_value(_Outcome(term_id, status, is_delivered))
         try:
             await self._write_value(term_id, OUTCOME_KEY, value)
         except StoreError as error:
             _logger.warning("cannot tell the other coordinators that the job ended: %s", error)
+            return False
+        return True
 
     async def wait_for_outcome(self, is_leading: Callable[[], bool]) -> Status:
         """Return the next final status that a leader writes; an earlier run's is ignored.
