@@ -18,6 +18,7 @@ from exactring.cluster.run_reader import open_run
 from exactring.cluster.settings import RunOptions, RunSettings
 from exactring.errors import InputError
 from exactring.locks import is_directory_locked
+from exactring.object_store.client import PreconditionError
 from tests.support.backups import flip_bit, train_job, write_revision
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
@@ -225,6 +226,16 @@ def test_an_outage_of_the_mount_does_not_prevent_a_start(backup, monkeypatch, ca
     else:
         check_backup_path(run)
         assert "starts without it" in caplog.text
+
+
+def test_a_deletion_by_the_leader_does_not_prevent_a_start(backup, monkeypatch, caplog):
+    def raise_error(*_):
+        raise PreconditionError("s3://bucket/manifests/step-000000001.json")
+
+    job = BackupStore(backup).read_history().job
+    monkeypatch.setattr(BackupStore, "read_manifests", raise_error)
+    check_backup_path(RunSettings(job=job, options=RunOptions(backup_path=backup)))
+    assert "changed while it was read" in caplog.text
 
 
 @pytest.mark.parametrize("seed", range(10))

@@ -23,6 +23,7 @@ from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
 from exactring.object_store import RequestRefusedError, StoreUnavailableError, parse_path
+from exactring.object_store.client import PreconditionError
 from exactring.transient_errors import is_transient_error
 
 FIRST_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 15.0
@@ -53,6 +54,8 @@ def check_backup_path(run: RunSettings) -> None:
         future.result(START_CHECK_TIMEOUT_S)
     except RequestRefusedError:
         raise
+    except PreconditionError:  # a leader deleted an old manifest; the first backup checks again
+        _logger.warning("--backup %s changed while it was read, and is checked later", path)
     except (OSError, StoreUnavailableError) as error:
         if not is_transient_error(error):
             raise InputError(f"cannot use --backup {path}: {error}") from error
