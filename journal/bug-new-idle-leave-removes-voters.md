@@ -19,3 +19,4 @@ And a job that ended just after the notice counted as idle; the state at the not
 **Test.** `tests/simulation/test_overlapping_leaves.py::test_shutdown_of_a_stopped_job_in_two_groups_removes_no_voter`.
 
 **Cost.** As in the last release, an idle job that loses most voters for good needs `retire`, unless their replacements join first.
+`test_stopped_job_is_readable_with_replacements_after_most_voters_have_left` has both orders, one as an expected failure.
