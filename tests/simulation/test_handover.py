@@ -170,6 +170,17 @@ def test_failed_job_stays_readable_after_most_voters_leave_at_once():
     assert_two_copies(world)
 
 
+@pytest.mark.xfail(strict=True, reason="it looks like a shutdown")
+def test_failed_job_stays_readable_after_most_voters_leave_in_turn():
+    world = create_world(5, replicas=2, overflow_step=30)
+    world.clock.run_until(60, lambda: world.final_status)
+    run_for(world, 2)
+    for name in list_voters(world)[:3]:
+        terminate_machines(world, [name])
+    run_for(world, 5)
+    assert read_saved_step(world) == 29
+
+
 def test_full_disks_are_sources():
     world = create_world(5, replicas=2, spare_copies=0, archive_interval=20)
     run_until_step(world, 25)
