@@ -15,9 +15,10 @@ from exactring.cluster.control.commit.vote_transfers import list_holders
 from exactring.cluster.disk import history
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.inactive_runs import describe_runs, list_run_directories
+from exactring.cluster.handover.held_runs import map_run_directories
 from exactring.cluster.handover.peer_client import PeerClient
 from exactring.cluster.handover.sender import CopySender
-from exactring.cluster.handover.votes import balance_votes
+from exactring.cluster.handover.votes import VoteSender, balance_votes
 from exactring.cluster.protocol import Commit, Promise
 from exactring.cluster.record import MachineId
 from tests.cluster.test_handover_copies import TIMEOUT_S, DataDirectory, build_chunk
@@ -185,3 +186,19 @@ def test_vote_does_not_return_to_a_voter_that_holds_another(create_cluster):
     cluster.hand_over([m1], [m0, m2, m3])
     cluster.balance_votes([m0, m2, m3])
     assert cluster.count_votes() == {"m0": 1, "m2": 1, "m3": 1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the senders do not coordinate")
+def test_concurrent_senders_give_a_restarted_voter_one_vote(create_cluster):
+    cluster, senders = create_cluster([None] * 5, 3), []
+    cluster.hand_over(cluster.machines[:3], staying := cluster.machines[3:])
+    transfers = [item for state in read_states(staying).values() for item in state.vote_transfers]
+    holders = list_holders(cluster.members, 1, transfers)
+    voter = next(cluster.machines[i] for i, h in enumerate(holders) if holders.count(h) == 1)
+    for machine in staying:
+        [path], client = list_run_directories(machine.path), PeerClient(voter.peer, None, TIMEOUT_S)
+        run = map_run_directories(machine.path)[path]
+        senders.append(VoteSender(path, run, {client: client.read_listing([run]).runs[0]}))
+    for sender in senders:
+        sender.balance_votes(None)
+    assert cluster.count_votes()[voter.path.name] == 1
