@@ -88,7 +88,7 @@ def prepare(
     inputs is a path, an Arrow table or a data frame, or a sequence of those.
     """
     options = PrepareOptions(label=label) if isinstance(label, str) else label
-    return prepare_dataset(inputs, output_directory, options, dialect, workers)
+    return prepare_dataset(inputs, output_directory, options, dialect, convert_to_builtin(workers))
 
 
 @_use_default_decimal_context()
@@ -109,7 +109,8 @@ def init(
     target_workers chooses the batch and the rates that reach equal quality soonest on that many.
     increasing and decreasing name the numeric columns in which the probability is monotonic.
     """
-    settings = target_workers, increasing, decreasing
+    trials, target_workers = convert_to_builtin(trials), convert_to_builtin(target_workers)
+    settings = target_workers, convert_to_builtin(increasing), convert_to_builtin(decreasing)
     if warm_start is not None:
         paths = parse_path(dataset), parse_path(warm_start), parse_path(output_path)
         return write_next_job_file(*paths, trials, *settings)
@@ -141,9 +142,9 @@ def train(
     settings = LocalClusterSettings(
         run=run,
         run_directory=directory,
-        worker_count=workers,
-        thread_count=threads,
-        machine_count=machines,
+        worker_count=convert_to_builtin(workers),
+        thread_count=convert_to_builtin(threads),
+        machine_count=convert_to_builtin(machines),
         credentials=_to_path(credentials),
     )
     status = run_local_cluster(settings, on_status)
@@ -166,7 +167,7 @@ def export(
         parse_path(output_directory),
         _to_path(credentials),
         _to_path(signing_key),
-        step,
+        convert_to_builtin(step),
     )
 
 
@@ -191,12 +192,12 @@ def replay(
         parse_path(bundle),
         parse_path(run_directory),
         dataset=_to_path(dataset),
-        from_step=from_step,
-        until_step=until_step,
-        parallel_interval_count=parallel_intervals,
-        recompute_fraction=recompute_fraction,
-        worker_count=workers,
-        thread_count=threads,
+        from_step=convert_to_builtin(from_step),
+        until_step=convert_to_builtin(until_step),
+        parallel_interval_count=convert_to_builtin(parallel_intervals),
+        recompute_fraction=convert_to_builtin(recompute_fraction),
+        worker_count=convert_to_builtin(workers),
+        thread_count=convert_to_builtin(threads),
         credentials=_to_path(credentials),
         signing_key_path=_to_path(signing_key),
         run_cluster=partial(run_local_cluster, on_status=on_status),
@@ -219,6 +220,7 @@ def load_model(
     step is that of a retained checkpoint, or "best" for the best validated one; by default the
     saved step. threads defaults to all cores.
     """
+    step, threads = convert_to_builtin(step), convert_to_builtin(threads)
     return Model(open_saved_run(os.fspath(run), _to_path(credentials), step), threads)
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from exactring import api
 from exactring.errors import InputError
-from tests.audit.test_rebuild import build_bundle, build_rows
+from tests.audit.test_rebuild import JOB, build_bundle, build_rows
 
 ROWS = build_rows(0).select(["income", "note", "default"])
 
@@ -45,3 +45,13 @@ def test_column_names_may_be_any_iterable_and_a_path_a_string(tmp_path):
             arguments = {"allow_unknown": convert(names), "by": convert(names), "against": model}
             assert model.evaluate(rows, **arguments).metrics == expected
             assert len(model.predict(rows, allow_unknown=convert(names))) == len(rows)
+
+
+def test_counts_and_steps_may_be_numpy_integers(tmp_path):
+    count, dataset, job = np.int64(1), tmp_path / "dataset", tmp_path / "job.toml"
+    api.prepare(ROWS, dataset, label="default", workers=count)
+    job.write_text(JOB)
+    api.train(job, tmp_path / "run", workers=count, threads=count, machines=count + 1)
+    step = api.export(tmp_path / "run", tmp_path / "bundle").step
+    expected = api.predict(tmp_path / "bundle", ROWS)
+    assert (api.predict(tmp_path / "bundle", ROWS, step=np.int64(step)) == expected).all()
