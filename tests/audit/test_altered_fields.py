@@ -160,3 +160,10 @@ def test_verify_says_that_the_chain_omits_later_exclusions(bundle):
     result = run_command("verify", bundle, "--expect", original.chain_hash)
     assert "Exclusions after step 2 are NOT verified" in result.stdout
     run_command("verify", bundle, "--expect", original.bundle_hash, exit_code=4)
+
+
+def test_verify_says_that_the_job_hash_does_not_cover_the_weights(bundle):
+    original, note = verify_bundle(bundle), "The weights and steps are NOT verified"
+    arguments = "verify", bundle, "--expect", original.job_hash
+    assert note in run_command(*arguments).stdout
+    assert note not in run_command(*arguments, "--expect", original.chain_hash).stdout

@@ -87,6 +87,11 @@ def run_verify(
         if verification.monotonic:
             print("proved from the weights: each monotonic constraint holds for every input")
         print(f"The bundle is {describe_signer(verification.signer, signers)}.")
+        if not signers and hashes == {verification.job_hash}:
+            print(
+                "The weights and steps are NOT verified against a trusted hash: the job hash "
+                "covers neither. Also pass the chain hash to --expect."
+            )
         if not signers and verification.bundle_hash not in hashes:
             print(UNCOVERED_CONTENT_NOTE)
             if verification.step < verification.total_steps and verification.job_hash not in hashes:
