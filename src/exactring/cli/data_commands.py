@@ -167,6 +167,9 @@ def run_prepare(
     as_json: JsonOption = False,
 ) -> None:
     """Encode Parquet or CSV files as a dataset, and print the inferred column types."""
+    # Without --preprocessing, format 1 implies reader version 1.
+    removes_quotes = reader_version > 3 and (format_version != 1 or preprocessing is not None)
+    filters = _parse_filters(exclude_value, exclude_file, exclude_range, removes_quotes)
     options = PrepareOptions(
         label=_read_stored_label(preprocessing) if label is None else label,
         positive_labels=positive_label or (),
@@ -185,7 +188,7 @@ def run_prepare(
         min_category_count=min_category_count,
         max_categories=max_categories,
         excluded_rows=[_parse_row_range(text) for text in exclude_rows or ()],
-        excluded_filters=list(_parse_filters(exclude_value, exclude_file, exclude_range)),
+        excluded_filters=list(filters),
         preprocessing=preprocessing,
         lifted_exclusions=lift_exclusion or (),
         keep_vocabularies=keep_vocabularies,
@@ -249,7 +252,9 @@ def _parse_row_range(text: str) -> tuple[int, int]:
     return start, stop
 
 
-def _parse_filters(values: Texts, files: Texts, ranges: Texts) -> Iterator[ColumnFilter]:
+def _parse_filters(
+    values: Texts, files: Texts, ranges: Texts, removes_quotes: bool
+) -> Iterator[ColumnFilter]:
     for column, value in _split_assignments("--exclude-value", values):
         yield ColumnFilter(column=column, values=[value])
     for column, path in _split_assignments("--exclude-file", files):
@@ -257,7 +262,8 @@ def _parse_filters(values: Texts, files: Texts, ranges: Texts) -> Iterator[Colum
             lines = parse_path(path).read_text(encoding="utf-8-sig").split("\n")
         except (OSError, UnicodeError) as error:
             raise InputError(f"--exclude-file {path}: {error}") from error
-        yield ColumnFilter(column=column, values=[_unquote_cell(s) for s in lines if s.strip()])
+        cells = [_unquote_cell(line) if removes_quotes else line for line in lines if line.strip()]
+        yield ColumnFilter(column=column, values=cells)
     for column, bounds in _split_assignments("--exclude-range", ranges):
         minimum, dots, maximum = bounds.partition("..")
         if not dots:
