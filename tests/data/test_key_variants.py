@@ -182,3 +182,12 @@ def test_flag_beside_an_excluded_letter_is_another_key(preparer):
     table = build_table("01T")
     assert list_excluded(preparer, table, ["T"]) == [2, 5]
     assert list_excluded(preparer, table, preprocessing=preparer.output) == [2, 5]
+
+
+@pytest.mark.parametrize(
+    ("cells", "values"), [(["01", "T", "02"], ["1", "T"]), (["f", "0", "X"], ["F", "0"])]
+)
+def test_excluded_flag_does_not_keep_the_variant_of_another_excluded_key(preparer, cells, values):
+    table = build_table(cells)
+    assert list_excluded(preparer, table, values) == [0, 1, 3, 4]
+    assert list_excluded(preparer, table, preprocessing=preparer.output) == [0, 1, 3, 4]

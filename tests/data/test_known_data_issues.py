@@ -13,6 +13,7 @@ from exactring.ingest.options import Dialect
 from tests.data.test_exact_exclusions import LONG_KEYS, format_table, select_rows
 from tests.data.test_training_rows import assert_accepted, build_table
 from tests.support.exclusions import (
+    exclude_range,
     exclude_values,
     list_job_excluded,
 )
@@ -89,8 +90,53 @@ def test_split_between_a_key_and_its_variant_keeps_the_dataset_hash(preparer):
     assert preparer.prepare_inputs(parts, **options).dataset_hash == expected
 
 
-@expect_failure("an earlier release did not store that 1.2 is another key than the excluded 1,2")
 def test_released_exclusion_of_a_comma_key_keeps_the_fraction_beside_it(preparer):
     cells, options = ["1,2", "1.2", "A"], {"categorical": ["id"], "dialect": RELEASED}
     assert select_rows(preparer, cells, exclude_values("id", "1,2"), **options) == [0]
     assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
+
+
+@expect_failure("a key file has an empty line for a missing key, which no job selects")
+@pytest.mark.parametrize(("code", "value"), [("UNK", "UNK"), ("-1", "-1"), ("-1", "")])
+def test_job_selects_the_missing_key_that_prepare_selects(preparer, code, value):
+    cells, options = ["5", code, "7", "8"], {"keys": ["id"], "missing_values": [code]}
+    expected = select_rows(preparer, cells, exclude_values("id", "5", value), **options)
+    select_rows(preparer, cells, **options)
+    section = f'column = "id"\nvalues = ["5", "{value}"]'
+    assert list_job_excluded(preparer.output, section) == expected == [0, 1]
+
+
+@expect_failure("a date that is a --missing-value is compared as missing")
+def test_value_selects_a_date_that_is_a_missing_value(preparer):
+    cells = ["2020-01-01", "9999-12-31", "2020-01-02", "2020-01-03"]
+    options = {"keys": ["id"], "missing_values": [cells[1]]}
+    assert select_rows(preparer, cells, exclude_values("id", cells[1]), **options) == [1]
+
+
+@expect_failure("a text range compares keys as they are written, without their variants")
+@pytest.mark.parametrize("key_format", ["l{}", "L{:03}"])
+def test_carried_text_range_selects_keys_in_another_spelling(preparer, key_format):
+    numbers, bounds = [10, 12, 30, 40], exclude_range("id", "L10", "L19")
+    expected = select_rows(preparer, [f"L{number}" for number in numbers], bounds, keys=["id"])
+    cells = list(map(key_format.format, numbers))
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == expected == [0, 1]
+
+
+@expect_failure("other rows decide the category 1.234 if training had no cell of that shape")
+def test_category_of_a_new_shape_does_not_depend_on_other_rows(preparer):
+    select_rows(preparer, ["1234", "A"] * 2, categorical=["id"])
+    sources = (
+        preparer.write_file(f"id;age;default\n1.234;20;0\nA;{age};1\n") for age in ("21.5", "21,5")
+    )
+    first, second = (preparer.encode_inputs(source).categories[0, 0] for source in sources)
+    assert first == second
+
+
+@pytest.mark.parametrize("reader_version", [3, 4])
+def test_job_reports_an_empty_value_that_selects_no_record(preparer, caplog, reader_version):
+    dialect = Dialect(reader_version=reader_version)
+    select_rows(preparer, ["A", "B", "C", "D"], keys=["id"], dialect=dialect)
+    assert list_job_excluded(preparer.output, 'column = "id"\nvalues = ["A"]') == [0]
+    assert "empty value" not in caplog.text
+    assert list_job_excluded(preparer.output, 'column = "id"\nvalues = ["A", ""]') == [0]
+    assert "empty value, which matches no record" in caplog.text

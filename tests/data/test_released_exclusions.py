@@ -13,10 +13,11 @@ from exactring.errors import InputError
 from exactring.ingest.job_loading import collect_value_exclusions
 from exactring.ingest.options import Dialect
 from exactring.saved_state.checksums import write_checksums
-from tests.data.test_exact_exclusions import select_rows
+from tests.data.test_exact_exclusions import format_table, select_rows
 from tests.support.exclusions import (
     exclude_range,
     exclude_values,
+    list_excluded,
     list_job_excluded,
     write_bundle_preprocessing,
     write_job_file,
@@ -103,3 +104,31 @@ def test_format_1_exclusions_without_values_need_one_confirmation(preparer, is_o
     assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
     assert select_rows(preparer, cells, excluded_rows=[(1, 2)], **options) == [1]
     assert select_rows(preparer, cells, preprocessing=preparer.output) == []
+
+
+@pytest.mark.parametrize(("key", "other_key"), [("1,2", "1.2"), ("1,20", "1.2")])
+@pytest.mark.parametrize("repeats_exclusion", [False, True])
+def test_fraction_beside_a_released_key_stays_in_later_weeks(
+    preparer, key, other_key, repeats_exclusion
+):
+    cells, exclusion = [key, other_key, "A", "B"], exclude_values("id", key)
+    options = {"categorical": ["id"], "dialect": Dialect(reader_version=3)}
+    assert select_rows(preparer, cells, exclusion, **options) == [0]
+    released, filters = preparer.output, [exclusion] * repeats_exclusion
+    assert select_rows(preparer, cells, *filters, preprocessing=released) == [0]
+    assert select_rows(preparer, cells[1:], preprocessing=preparer.output) == []
+    assert select_rows(preparer, cells[1:], *filters, preprocessing=released) == [0]
+
+
+def test_fraction_stays_excluded_unless_its_own_released_key_shares_its_file(preparer):
+    options = {"categorical": ["id"], "dialect": Dialect(reader_version=3)}
+    select_rows(preparer, ["1,2", "3,4", "A", "B"], exclude_values("id", "1,2", "3,4"), **options)
+    files = ["1,2", "3.4", "A", "01,2"], ["1.2", "B"]
+    paths = [preparer.write_file(format_table(cells)) for cells in files]
+    result = preparer.prepare_inputs(paths, preprocessing=preparer.output)
+    assert list_excluded(result) == [0, 1, 3, 4]
+
+
+def test_fraction_beside_a_carried_key_of_reader_version_4_is_excluded(preparer):
+    select_rows(preparer, ["1,2", "A", "B"], exclude_values("id", "1,2"), categorical=["id"])
+    assert select_rows(preparer, ["1,2", "1.2", "A", "B"], preprocessing=preparer.output) == [0, 1]

@@ -1,5 +1,6 @@
 """From a job file to a job, with everything that the file only refers to resolved."""
 
+import logging
 from collections.abc import Callable, Sequence
 from datetime import date
 from decimal import Decimal
@@ -31,6 +32,8 @@ from exactring.job.spec import MAX_LISTED_RANGE_COUNT, Exclusion, Job, JobPaths,
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
 
 _KeepDistinct = Callable[[StoredExclusion], None]
+
+_logger = logging.getLogger(__name__)
 
 
 def load_job(
@@ -131,6 +134,12 @@ def _resolve_section(
         if section.column is None and section.start is not None and section.stop is not None:
             return [build_exclusion(start=section.start, stop=section.stop)]
         if section.column is not None and not has_index:
+            if any(isinstance(value, str) and not value.strip() for value in section.values or ()):
+                _logger.warning(
+                    f"the exclusion on column {section.column!r} has an empty value, which matches "
+                    "no record in a job; to exclude the records without a key, pass "
+                    f"--exclude-value {section.column}= to `prepare`"
+                )
             return _resolve_column(
                 _build_filter(section, dataset), dataset, bitmaps, build_exclusion, keep_distinct
             )

@@ -1,7 +1,8 @@
 """Variants of excluded keys: other spellings with the same folded form (journal/weekly.md).
 
 A variant is excluded too, unless it is a distinct key: one file had both spellings when the
-exclusion was given, or --lift-exclusion named it.
+exclusion was given, or --lift-exclusion named it. Reader versions 1 to 3 did not record that for
+fractions like 1,2 and 1.2, so for their exclusions a later file with both spellings counts too.
 """
 
 import functools
@@ -9,6 +10,7 @@ import heapq
 import itertools
 import operator
 import threading
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 
@@ -33,6 +35,7 @@ from exactring.ingest.tables.values.text import (
 from exactring.job.arrays import Int32Array, Int64Array
 
 _MAX_LISTED_COUNT = 5
+_FRACTION = r"^-?\d+[.,]\d+$"
 _FLAG_WORDS = frozenset({*"01tfyn", "true", "false", "yes", "no"})
 
 
@@ -65,7 +68,9 @@ class VariantSearch:
         self._add_forms(spellings, folded, rows)
         if self._has_second_forms:
             flags, flag_rows = list_flag_forms(folded)
-            self._add_forms(spellings, flags, rows[flag_rows])
+            # If both T and 1 are excluded, a spelling of one says nothing about the other.
+            has_no_group = self._index.find_groups(folded.take(flag_rows)) < 0
+            self._add_forms(spellings, flags.filter(has_no_group), rows[flag_rows[has_no_group]])
 
     def list_variants(self, is_distinct: bool) -> list[str]:
         """Return those beside their excluded key if is_distinct is true, and else the others."""
@@ -109,11 +114,13 @@ class VariantMatcher:
         digests = {item.kind: item.digests for item in carried if item.column == name}
         self._has_folded_digests = "folded" in digests
         self._carried = _build_matcher(name, digests.get("text", b"") + digests.get("folded", b""))
+        self._key_digests = digests.get("text", b"")
         self._distinct = _build_matcher(name, digests.get("distinct", b""))
         self._is_group_matched = np.zeros(self._index.group_count, np.bool_)
         self._examples: list[str] = []
         self.distinct_keys: set[str] = set()  # that were found beside one of keys
         self._search_result: pa.Array | None = None
+        self._distinct_fractions: pa.Array | None = None
         self._has_only_flags: bool | None = None
         self._lock = threading.Lock()
 
@@ -135,6 +142,8 @@ class VariantMatcher:
         groups = self._index.find_groups(folded)
         is_carried = np.zeros(len(keys), np.bool_)
         is_carried[owners[self._match_carried(spellings.take(sources), folded)]] = True
+        if self._index.has_second_forms and not column.notation.applies_mark_to_keys:
+            is_carried[is_carried] = ~self._keep_distinct_fractions(column, keys.filter(is_carried))
         rows = np.union1d(np.flatnonzero(is_carried), owners[groups >= 0])  # of keys
         for items in (keys, texts):
             rows = rows[~self._match_digests(self._distinct, items.take(rows))]
@@ -190,6 +199,40 @@ class VariantMatcher:
                     keys += search.list_variants(is_distinct=True)
                 self._search_result = build_text_array(keys)
             return self._search_result
+
+    def _keep_distinct_fractions(self, column: Column, keys: pa.Array) -> Mask:
+        """Return which of keys are distinct fractions, and add those to distinct_keys."""
+        if not pc.match_substring_regex(keys, _FRACTION).true_count:
+            return np.zeros(len(keys), np.bool_)
+        with self._lock:
+            if self._distinct_fractions is None:
+                self._distinct_fractions = build_text_array(self._search_fractions(column))
+            is_distinct = convert_to_mask(pc.is_in(keys, self._distinct_fractions))
+            self.distinct_keys.update(keys.filter(is_distinct).to_pylist())
+        return is_distinct
+
+    def _search_fractions(self, column: Column) -> Iterator[str]:
+        """Yield each fraction whose file has all the carried keys that it is a variant of.
+
+        Those keys must have the other decimal mark.
+        """
+        key_matcher = _build_matcher(self.name, self._key_digests)
+        for _, parts in itertools.groupby(_read_keys(column), operator.itemgetter(0)):
+            exact_keys: set[str] = set()
+            matched_forms = defaultdict[str, set[str]](set)
+            for _, encoded in parts:
+                keys = encoded.get_keys().drop_null()
+                keys = keys.filter(pc.match_substring_regex(keys, _FRACTION))
+                is_exact = self._match_digests(key_matcher, keys)
+                exact_keys.update(keys.filter(is_exact).to_pylist())
+                keys = keys.filter(~is_exact & ~self._match_digests(self._distinct, keys))
+                if len(keys) > 0:
+                    forms, rows = list_cell_forms(keys)
+                    for index in np.flatnonzero(self._match_digests(self._carried, forms)):
+                        matched_forms[keys[rows[index]].as_py()].add(forms[index].as_py())
+            for key, items in matched_forms.items():
+                if all(item in exact_keys and ("," in item) != ("," in key) for item in items):
+                    yield key
 
     def _list_flag_forms(self, column: Column, folded: pa.Array) -> tuple[pa.Array, Int64Array]:
         """Return the results of list_flag_forms that are forms of an excluded key.
