@@ -8,6 +8,7 @@ import pytest
 
 from exactring import api
 from exactring.errors import InputError
+from exactring.tuning.settings import LARGE_RECORD_COUNT
 from tests.support.bundles import train_and_export
 
 
@@ -61,3 +62,20 @@ def test_warm_start_that_overflows_is_refused_with_a_remedy(tmp_path):
     assert not (tmp_path / "unscaled/job.toml").exists()
     next_bundle = train_and_export(write_next_job("scaled", 0.125), tmp_path / "scaled").bundle
     assert api.evaluate(next_bundle, build_week(2, 64)).auc > 0.9
+
+
+def test_zero_trials_read_no_record_of_a_large_dataset(tmp_path, monkeypatch, caplog):
+    def refuse_source(*_):
+        raise RuntimeError("the records were opened")
+
+    indices, dataset = np.arange(LARGE_RECORD_COUNT), tmp_path / "dataset"
+    table = pa.table(
+        {"score": indices % 7, "weight": 1 + indices % 10, "default": indices % 3 == 0}
+    )
+    api.prepare(table, dataset, label=api.PrepareOptions(label="default", weight="weight"))
+    monkeypatch.setattr("exactring.tuning.overflow_check.LocalTrainer", refuse_source)
+    with pytest.raises(RuntimeError, match="were opened"):
+        api.init(dataset, tmp_path / "job.toml")
+    monkeypatch.setattr("exactring.tuning.overflow_check.open_source", refuse_source)
+    assert api.init(dataset, tmp_path / "job.toml", trials=0).steps > 0
+    assert "--trials 0 skips" in caplog.text

@@ -32,7 +32,7 @@ from exactring.tuning.job_writer import (
     read_constraints,
 )
 from exactring.tuning.large_batch import scale_job
-from exactring.tuning.overflow_check import find_rate_divisor, has_large_weights
+from exactring.tuning.overflow_check import find_rate_divisor, needs_overflow_check
 
 _RATE_DIVISOR = 4
 
@@ -61,7 +61,7 @@ def write_next_job_file(
     table["data"]["path"] = str(dataset.resolve())
     table["model"]["warm_start"] = str(bundle_directory.resolve())
     job, paths = _load_table(table)
-    if has_large_weights(job, paths):
+    if needs_overflow_check(job, paths, trial_count):
         divisor = find_rate_divisor(lambda value: _load_table(_divide_rates(table, value)))
         job, _ = _load_table(table := _divide_rates(table, divisor))
     table["data"]["path"] = format_relative_path(dataset, output_path)
