@@ -28,3 +28,6 @@ PyArrow cannot read, as an alteration. The latter exits with 2.
 **Cost.** An edit that changes no encoded record is only named if its column's notation changes too, as from `10:30` to `11:30` or to an
 empty cell (`test_edit_outside_the_stable_forms_is_refused`, expected to fail). The lineage has 80 more hexadecimal digits for each such
 column of each source. The time of the further hash was not measured.
+
+**Measured cost.** The independent test of the last fixes prepared 1 million Parquet rows with 25 float features, 25 ignored float columns and one
+excluded record: 23.8 s of processor time, against 2.9 s for commit e7e2432 (busy host). Each ignored float is converted to text for its notation hash.
