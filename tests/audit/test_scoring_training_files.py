@@ -60,7 +60,7 @@ def test_training_file_under_another_partition_value_is_refused(tmp_path, column
     strict=True, raises=InputError, reason="a bundle does not show that the partition is unchanged"
 )
 def test_partition_that_was_excluded_by_index_is_scored_alone(tmp_path):
-    for index, name in enumerate(["Acme", "Cedar", "Birch"]):
+    for index, name in enumerate(["Acme", "Birch", "Cedar"]):
         write_rows(tmp_path / "in" / f"servicer={name}" / "a.csv", build_rows(index))
     bundle = build_bundle(tmp_path, tmp_path / "in", keys=["id"], excluded_rows=[(80, 120)])
-    assert len(api.predict(bundle, tmp_path / "in" / "servicer=Birch")) == 40
+    assert len(api.predict(bundle, tmp_path / "in" / "servicer=Cedar")) == 40

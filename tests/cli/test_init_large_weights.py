@@ -65,7 +65,7 @@ def test_warm_start_that_overflows_is_refused_with_a_remedy(tmp_path):
 
 
 def test_zero_trials_read_no_record_of_a_large_dataset(tmp_path, monkeypatch, caplog):
-    def refuse_source(*_):
+    def refuse_source(*_, **__):
         raise RuntimeError("the records were opened")
 
     indices, dataset = np.arange(LARGE_RECORD_COUNT), tmp_path / "dataset"
