@@ -11,6 +11,6 @@ Training is deterministic, so that is a proof, which a rule from the weight's si
 
 **Test.** `tests/cli/test_init_large_weights.py`; seen to fail without the fix.
 
-**Cost.** At least one full training in `init`, also with `--trials 0`.
+**Cost.** At least one full training in `init`. For `--trials 0` that was [undone](bug-new-init-trains-large-weighted-job.md).
 
 Warm starts and large datasets followed in [bug-new-warm-start-job-overflows.md](bug-new-warm-start-job-overflows.md).

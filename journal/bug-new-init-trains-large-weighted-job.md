@@ -1,4 +1,4 @@
-# `init --trials 0` trained a whole large job
+# `init` trained a whole large job, even with `--trials 0`
 
 **Found by.** The independent test of the last data fixes.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A regression: the check for overflows ignored `--trials 0` and had no size limit.
 
-**Fix.** From 500,000 records on, `--trials 0` skips the check, also for a warm start, and otherwise `init` says what it trains. Smaller datasets are always checked.
+**Fix.** That part was undone: `--trials 0` or over 1 GiB of records skip the check, also for a warm start.
 
-**Test.** `test_zero_trials_read_no_record_of_a_large_dataset`.
+**Test.** `test_zero_trials_or_a_large_dataset_read_no_record`.
 
-**Cost.** Such a job may stop with an overflow, as in earlier releases.
+**Cost.** Such a job may stop with an overflow, as in earlier releases. That is open: the two cases of `test_job_does_not_overflow` for it are expected to fail, and a new case with one trial checks the same weights.

@@ -12,4 +12,5 @@ parent's weights if there are any. No rate changes step 1, so there `init` refus
 **Test.** `tests/cli/test_init_large_weights.py`; the new cases were seen to fail without the fix. The large case lowers the limit to
 1,000 bytes; no dataset of 1 GiB was run.
 
-**Cost.** With a weight above 4, `init` trains the whole job on one machine at least once, however large it is.
+**Cost.** With a weight above 4, `init` trains the whole job on one machine at least once. For over 1 GiB or `--trials 0` that was
+[undone](bug-new-init-trains-large-weighted-job.md).

@@ -8,13 +8,22 @@ import pytest
 
 from exactring import api
 from exactring.errors import InputError
-from exactring.tuning.settings import LARGE_RECORD_COUNT
 from tests.support.bundles import train_and_export
+
+UNCHECKED_JOB = pytest.mark.xfail(
+    strict=True, reason="init trains no job with --trials 0 or over 1 GiB of records"
+)
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    ("weight", "trial_count", "max_bytes"), [(64, 0, 2**30), (50, 2, 2**30), (64, 0, 1000)]
+    ("weight", "trial_count", "max_bytes"),
+    [
+        (64, 1, 2**30),
+        (50, 2, 2**30),
+        pytest.param(64, 0, 2**30, marks=UNCHECKED_JOB),
+        pytest.param(64, None, 1000, marks=UNCHECKED_JOB),
+    ],
 )
 def test_job_does_not_overflow(tmp_path, monkeypatch, weight, trial_count, max_bytes):
     monkeypatch.setattr("exactring.tuning.job_writer._MAX_TRIAL_BYTES", max_bytes)
@@ -64,18 +73,14 @@ def test_warm_start_that_overflows_is_refused_with_a_remedy(tmp_path):
     assert api.evaluate(next_bundle, build_week(2, 64)).auc > 0.9
 
 
-def test_zero_trials_read_no_record_of_a_large_dataset(tmp_path, monkeypatch, caplog):
-    def refuse_source(*_, **__):
-        raise RuntimeError("the records were opened")
-
-    indices, dataset = np.arange(LARGE_RECORD_COUNT), tmp_path / "dataset"
-    table = pa.table(
-        {"score": indices % 7, "weight": 1 + indices % 10, "default": indices % 3 == 0}
+@pytest.mark.parametrize(("trial_count", "max_bytes"), [(0, 2**30), (None, 1000)])
+def test_zero_trials_or_a_large_dataset_read_no_record(
+    tmp_path, monkeypatch, trial_count, max_bytes
+):
+    options = api.PrepareOptions(label="default", weight="weight")
+    api.prepare(build_week(1, 10), tmp_path / "dataset", label=options)
+    monkeypatch.setattr("exactring.tuning.job_writer._MAX_TRIAL_BYTES", max_bytes)
+    monkeypatch.setattr(
+        "exactring.tuning.overflow_check.open_source", lambda *_: pytest.fail("records were opened")
     )
-    api.prepare(table, dataset, label=api.PrepareOptions(label="default", weight="weight"))
-    monkeypatch.setattr("exactring.tuning.overflow_check.LocalTrainer", refuse_source)
-    with pytest.raises(RuntimeError, match="were opened"):
-        api.init(dataset, tmp_path / "job.toml")
-    monkeypatch.setattr("exactring.tuning.overflow_check.open_source", refuse_source)
-    assert api.init(dataset, tmp_path / "job.toml", trials=0).steps > 0
-    assert "--trials 0 skips" in caplog.text
+    assert api.init(tmp_path / "dataset", tmp_path / "job.toml", trials=trial_count).steps > 0

@@ -25,7 +25,7 @@ from exactring.numerics.sampling.excluded_records import collect_excluded_record
 from exactring.object_store import S3Path
 from exactring.saved_state.outputs import write_output_file
 from exactring.tuning.large_batch import choose_batch_factor, scale_job
-from exactring.tuning.overflow_check import find_rate_divisor, needs_overflow_check
+from exactring.tuning.overflow_check import find_rate_divisor, has_large_weights
 from exactring.tuning.search import MAX_UNSELECTED_COLUMN_COUNT, LocalSearch
 from exactring.tuning.settings import LARGE_RECORD_COUNT, Settings, build_job, choose_settings
 from exactring.tuning.trials import FOLD_COUNT, CrossValidation, Score
@@ -79,8 +79,8 @@ def write_job_file(
         if report_trial is not None:
             report_trial(len(scores), score)
 
-    given_count, trial_count = trial_count, _choose_trial_count(job, trial_count)
-    if may_overflow := needs_overflow_check(job, JobPaths(dataset), given_count):
+    requested_count, trial_count = trial_count, _choose_trial_count(job, trial_count)
+    if may_overflow := needs_overflow_check(job, JobPaths(dataset), requested_count):
         settings, job = _avoid_overflow(settings, job, dataset, 1)
     start_job = job
     if trial_count:
@@ -104,6 +104,12 @@ def write_job_file(
         validation_log_loss=score.log_loss if score else None,
         validation_auc=score.auc if score else None,
     )
+
+
+def needs_overflow_check(job: Job, paths: JobPaths, trial_count: int | None) -> bool:
+    """Return false for --trials 0, and for a dataset that is too large to train on here."""
+    is_allowed = trial_count != 0 and _count_record_bytes(job) <= _MAX_TRIAL_BYTES
+    return is_allowed and has_large_weights(job, paths)
 
 
 def _avoid_overflow(

@@ -29,10 +29,11 @@ from exactring.tuning.job_writer import (
     check_output_path,
     format_relative_path,
     format_toml_value,
+    needs_overflow_check,
     read_constraints,
 )
 from exactring.tuning.large_batch import scale_job
-from exactring.tuning.overflow_check import find_rate_divisor, needs_overflow_check
+from exactring.tuning.overflow_check import find_rate_divisor
 
 _RATE_DIVISOR = 4
 

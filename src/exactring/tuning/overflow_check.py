@@ -1,6 +1,5 @@
 """Training a job of `init` in advance, since large sample weights may make it overflow."""
 
-import logging
 from collections.abc import Callable
 from contextlib import closing
 
@@ -20,26 +19,10 @@ from exactring.numerics.sampling.excluded_records import collect_excluded_record
 from exactring.resources import count_available_cores
 from exactring.saved_state.bundle import Bundle
 from exactring.step.local_trainer import LocalTrainer
-from exactring.tuning.settings import LARGE_RECORD_COUNT
 
 _MAX_HALVING_COUNT = 8
 _MAX_UNCHECKED_WEIGHT = 4 * UNIT_SAMPLE_WEIGHT
 _SCAN_CELL_COUNT = 1 << 22
-
-_logger = logging.getLogger(__name__)
-
-
-def needs_overflow_check(job: Job, paths: JobPaths, trial_count: int | None) -> bool:
-    """trial_count is that of --trials; 0 skips the check for a large dataset."""
-    is_large = job.data.included_count >= LARGE_RECORD_COUNT
-    if (is_large and trial_count == 0) or not has_large_weights(job, paths):
-        return False
-    if is_large:
-        _logger.warning(
-            f"a sample weight exceeds 4, so `init` trains all {job.steps} steps on this machine to "
-            "rule out an overflow; --trials 0 skips that"
-        )
-    return True
 
 
 def has_large_weights(job: Job, paths: JobPaths) -> bool:
