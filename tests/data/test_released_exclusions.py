@@ -132,3 +132,25 @@ def test_fraction_stays_excluded_unless_its_own_released_key_shares_its_file(pre
 def test_fraction_beside_a_carried_key_of_reader_version_4_is_excluded(preparer):
     select_rows(preparer, ["1,2", "A", "B"], exclude_values("id", "1,2"), categorical=["id"])
     assert select_rows(preparer, ["1,2", "1.2", "A", "B"], preprocessing=preparer.output) == [0, 1]
+
+
+@pytest.mark.parametrize("has_job_items", [False, True])
+@pytest.mark.parametrize("has_prepare_exclusion", [False, True])
+def test_job_exclusion_does_not_hide_those_of_format_1(
+    preparer, has_job_items, has_prepare_exclusion
+):
+    cells, filters = ["L6", "L7", "L8", "L9"], [exclude_values("id", "L7")] * has_prepare_exclusion
+    expected = [*select_rows(preparer, cells, *filters, keys=["id"], format_version=1), 2]
+    bundle = write_bundle_preprocessing(preparer.output, 'column = "id"\nvalues = ["L8"]')
+    if not has_job_items:  # as in the bundles of earlier releases
+        lineage = json.loads((path := bundle / "lineage.json").read_text())
+        del lineage["exclusions"]["job_items"]
+        path.write_text(json.dumps(lineage))
+        write_checksums(bundle)
+    if has_prepare_exclusion:
+        with pytest.raises(InputError, match="did not store them"):
+            select_rows(preparer, cells, preprocessing=bundle)
+    options = {"preprocessing": bundle, "lifted_exclusions": ["*"] * has_prepare_exclusion}
+    assert select_rows(preparer, cells, *filters, **options) == expected
+    bundle = write_bundle_preprocessing(preparer.output)
+    assert select_rows(preparer, cells, preprocessing=bundle) == expected

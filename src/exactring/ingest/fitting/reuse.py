@@ -23,6 +23,7 @@ from exactring.datasets.stored_exclusions import (
     EXCLUSIONS_NAME,
     StoredExclusion,
     StoredExclusions,
+    list_dataset_items,
     merge_exclusions,
     read_bundle_exclusions,
     read_bundle_lineage,
@@ -140,7 +141,7 @@ class StoredFeatures:
             repeated = self._list_repeated_columns(options, stored)
         if reader_version > 3 and self._has_unrecorded_format_1_exclusions(stored):
             unrecorded = StoredExclusion(column=ANY_COLUMN, kind="unrecorded")
-            stored = StoredExclusions(items=(unrecorded,))
+            stored = StoredExclusions(items=merge_exclusions([*stored.items, unrecorded]))
         readings = self.notation.exclusion_readings or {}
         for name in sorted(
             readings.keys() - {normalize_name(item.column) for item in stored.items}
@@ -211,18 +212,33 @@ class StoredFeatures:
 
     def _has_unrecorded_format_1_exclusions(self, stored: StoredExclusions) -> bool:
         manifest = self._manifest
-        if manifest.format_version > 1 or stored != StoredExclusions():
+        if manifest.format_version > 1:
             return False
         has_excluded_records = manifest.included_count < manifest.record_count
+        if stored != StoredExclusions():
+            return has_excluded_records and self._may_have_only_job_items(stored)
         return has_excluded_records or self._has_unrecorded_job_exclusions()
+
+    def _may_have_only_job_items(self, stored: StoredExclusions) -> bool:
+        """The bundles of earlier releases do not say which items are those of the job."""
+        if not self._is_in_bundle or stored.lift_count or stored.lifted_columns:
+            return False
+        if stored.job_items:
+            return not list_dataset_items(stored)
+        are_keys = {item.column for item in stored.items} <= {*self._list_key_names()}
+        return are_keys and self._has_job_exclusions()
 
     def _has_unrecorded_job_exclusions(self) -> bool:
         """The releases without reader versions kept only the indices of a job's exclusions."""
         if not (self._is_in_bundle and self._manifest.key_columns):
             return False
-        lineage = read_bundle_lineage(directory := self._directory.parent)
+        lineage = read_bundle_lineage(self._directory.parent)
         if lineage.exclusions or (lineage.dataset and "reader_version" in lineage.dataset.dialect):
             return False
+        return self._has_job_exclusions()
+
+    def _has_job_exclusions(self) -> bool:
+        directory = self._directory.parent
         try:
             job = msgspec.json.decode(
                 BundleFiles(directory).read_file("job.json"), type=_JobExclusions
