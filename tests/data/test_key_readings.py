@@ -191,3 +191,18 @@ def test_cell_that_an_undecided_mark_may_exclude_is_refused(preparer, role, valu
         select_rows(preparer, [cell, "2"], **options)
     assert select_rows(preparer, [cell, "2"], dialect=Dialect(decimal_mark=","), **options) == [0]
     assert select_rows(preparer, ["7,125", "2"], **options) == []
+
+
+@pytest.mark.parametrize("reader_version", [3, 4])
+def test_range_keeps_the_missing_values_of_a_column_that_is_no_key(preparer, reader_version):
+    cells, bounds = [10, 999, 95, 20], exclude_range("id", "90")
+    options = {"ignore": ["id"], "missing_values": ["999"]}
+    dialect = Dialect(reader_version=reader_version)
+    assert select_rows(preparer, cells, bounds, dialect=dialect, **options) == [2]
+    for code, warning_count in ((999, 1), (30, 0)):
+        text = format_table([10, code, 95, 20])
+        result = preparer.prepare_text(text, preprocessing=preparer.output)
+        assert list_excluded(result) == [2]
+        assert sum("of all columns" in item for item in result.warnings) == warning_count
+    with pytest.raises(InputError, match="'x9'"):
+        select_rows(preparer, [*cells, "x9"], bounds, **options)

@@ -140,3 +140,12 @@ def test_job_reports_an_empty_value_that_selects_no_record(preparer, caplog, rea
     assert "empty value" not in caplog.text
     assert list_job_excluded(preparer.output, 'column = "id"\nvalues = ["A", ""]') == [0]
     assert "empty value, which matches no record" in caplog.text
+
+
+@expect_failure("without --key, an identifier that is a global --missing-value is missing")
+def test_range_selects_an_undeclared_key_that_is_a_missing_value(preparer):
+    options, bounds = (
+        {"ignore": ["id"], "missing_values": ["999"]},
+        exclude_range("id", "998", "1000"),
+    )
+    assert select_rows(preparer, range(997, 1003), bounds, **options) == [1, 2, 3]

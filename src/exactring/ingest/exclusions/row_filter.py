@@ -2,7 +2,7 @@
 
 import functools
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -25,7 +25,8 @@ from exactring.ingest.exclusions.matchers import build_matcher
 from exactring.ingest.exclusions.option_values import build_value_column, list_filter_texts
 from exactring.ingest.key_variants import VariantMatcher
 from exactring.ingest.options import ColumnFilter, normalize_name
-from exactring.ingest.tables.chunk import Chunk, Column, Mask
+from exactring.ingest.tables.chunk import Chunk, Column, Mask, convert_to_mask
+from exactring.ingest.tables.values.keys import find_hidden_keys, list_global_codes
 from exactring.ingest.tables.values.notation import FixedNotation, Notation
 from exactring.ingest.tables.values.text import build_text_array
 
@@ -34,9 +35,10 @@ class RowFilter:
     """The result does not depend on the order of the exclusions. Thread-safe.
 
     notations has that of each of filters. carried are the exclusions of an earlier dataset.
+    key_names are the normalized names of the --key columns.
     """
 
-    STATE_FIELDS = "_filter_matchers", "_variant_matchers"
+    STATE_FIELDS = "_filter_matchers", "_variant_matchers", "_names_with_codes"
 
     def __init__(
         self,
@@ -45,7 +47,10 @@ class RowFilter:
         carried: Sequence[StoredExclusion],
         rules: ValueRules,
         reader_version: int,
+        key_names: Collection[str],
     ) -> None:
+        self._key_names = key_names
+        self._names_with_codes: set[str] = set()  # in which a range skipped a --missing-value
         self._carried, self._rules = carried, rules
         pairs = zip(filters, notations, strict=True)
         self._filter_matchers = [build_matcher(item, rules, notation) for item, notation in pairs]
@@ -110,20 +115,26 @@ class RowFilter:
         match_counts, is_exact = is_excluded.astype(np.int32), chunk.notation.reader_version > 3
         # The rows in which no variant is sought, by column. Reader version 3 had one mask for all.
         has_value = defaultdict[str, Mask]((is_excluded & (not is_exact)).copy)
-        unchecked: list[tuple[str, Callable[[Column], Mask], Mask]] = []
+        unchecked: list[tuple[str, Callable[[Column], Mask], Mask, Mask]] = []
         for name, matcher, is_range in self._matchers:
             is_match, is_invalid = match_valid_cells(get_column(name), matcher.match_rows)
             match_counts += is_match
             has_value[name if is_exact else ""] |= is_match & (not is_range)
             if is_range or is_invalid.any():
-                unchecked.append((name, matcher.match_rows, is_match))
+                is_code = is_invalid & (is_exact and is_range and name not in self._key_names)
+                if is_code.any():  # only in a --key column does a range refuse a missing value
+                    keys = find_hidden_keys(get_column(name), list_global_codes(self._rules, name))
+                    is_code &= convert_to_mask(keys.is_valid())
+                unchecked.append((name, matcher.match_rows, is_match, is_code))
         for variants in self._variant_matchers if chunk.notation.reader_version > 2 else ():
             rows = np.flatnonzero(~has_value[variants.name if is_exact else ""])
             column = get_column(variants.name).take_rows(rows)
             match_counts[rows] += match_valid_cells(column, variants.match_rows)[0]
         is_excluded = match_counts > 0
-        for name, match_cells, is_match in unchecked if checks_cells else ():
-            if len(rows := np.flatnonzero(match_counts == is_match)) > 0:
+        for name, match_cells, is_match, is_code in unchecked if checks_cells else ():
+            if (is_code & (match_counts == 0)).any():
+                self._names_with_codes.add(name)
+            if len(rows := np.flatnonzero((match_counts == is_match) & ~is_code)) > 0:
                 is_excluded[rows] |= match_cells(get_column(name).take_rows(rows))
         return is_excluded
 
@@ -140,6 +151,11 @@ class RowFilter:
                 matcher.add_matches(by_name[name].match_found_keys(matcher.text_keys))
         messages = [item.describe_misses() for item in self._filter_matchers]
         messages += [text for item in self._variant_matchers for text in item.describe_variants()]
+        messages += [
+            f"an excluded range on column {name!r} covers a --missing-value of all columns. Those "
+            "cells are missing, so their records stay; if it is a key there, exclude it as a value"
+            for name in sorted(self._names_with_codes)
+        ]
         return list(filter(None, messages))
 
 

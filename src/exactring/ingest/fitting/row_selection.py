@@ -83,7 +83,8 @@ class RowSelector:
         self._filter_notations = [
             (normalize_name(item.column), FilterNotation(item, rules)) for item in self._filters
         ]
-        self.row_filter = RowFilter([], [], () if self._filters else carried, rules, 3)
+        self._key_names = key_names = {*map(normalize_name, options.keys)}
+        self.row_filter = RowFilter([], [], () if self._filters else carried, rules, 3, key_names)
         self._reader_version = 3  # that of row_filter
         self._notations: list[FixedNotation | None] = []  # of the filters in row_filter
         self._assumed_filters: list[RowFilter] = []
@@ -207,7 +208,9 @@ class RowSelector:
 
     def _build_filter(self, notation: Notation) -> RowFilter:
         notations, version = self._find_notations(notation), notation.reader_version
-        return RowFilter(self._filters, notations, self._carried, self._rules, version)
+        return RowFilter(
+            self._filters, notations, self._carried, self._rules, version, self._key_names
+        )
 
     def _find_notations(self, notation: Notation) -> list[FixedNotation | None]:
         return [
