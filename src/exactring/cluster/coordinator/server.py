@@ -92,7 +92,7 @@ def open_coordinator(
         listener = stack.enter_context(listener or open_listener(settings.host, settings.port))
         with reclassify_disk_faults():
             lock = stack.enter_context(closing(DirectoryLock(directory)))
-        store_job_inputs(settings.run, directory)
+            store_job_inputs(settings.run, directory)
         check_backup_path(settings.run)
         host = advertised_host or choose_advertised_host(settings.host)
         url = format_url(host, listener.getsockname()[1], credentials is not None)
