@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactring import api
+from exactring.cluster.backup import shards as backup_shards
 from exactring.cluster.backup.store import BackupStore
 from exactring.cluster.coordinator.backups import check_backup_path
 from exactring.cluster.run_reader import open_run
@@ -249,3 +250,18 @@ def test_the_leader_notices_any_altered_entry_in_its_memory(backup, monkeypatch,
     step, name = generator.randrange(41), generator.choice(["weights_hash", "chain_hash"])
     history.entries[step] = replace(history.entries[step], **{name: "0" * 64})
     assert not asyncio.run(check.check_entries(history, generator.randint(0, step))) and reasons
+
+
+@pytest.mark.xfail(strict=True, raises=PreconditionError, reason="only 404 counts as a deletion")
+def test_a_reader_skips_an_old_manifest_whose_deletion_is_reported_as_412(backup, monkeypatch):
+    expected, read_file = BackupStore(backup).read_history(), backup_shards.read_regular_file
+    oldest_path, _, *_ = sorted((backup / "manifests").iterdir())
+
+    def read_or_delete(path, *arguments):
+        if path == oldest_path:
+            path.unlink()
+            raise PreconditionError(str(path))
+        return read_file(path, *arguments)
+
+    monkeypatch.setattr(backup_shards, "read_regular_file", read_or_delete)
+    assert BackupStore(backup).read_history().record == expected.record
