@@ -424,3 +424,12 @@ def test_date_that_a_job_names_loses_its_embedding_row(preparer, cells, value):
     bundle = write_bundle_preprocessing(preparer.output, f'column = "id"\nvalues = ["{value}"]')
     select_rows(preparer, cells[2:] * 2, preprocessing=bundle)
     assert preparer.result.manifest.preprocessing.categorical_columns[0].cardinality == 4
+
+
+@pytest.mark.parametrize("date_format", ["%d/%m/%Y", "%Y-%d-%m"])
+def test_date_format_erases_only_the_embedding_row_of_the_excluded_day(preparer, date_format):
+    cells, options = ["2020-03-01", "2020-01-03", "2020-04-04"], {"date_format": date_format}
+    select_rows(preparer, cells * 2, categorical=["id"], keys=["id"], **options)
+    bundle = write_bundle_preprocessing(preparer.output, 'column = "id"\nvalues = [2020-03-01]')
+    select_rows(preparer, cells[2:] * 2, preprocessing=bundle)
+    assert preparer.result.manifest.preprocessing.categorical_columns[0].cardinality == 4

@@ -27,6 +27,8 @@ def list_date_spellings(
     days: set[date] = set(_DAYS[is_excluded].tolist())
     neighbours = {day + timedelta(offset) for day in days for offset in (-1, 1)} - days
     spellings: set[str] = set()
+    if formats and "%Y-%d-%m" not in formats:  # an ISO date stays valid beside other patterns
+        formats = (*formats, "%Y-%m-%d")
     for item in formats or (*_USUAL_FORMATS, *_ORDER_FORMATS.get(order or "", ())):
         spellings |= _format_days(days, item) - _format_days(neighbours, item)
     return sorted(spellings)
