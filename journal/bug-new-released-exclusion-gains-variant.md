@@ -11,3 +11,5 @@
 **Test.** `test_released_exclusion_of_a_comma_key_keeps_the_fraction_beside_it`, and the tests of fractions in `tests/data/test_released_exclusions.py`.
 
 **Cost.** One more read of the column at the first such variant; not measured.
+
+**Still open.** The independent test of this fix found that `1.2` is still excluded, with a warning, in a file with decimal commas. Its fuzzing showed the same for some `--key` columns, and for `1,500` beside an excluded `1500`. There was no time for a fix. `test_released_comma_key_keeps_the_fraction_beside_it_with_decimal_commas` is expected to fail.

@@ -15,6 +15,7 @@ from tests.data.test_training_rows import assert_accepted, build_table
 from tests.support.exclusions import (
     exclude_range,
     exclude_values,
+    list_excluded,
     list_job_excluded,
 )
 from tests.support.tables import assert_batches_equal, format_csv
@@ -149,3 +150,11 @@ def test_range_selects_an_undeclared_key_that_is_a_missing_value(preparer):
         exclude_range("id", "998", "1000"),
     )
     assert select_rows(preparer, range(997, 1003), bounds, **options) == [1, 2, 3]
+
+
+@expect_failure("with a decimal comma, a released exclusion of 1,2 also selects 1.2")
+def test_released_comma_key_keeps_the_fraction_beside_it_with_decimal_commas(preparer):
+    source = preparer.write_file(format_table(["1,2", "1.2", "A", "B"], ";", rate=["31,5"] * 4))
+    options = {"categorical": ["id"], "excluded_filters": [exclude_values("id", "1,2")]}
+    expected = list_excluded(preparer.prepare_inputs(source, dialect=RELEASED, **options))
+    assert list_excluded(preparer.prepare_inputs(source, preprocessing=preparer.output)) == expected
