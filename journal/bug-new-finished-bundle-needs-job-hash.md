@@ -7,3 +7,5 @@
 **Cause.** No step chains that exclusion, so the chain hash cannot confirm it.
 
 **Fix.** The refusal is intended: without it, a forged exclusion would pass. The manual and the upgrade step now cover finished runs. No code changed.
+
+**Open.** Commit e7e2432 accepted that command. `test_chain_hash_verifies_a_finished_bundle_with_a_later_exclusion` in `tests/data/test_known_upgrade_issues.py` is expected to fail.
