@@ -3,10 +3,16 @@
 import pytest
 
 from exactring.cluster import protocol
+from exactring.cluster.control import events
 from tests.simulation.scaling import count_events, kill_machines
 from tests.simulation.test_correlated_faults import create_world, destroy_machines, run_until_step
 from tests.simulation.test_handover import NOTICE_S, assert_two_copies, terminate_machines
-from tests.simulation.test_large_clusters import list_voters, read_saved_step, restart_coordinator
+from tests.simulation.test_large_clusters import (
+    get_leader,
+    list_voters,
+    read_saved_step,
+    restart_coordinator,
+)
 from tests.simulation.worker import Connection
 from tests.simulation.world import run_for
 
@@ -138,3 +144,26 @@ def test_stopped_job_is_readable_with_replacements_after_most_voters_have_left(j
     restart_coordinator(world)
     run_for(world, 10)
     assert read_saved_step(world) == 20
+
+
+@pytest.mark.parametrize(
+    "is_stopped",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="it exits at once"))],
+)
+def test_leader_that_gets_sigterm_moves_the_votes_before_it_exits(is_stopped):
+    world = create_world(5, step_count=2000)
+    run_until_step(world, 20)
+    coordinator, names = world.coordinators["coordinator-0"], list_voters(world)[:3]
+    if is_stopped:
+        coordinator.handle(events.StopRequested(world.clock.now_s))
+    for _ in names:
+        world.add_machine()
+    run_for(world, 5)
+    for name in names:
+        for worker in world.workers[name]:
+            worker.terminate(NOTICE_S)
+    run_for(world, 0.02)
+    leader = get_leader(world)
+    coordinator.handle(events.StopRequested(None))
+    world.clock.run_until(world.clock.now_s + NOTICE_S, lambda: leader.is_done)
+    assert leader.is_done and not set(names) & set(list_voters(world))
