@@ -1,11 +1,25 @@
-# A carried text range lapses when keys are respelled (open)
+# A carried text range lapsed when keys were respelled
 
 **Found by.** The review of the fixes to exclusions.
 
-**Symptom.** `L10..L19` silently excludes nothing in a later file with `l12` or `L012`.
+**Symptom.** `L10..L19` silently excluded nothing in a later file with `l12` or `L012`.
 
-**Cause.** A range compares keys as they are written. Variants apply only to values.
+**Cause.** A range compared keys as they are written. Variants applied only to values.
 
-**Not fixed.** Not attempted. Folding does not keep the order of text: `L001..L020` would become `L1..L20`, which has `L100` and lacks `L3`.
+**Fix.** A key is also compared in the spelling of the ends: in one case, without separators, and with its first number padded to their width. The first input with a key in the range
+decides which of these differences mark other keys: those that occur beside a key that is in the range as written. The decision carries over.
 
-**Test.** `test_carried_text_range_selects_keys_in_another_spelling` in `tests/data/test_known_data_issues.py` is expected to fail.
+| Rejected option | Why |
+|---|---|
+| Fold the ends like values | `L001..L020` becomes `L1..L20`, which has `L100` and lacks `L3` |
+| Always exclude variants | `A..F` on case-sensitive identifiers would lose every key from `a` to `f` |
+| Store each distinct key, as values do | Next week's new keys of a second series would be lost |
+| Store a digest of each selected key | It misses new keys in the range, and a range may exceed the limit of digests |
+| Decide for each file | The dataset hash would depend on the split into files |
+
+**Limits.** An earlier release stored no decision, and a bundle has no keys. So after an upgrade, an input with `L12` and `l13` may be an unchanged file with two series or a partly respelled one.
+`l13` stays, with a warning. Text order also puts `L2` into `L10..L30`; a later `L002` is not in it, since it may have been `L02`.
+
+**Test.** `tests/data/test_range_variants.py` and `tests/data/test_exclusion_histories.py`. Of 300 seeded histories of three weeks, half of them begun by commit e7e2432, 136 missed a key before the fix. Now all select exactly the expected records.
+
+**Cost.** Each distinct key of a column with a text range is compared in up to eight spellings, and the first variant costs one more read of the column.

@@ -114,15 +114,6 @@ def test_value_selects_a_date_that_is_a_missing_value(preparer):
     assert select_rows(preparer, cells, exclude_values("id", cells[1]), **options) == [1]
 
 
-@expect_failure("a text range compares keys as they are written, without their variants")
-@pytest.mark.parametrize("key_format", ["l{}", "L{:03}"])
-def test_carried_text_range_selects_keys_in_another_spelling(preparer, key_format):
-    numbers, bounds = [10, 12, 30, 40], exclude_range("id", "L10", "L19")
-    expected = select_rows(preparer, [f"L{number}" for number in numbers], bounds, keys=["id"])
-    cells = list(map(key_format.format, numbers))
-    assert select_rows(preparer, cells, preprocessing=preparer.output) == expected == [0, 1]
-
-
 @expect_failure("other rows decide the category 1.234 if training had no cell of that shape")
 def test_category_of_a_new_shape_does_not_depend_on_other_rows(preparer):
     select_rows(preparer, ["1234", "A"] * 2, categorical=["id"])

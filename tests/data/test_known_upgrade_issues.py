@@ -8,17 +8,9 @@ from exactring.audit.verify import verify_bundle
 from exactring.errors import InputError
 from exactring.ingest.tables import notation_hashes
 from tests.audit.test_rebuild import JOB, build_bundle, build_rows
-from tests.data.test_exact_exclusions import format_table, select_rows
-from tests.data.test_known_data_issues import RELEASED, expect_failure
-from tests.support.exclusions import exclude_values, list_excluded, list_job_excluded
-
-
-@expect_failure("a released job's range end 2024-01-13Z now resembles a date", InputError)
-def test_released_job_file_loads_a_range_end_with_a_zone_suffix(preparer):
-    cells = [f"2024-01-{day}" for day in range(10, 18)]
-    select_rows(preparer, cells, keys=["id"], dialect=RELEASED)
-    section = 'column = "id"\nminimum = "2024-01-13Z"'
-    assert list_job_excluded(preparer.output, section) == [4, 5, 6, 7]  # compared as text
+from tests.data.test_exact_exclusions import format_table
+from tests.data.test_known_data_issues import expect_failure
+from tests.support.exclusions import exclude_values, list_excluded
 
 
 @expect_failure("the chain hash cannot confirm an exclusion past the last step", InputError)

@@ -154,3 +154,11 @@ def test_job_exclusion_does_not_hide_those_of_format_1(
     assert select_rows(preparer, cells, *filters, **options) == expected
     bundle = write_bundle_preprocessing(preparer.output)
     assert select_rows(preparer, cells, preprocessing=bundle) == expected
+
+
+@pytest.mark.parametrize("zone", ["Z", "+02:00", "-05:30"])
+def test_released_job_file_loads_a_range_end_with_a_zone_suffix(preparer, zone):
+    cells = [f"2024-01-{day}" for day in range(10, 18)]
+    select_rows(preparer, cells, keys=["id"], dialect=Dialect(reader_version=3))
+    section = f'column = "id"\nminimum = "2024-01-13{zone}"'
+    assert list_job_excluded(preparer.output, section) == [4, 5, 6, 7]  # compared as text

@@ -17,7 +17,7 @@ from exactring.kernels.jit import compile_kernel, inline_kernel
 _ZERO, _NINE, _LOWER_A, _LOWER_Z, _POINT, _COMMA = b"09az.,"
 _SPACE, _HYPHEN, _UNDERSCORE, _APOSTROPHE, _QUOTE, _EQUALS = b" -_'\"="
 _CASE_OFFSET = ord("a") - ord("A")
-_MIN_SEGMENTED_BYTES = 11  # as 123-45-6789 has; a short 1-23 is another key than 12-3
+MIN_SEGMENTED_BYTES = 11  # as 123-45-6789 has; a short 1-23 is another key than 12-3
 _MIN_SEGMENTED_DIGIT_COUNT = 9  # as 12-3456789 has
 _ISO_DAY = r"^(?:19|20)\d\d-[01]\d-[0-3]\d$"
 _FRACTION_FORMS = (
@@ -72,7 +72,7 @@ def _fold_texts(
         new_offsets[row + 1] = size
 
 
-def fold_keys(keys: pa.Array, min_segmented_bytes: int = _MIN_SEGMENTED_BYTES) -> pa.Array:
+def fold_keys(keys: pa.Array, min_segmented_bytes: int = MIN_SEGMENTED_BYTES) -> pa.Array:
     """Return keys without case, padding zeros, separators and a spreadsheet's text guard.
 
     A flag like true or N becomes 1 or 0.
@@ -134,7 +134,7 @@ def list_flag_forms(folded: pa.Array) -> tuple[pa.Array, Int64Array]:
 def _add_separator_forms(keys: pa.Array, folded: pa.Array) -> tuple[pa.Array, Int64Array]:
     rows = np.arange(len(keys))
     separated, joined = fold_keys(keys, sys.maxsize), fold_keys(keys, 0)
-    is_short = pc.less(pc.binary_length(separated), _MIN_SEGMENTED_BYTES)
+    is_short = pc.less(pc.binary_length(separated), MIN_SEGMENTED_BYTES)
     others = np.flatnonzero(pc.and_(is_short, pc.not_equal(separated, joined)))
     if len(others) == 0:
         return folded, rows

@@ -34,7 +34,7 @@ from exactring.ingest.tables.values.text import (
 )
 from exactring.job.arrays import Int32Array, Int64Array
 
-_MAX_LISTED_COUNT = 5
+MAX_LISTED_COUNT = 5
 _FRACTION = r"^-?\d+[.,]\d+$"
 _FLAG_WORDS = frozenset({*"01tfyn", "true", "false", "yes", "no"})
 
@@ -155,7 +155,7 @@ class VariantMatcher:
         self._is_group_matched[groups[np.isin(owners, rows) & (groups >= 0)]] = True
         with self._lock:
             examples = {*self._examples, *keys.take(rows).to_pylist()}
-            self._examples = heapq.nsmallest(_MAX_LISTED_COUNT + 1, examples)
+            self._examples = heapq.nsmallest(MAX_LISTED_COUNT + 1, examples)
         return np.isin(encoded.codes, rows)
 
     def match_found_keys(self, keys: pa.Array) -> Mask:
@@ -192,7 +192,7 @@ class VariantMatcher:
         with self._lock:
             if self._search_result is None:
                 keys = []
-                for _, parts in itertools.groupby(_read_keys(column), operator.itemgetter(0)):
+                for _, parts in itertools.groupby(read_keys(column), operator.itemgetter(0)):
                     search = VariantSearch(self._index)
                     for _, encoded in parts:
                         search.add_cells(encoded)
@@ -217,7 +217,7 @@ class VariantMatcher:
         Those keys must have the other decimal mark.
         """
         key_matcher = _build_matcher(self.name, self._key_digests)
-        for _, parts in itertools.groupby(_read_keys(column), operator.itemgetter(0)):
+        for _, parts in itertools.groupby(read_keys(column), operator.itemgetter(0)):
             exact_keys: set[str] = set()
             matched_forms = defaultdict[str, set[str]](set)
             for _, encoded in parts:
@@ -253,7 +253,7 @@ class VariantMatcher:
 def _has_only_flags(column: Column) -> bool:
     """Return whether the column of the whole input is one of flags, and not of letter codes."""
     keys: set[str] = set()
-    for _, encoded in _read_keys(column, encode_keys):
+    for _, encoded in read_keys(column, encode_keys):
         keys.update(encoded.texts.drop_null().to_pylist())
         if not _FLAG_WORDS.issuperset(map(str.lower, keys)):
             return False
@@ -262,7 +262,7 @@ def _has_only_flags(column: Column) -> bool:
     return not is_single_code and (letters <= {"t", "f"} or letters <= {"y", "n"})
 
 
-def _read_keys(
+def read_keys(
     column: Column, encode_cells: Callable[[Column], CellKeys] = encode_named_keys
 ) -> Iterator[tuple[int, CellKeys]]:
     """Yield the valid cells of the column in the whole input, in parts with their file's index."""
@@ -284,12 +284,15 @@ def _build_matcher(name: str, digests: bytes) -> StoredMatcher | None:
     return StoredMatcher(item) if digests else None
 
 
+def format_key_list(keys: Sequence[str] | set[str]) -> str:
+    listed = ", ".join(map(repr, heapq.nsmallest(MAX_LISTED_COUNT, keys)))
+    return listed + ", ..." * (len(keys) > MAX_LISTED_COUNT)
+
+
 def describe_keys(column_name: str, variants: Sequence[str] | set[str]) -> str:
-    listed = ", ".join(map(repr, heapq.nsmallest(_MAX_LISTED_COUNT, variants)))
-    listed += ", ..." * (len(variants) > _MAX_LISTED_COUNT)
     return (
         f"column {column_name!r} has keys that differ from an excluded one only in their "
-        f"spelling: {listed}"
+        f"spelling: {format_key_list(variants)}"
     )
 
 

@@ -231,6 +231,16 @@ def _read_range(bounds: ColumnFilter, rules: ValueRules, mark: str) -> ValueRang
         ) from error
 
 
+def is_text_range(item: StoredExclusion, rules: ValueRules) -> bool:
+    if item.kind != "range":
+        return False
+    bounds = ColumnFilter(column=item.column, minimum=item.minimum, maximum=item.maximum)
+    try:
+        return _read_range(bounds, rules, ".").kind == "text"
+    except InputError:  # StoredMatcher reports it, unless it is lifted
+        return False
+
+
 def subtract_exclusions(
     column_filter: ColumnFilter, stored: StoredExclusions, rules: ValueRules
 ) -> ColumnFilter | None:

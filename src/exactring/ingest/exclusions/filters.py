@@ -35,6 +35,7 @@ _INTEGER = re.compile(r"[-+]?\d+", re.ASCII)
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d([ T].+)?", re.ASCII)
 _MONTH_OR_QUARTER = re.compile(r"(19|20)\d\d(-0[1-9]|-1[0-2]|-?(?P<quarter>Q)[1-4])", re.ASCII)
 _SHORT_DATE = re.compile(r"\d\d?/\d\d?/\d\d(\d\d)?")
+_DAY_WITH_ZONE = re.compile(r"\d{4}-\d\d-\d\d([Zz]|[-+]\d\d:\d\d)")
 _OPERATORS = {"greater_equal": operator.ge, "less_equal": operator.le}
 
 
@@ -191,6 +192,9 @@ def is_date_bound(text: str) -> bool:
 
 
 def _is_date(text: str) -> bool:
+    """Return whether reader version 3 took text for a date, which 2024-01-13Z was not."""
+    if _DAY_WITH_ZONE.match(text):
+        return False
     return bool(_SHORT_DATE.match(text)) or math.isfinite(parse_date(text, DateRules()))
 
 

@@ -36,6 +36,7 @@ from exactring.ingest.exclusions.job_values import (
     check_number_strings,
 )
 from exactring.ingest.exclusions.matchers import FilterMatcher, build_matcher
+from exactring.ingest.exclusions.range_variants import build_range_variant_matchers
 from exactring.ingest.exclusions.selected_records import SelectedRecords
 from exactring.ingest.key_variants import (
     FoldedIndex,
@@ -176,6 +177,8 @@ def find_matching_records(
         )
     value_check = JobValueCheck(directory, column_filter, notation) if is_exact else None
     search = VariantSearch(FoldedIndex(reporter.text_keys, is_exact))
+    ranges = matcher.list_items() if is_exact and column_filter.values is None else []
+    range_variants = build_range_variant_matchers(ranges, (), manifest.preprocessing.rules)
 
     def match_block(block: tuple[int, bytes]) -> tuple[int, Mask]:
         first_index, content = block
@@ -185,6 +188,8 @@ def find_matching_records(
             value_check.check_keys(column)
         if len(reporter.text_keys) > 0:
             search.add_keys(column.cells)
+        for item in range_variants:
+            item.add_job_keys(column.cells)
         if reporter is not matcher:
             reporter.match_rows(column)
         return first_index, matcher.match_rows(column)
@@ -209,6 +214,11 @@ def find_matching_records(
         if records.count == 0:
             raise InputError(message)
         _logger.warning(message)
+    for item in range_variants:
+        for message in item.describe_variants():
+            _logger.warning(message)
+        for decision in item.list_items():
+            keep_distinct(decision)
     return records
 
 

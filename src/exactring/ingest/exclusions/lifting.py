@@ -32,6 +32,7 @@ from exactring.ingest.exclusions.cell_readings import build_notation
 from exactring.ingest.exclusions.filters import classify_values
 from exactring.ingest.exclusions.matchers import build_matcher
 from exactring.ingest.exclusions.option_values import list_ambiguous_numbers, list_filter_texts
+from exactring.ingest.exclusions.range_variants import build_range_variant_matchers
 from exactring.ingest.exclusions.released_items import upgrade_items
 from exactring.ingest.key_folding import list_cell_forms, list_flag_forms, list_folded_forms
 from exactring.ingest.options import ColumnFilter, PrepareOptions, normalize_name
@@ -139,8 +140,17 @@ def _lift_value(
     if grouped.endswith(".000"):
         lifted.append(_digest_key(name, grouped))
     kept = subtract_items(items, [item for item in lifted if item.kind not in VARIANT_KINDS])
+    unused_kinds = {*VARIANT_KINDS}
+    for variants in build_range_variant_matchers((i for i in items if i.column == name), (), rules):
+        if variants.item not in kept:
+            kept = subtract_items(kept, [variants.digest_differences()])
+            continue
+        unused_kinds.discard("distinct")
+        texts = build_text_array([] if dots else keys)
+        if len(texts := texts.filter(variants.find_differences(texts) > 0)) > 0:
+            kept = merge_exclusions([*kept, digest_tokens(name, "distinct", texts)])
     if not any((item.column, item.kind) == (name, "text") for item in kept):
-        return tuple(i for i in kept if i.column != name or i.kind not in VARIANT_KINDS)
+        return tuple(i for i in kept if i.column != name or i.kind not in unused_kinds)
     # An excluded key takes its variants with it, but a variant is lifted alone.
     for key in keys if stored.applies_mark_to_keys or not _may_share_forms(items, name) else ():
         if _has_digest(items, digest := _digest_key(name, key), "text"):

@@ -23,6 +23,7 @@ from exactring.ingest.exclusions.cell_readings import (
 )
 from exactring.ingest.exclusions.matchers import build_matcher
 from exactring.ingest.exclusions.option_values import build_value_column, list_filter_texts
+from exactring.ingest.exclusions.range_variants import build_range_variant_matchers
 from exactring.ingest.key_variants import VariantMatcher
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.tables.chunk import Chunk, Column, Mask, convert_to_mask
@@ -38,7 +39,7 @@ class RowFilter:
     key_names are the normalized names of the --key columns.
     """
 
-    STATE_FIELDS = "_filter_matchers", "_variant_matchers", "_names_with_codes"
+    STATE_FIELDS = "_filter_matchers", "_variant_matchers", "_range_variants", "_names_with_codes"
 
     def __init__(
         self,
@@ -83,6 +84,14 @@ class RowFilter:
             VariantMatcher(name, self.list_keys(name), carried, reader_version > 3)
             for name in sorted(names)
         ]
+        self._given_ranges = [
+            (item, matcher)
+            for column_filter, matcher in zip(filters, self._filter_matchers, strict=True)
+            if column_filter.values is None
+            for item in matcher.list_items()
+        ]
+        ranges = [*carried, *(item for item, _ in self._given_ranges)]
+        self._range_variants = build_range_variant_matchers(ranges, carried, rules)
 
     def record_readings(self, notation: Notation) -> None:
         """Record how the values of filters were read, also of those that select no cell."""
@@ -103,6 +112,7 @@ class RowFilter:
             for matcher in self._variant_matchers
             if matcher.distinct_keys
         ]
+        added += [item for matcher in self._range_variants for item in matcher.list_items()]
         return extend_exclusions(self._carried, added)
 
     def match_rows(self, chunk: Chunk, is_excluded: Mask, checks_cells: bool) -> Mask:
@@ -130,6 +140,9 @@ class RowFilter:
             rows = np.flatnonzero(~has_value[variants.name if is_exact else ""])
             column = get_column(variants.name).take_rows(rows)
             match_counts[rows] += match_valid_cells(column, variants.match_rows)[0]
+        is_selected = match_counts > 0
+        for spellings in self._range_variants if is_exact else ():
+            match_counts += spellings.match_rows(get_column(spellings.name), is_selected)
         is_excluded = match_counts > 0
         for name, match_cells, is_match, is_code in unchecked if checks_cells else ():
             if (is_code & (match_counts == 0)).any():
@@ -141,6 +154,8 @@ class RowFilter:
     def list_functions(self) -> dict[tuple[str, int], Callable[[Column], Mask]]:
         """Return what matches each exclusion, by column name and index. Variants come last."""
         functions = {(item[0], i): item[1].match_rows for i, item in enumerate(self._matchers)}
+        for index, item in enumerate(self._range_variants, len(functions)):
+            functions[item.name, index] = item.match_rows
         return functions | {(item.name, -1): item.match_rows for item in self._variant_matchers}
 
     def describe_misses(self) -> list[str]:
@@ -149,7 +164,12 @@ class RowFilter:
         for name, matcher in zip(self._filter_names, self._filter_matchers, strict=True):
             if len(matcher.text_keys) > 0:
                 matcher.add_matches(by_name[name].match_found_keys(matcher.text_keys))
+        matched_ranges = {x.item for x in self._range_variants if x.has_excluded_variants()}
+        for item, matcher in self._given_ranges:
+            if item in matched_ranges:
+                matcher.add_matches(np.ones(1, np.bool_))
         messages = [item.describe_misses() for item in self._filter_matchers]
+        messages += [text for item in self._range_variants for text in item.describe_variants()]
         messages += [text for item in self._variant_matchers for text in item.describe_variants()]
         messages += [
             f"an excluded range on column {name!r} covers a --missing-value of all columns. Those "
