@@ -1,11 +1,13 @@
-# A finished bundle may need the job hash for `--expect`
+# A finished bundle needed the job hash for `--expect`
 
 **Found by.** The independent test of the last data fixes.
 
-**Symptom.** `verify --expect CHAIN_HASH` exits with 2 for a finished run of 20 steps with an exclusion from step 21. The manual said so only of unfinished runs.
+**Symptom.** `verify --expect CHAIN_HASH` exited with 2 for a finished run of 20 steps with an exclusion from step 21. Commit e7e2432 accepted it.
 
-**Cause.** No step chains that exclusion, so the chain hash cannot confirm it.
+**Cause.** The [check of pending exclusions](bug-new-chain-hash-omits-pending-exclusion.md) also counted those that no step of the job can reach.
 
-**Fix.** The refusal is intended: without it, a forged exclusion would pass. The manual and the upgrade step now cover finished runs. No code changed.
+**Fix.** It counts only exclusions up to `steps`, which the chain covers and no edit changes. For the others `verify` prints that they are not verified, as it does for the lineage, from which they carry over.
 
-**Open.** Commit e7e2432 accepted that command. `test_chain_hash_verifies_a_finished_bundle_with_a_later_exclusion` in `tests/data/test_known_upgrade_issues.py` is expected to fail.
+**Test.** `test_chain_hash_verifies_a_finished_bundle_with_a_later_exclusion`.
+
+**Cost.** As in e7e2432, only the job hash or the bundle hash detects an edit of such an exclusion.

@@ -1,11 +1,11 @@
-# Ignored float columns slow `prepare` with an exclusion (open)
+# Ignored float columns slowed `prepare` with an exclusion
 
 **Found by.** The independent test of the last data fixes.
 
 **Symptom.** 1 million Parquet rows with 25 float features, 25 ignored float columns and one excluded record took 23.8 s of processor time, against 2.9 s for commit e7e2432 (busy host).
 
-**Cause.** `serialize_notation` converts each ignored float to text and matches five patterns.
+**Cause.** `serialize_notation` converted each ignored float to text and matched five patterns.
 
-**Not fixed.** It is the cost of detecting edits in `rebuild`. A path for floats was not attempted.
+**Fix.** A float's form is decided by rounding it, and a float without a form is hashed as its bits.
 
-**Test.** `test_ignored_floats_are_not_converted_to_text` in `tests/data/test_known_upgrade_issues.py` is expected to fail.
+**Test.** `tests/data/test_notation_hashes.py`, which also compares the forms with those of the texts.

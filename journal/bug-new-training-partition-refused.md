@@ -1,11 +1,13 @@
-# `predict` refuses an excluded training partition alone (open)
+# `predict` refused an excluded training partition alone
 
 **Found by.** The independent test of the last data fixes.
 
-**Symptom.** `servicer=Core` was wholly excluded by index or by another column. Scoring only that directory exits with 2 for unknown keys.
+**Symptom.** `servicer=Core` was wholly excluded by index or by another column. Scoring only that directory exited with 2 for unknown keys.
 
-**Cause.** A bundle hides partition values, so the directory cannot be told from a renamed one.
+**Cause.** A bundle hides partition values, so the directory counted as a [renamed one](bug-new-moved-source-skips-drift-refusal.md).
 
-**Not fixed.** Accepting every source file was tried, and scored renamed partitions with only a warning (bug-new-moved-source-skips-drift-refusal.md).
+**Fix.** The lineage shows which files had no included record: their cell hashes list no column. Such a file gets only the warning. A renamed file with an included record is still refused.
 
-**Test.** `test_partition_that_was_excluded_by_index_is_scored_alone` is expected to fail.
+**Test.** `test_partition_that_was_excluded_by_index_is_scored_alone`.
+
+**Cost.** The files are hashed once more in that case. A bundle of an earlier release has no cell hashes, and needs `--allow-unknown`.

@@ -4,6 +4,7 @@ Datasets, runs, bundles and predictions hold record-level data. Every file and d
 is created here, with no access for group and others unless EXACTRING_UMASK grants it.
 """
 
+import errno
 import os
 import re
 import secrets
@@ -19,6 +20,8 @@ from exactring.errors import InputError
 TEMPORARY_SUFFIX = ".tmp"
 UMASK_VARIABLE = "EXACTRING_UMASK"
 DEFAULT_UMASK = "077"
+
+_HEADER_BYTES = 4096
 
 
 def read_umask() -> int:
@@ -64,10 +67,13 @@ def create_directory(directory: Path) -> None:
 
 
 @contextmanager
-def replace_durably(path: Path, is_exclusive: bool = False) -> Iterator[BinaryIO]:
+def replace_durably(
+    path: Path, is_exclusive: bool = False, may_be_mounted: bool = False
+) -> Iterator[BinaryIO]:
     """Yield a file that replaces path atomically and durably, or not at all on an error.
 
     With is_exclusive, it raises FileExistsError instead of replacing an existing file.
+    With may_be_mounted, a mount point, which no rename can replace, is overwritten at the end.
     """
     temporary_path = _build_temporary_path(path)
     try:
@@ -77,11 +83,29 @@ def replace_durably(path: Path, is_exclusive: bool = False) -> Iterator[BinaryIO
         if is_exclusive:
             _rename_exclusively(temporary_path, path)
         else:
-            temporary_path.replace(path)
+            try:
+                temporary_path.replace(path)
+            except OSError as error:
+                if error.errno != errno.EBUSY or not may_be_mounted:
+                    raise
+                _overwrite_file(temporary_path, path)
+                temporary_path.unlink()
     except BaseException:
         temporary_path.unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def _overwrite_file(source: Path, target: Path) -> None:
+    """Write the header last, so that an interrupted copy is no valid file with fewer rows."""
+    with source.open("rb") as reader, open_output(target, "wb") as writer:
+        header = reader.read(_HEADER_BYTES)
+        writer.seek(len(header))
+        shutil.copyfileobj(reader, writer)
+        sync_file(writer)
+        writer.seek(0)
+        writer.write(header)
+        sync_file(writer)
 
 
 def _rename_exclusively(source: Path, target: Path) -> None:

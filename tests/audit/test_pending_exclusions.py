@@ -9,7 +9,7 @@ from exactring import api
 from exactring.audit.verify import verify_bundle
 from exactring.errors import InputError, MismatchError
 from exactring.saved_state.bundle import Bundle
-from tests.audit.test_rebuild import JOB, build_rows
+from tests.audit.test_rebuild import JOB, build_bundle, build_rows
 from tests.support.bundles import forge_job, train_and_export
 from tests.support.commands import run_command
 
@@ -59,3 +59,12 @@ def test_removing_every_pending_exclusion_gives_the_bundle_of_another_job(origin
     forge_job(other, exclusions=original.job.exclusions)
     with pytest.raises(InputError, match="also pass the job hash"):
         verify_bundle(other, original.summary.chain_hash)
+
+
+def test_chain_hash_verifies_a_finished_bundle_with_a_later_exclusion(tmp_path):
+    job_text = f"{JOB}\n[[data.exclusions]]\nstart = 5\nstop = 9\nfrom_step = 2\n"
+    bundle = build_bundle(tmp_path, build_rows(0), job_text, keys=["id"])
+    expected = verify_bundle(bundle)
+    assert verify_bundle(bundle, expected.chain_hash) == expected
+    result = run_command("verify", bundle, "--expect", expected.chain_hash)
+    assert "Exclusions after step 1 are NOT verified" in result.stdout

@@ -7,7 +7,7 @@ from exactring import api
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter
 from exactring.saved_state.checksums import write_checksums
-from tests.audit.test_rebuild import build_bundle, build_rows, write_rows
+from tests.audit.test_rebuild import build_bundle, build_rows, edit_lineage, write_rows
 
 
 def build_homes(number, *homes):
@@ -56,11 +56,20 @@ def test_training_file_under_another_partition_value_is_refused(tmp_path, column
             model.predict(tmp_path / "in")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InputError, reason="a bundle does not show that the partition is unchanged"
-)
 def test_partition_that_was_excluded_by_index_is_scored_alone(tmp_path):
     for index, name in enumerate(["Acme", "Birch", "Cedar"]):
         write_rows(tmp_path / "in" / f"servicer={name}" / "a.csv", build_rows(index))
     bundle = build_bundle(tmp_path, tmp_path / "in", keys=["id"], excluded_rows=[(80, 120)])
+    assert len(api.predict(bundle, tmp_path / "in" / "servicer=Cedar")) == 40
+    (tmp_path / "in/servicer=Acme").rename(tmp_path / "in/servicer=ACME")
+    with pytest.raises(InputError, match="unknown keys"):
+        api.predict(bundle, tmp_path / "in")
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a released bundle has no cell hashes")
+def test_excluded_partition_of_a_released_bundle_is_scored_alone(tmp_path):
+    for index, name in enumerate(["Acme", "Birch", "Cedar"]):
+        write_rows(tmp_path / "in" / f"servicer={name}" / "a.csv", build_rows(index))
+    bundle = build_bundle(tmp_path, tmp_path / "in", keys=["id"], excluded_rows=[(80, 120)])
+    edit_lineage(bundle, lambda item: [x.pop("cell_hashes") for x in item["dataset"]["sources"]])
     assert len(api.predict(bundle, tmp_path / "in" / "servicer=Cedar")) == 40

@@ -72,14 +72,6 @@ def test_exponent_is_accepted_beside_integers(preparer):
     assert len(result.manifest.preprocessing.numeric_columns) == 1
 
 
-@expect_failure("if nothing shows a decimal mark, the separator decides whether 2,0 is 2")
-def test_zero_fraction_has_one_key_in_files_with_different_separators(preparer):
-    paths = [preparer.write_file(format_table(["2,0", "A"] * 2, item)) for item in ",;"]
-    paths[1].write_text(paths[1].read_text().replace(";20;", ";30;"))
-    result = preparer.prepare_inputs(paths, categorical=["id"])
-    assert result.manifest.preprocessing.categorical_columns[0].cardinality == 4
-
-
 @expect_failure("a variant of an excluded key stays only if one file has both spellings")
 def test_split_between_a_key_and_its_variant_keeps_the_dataset_hash(preparer):
     table = pa.table({"id": ["x", "Ab7", "ab7", "y"], "age": range(4), "default": [0, 1, 0, 1]})
@@ -114,16 +106,6 @@ def test_value_selects_a_date_that_is_a_missing_value(preparer):
     assert select_rows(preparer, cells, exclude_values("id", cells[1]), **options) == [1]
 
 
-@expect_failure("other rows decide the category 1.234 if training had no cell of that shape")
-def test_category_of_a_new_shape_does_not_depend_on_other_rows(preparer):
-    select_rows(preparer, ["1234", "A"] * 2, categorical=["id"])
-    sources = (
-        preparer.write_file(f"id;age;default\n1.234;20;0\nA;{age};1\n") for age in ("21.5", "21,5")
-    )
-    first, second = (preparer.encode_inputs(source).categories[0, 0] for source in sources)
-    assert first == second
-
-
 @pytest.mark.parametrize("reader_version", [3, 4])
 def test_job_reports_an_empty_value_that_selects_no_record(preparer, caplog, reader_version):
     dialect = Dialect(reader_version=reader_version)
@@ -149,3 +131,9 @@ def test_released_comma_key_keeps_the_fraction_beside_it_with_decimal_commas(pre
     options = {"categorical": ["id"], "excluded_filters": [exclude_values("id", "1,2")]}
     expected = list_excluded(preparer.prepare_inputs(source, dialect=RELEASED, **options))
     assert list_excluded(preparer.prepare_inputs(source, preprocessing=preparer.output)) == expected
+
+
+@expect_failure("in a comma-separated file without a decimal mark, 2,0 may be a list of codes")
+def test_zero_fraction_of_a_comma_separated_file_is_its_integer(preparer):
+    result = preparer.prepare_text(format_table(["2,0", "2", "A"] * 2), categorical=["id"])
+    assert result.manifest.preprocessing.categorical_columns[0].cardinality == 4

@@ -170,10 +170,15 @@ def normalize_hashes(hashes: ExpectedHashes) -> set[str]:
 def _check_pending_exclusions(bundle: Bundle, expected_hashes: set[str]) -> None:
     """Success with the chain hash confirms all excluded ranges, but later ones are not chained.
 
-    Raises InputError and not MismatchError, because the bundle may be unaltered.
+    Raises InputError and not MismatchError, because the bundle may be unaltered. An exclusion
+    past job.steps, which the chain covers, applies to no step and so needs no confirmation.
     """
     summary = bundle.summary
-    steps = [item.from_step for item in bundle.job.exclusions if item.from_step > summary.step]
+    steps = [
+        item.from_step
+        for item in bundle.job.exclusions
+        if summary.step < item.from_step <= bundle.job.steps
+    ]
     is_job_covered = expected_hashes & {summary.job_hash, bundle.compute_hash()}
     if steps and summary.chain_hash in expected_hashes and not is_job_covered:
         raise InputError(

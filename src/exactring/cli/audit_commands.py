@@ -94,7 +94,7 @@ def run_verify(
             )
         if not signers and verification.bundle_hash not in hashes:
             print(UNCOVERED_CONTENT_NOTE)
-            if verification.step < verification.total_steps and verification.job_hash not in hashes:
+            if verification.job_hash not in hashes:
                 print(f"Exclusions after step {verification.step} are NOT verified either.")
 
 

@@ -52,7 +52,8 @@ from exactring.ingest.tables.values.text import (
     parse_texts,
 )
 from exactring.ingest.training_profile import TrainingProfile
-from exactring.job.arrays import Batch
+from exactring.ingest.undecided_categories import refuse_undecided_categories
+from exactring.job.arrays import Batch, Int32Array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 
 _logger = logging.getLogger(__name__)
@@ -84,6 +85,12 @@ class Encoder:
         encoder = copy.copy(self)
         encoder._drift_check = drift_check
         return encoder
+
+    def find_categories(self, keys: pa.Array, column_indices: Int32Array) -> Int32Array:
+        """Return the category of each canonical key, without the aliases of format 1."""
+        if self._hashed_names is not None:
+            keys = hash_keys(self._hashed_names.take(column_indices), keys)
+        return self._vocabularies.find_categories(keys, column_indices)
 
     def encode_features(self, features: Features) -> Batch:
         """Return the records of features, with label 0 and weight 1."""
@@ -239,6 +246,9 @@ class InputEncoder:
         def encode_chunk(chunk: Chunk) -> EncodedRows:
             chunk.refuse_footer()
             batch = encoder.encode_features(self._parser.parse_chunk(chunk))
+            refuse_undecided_categories(
+                chunk, self._parser.categorical_names, rules, encoder.find_categories
+            )
             training_check.add_rows(chunk.first_index, batch)
             for name in label:
                 column = chunk.get_column(name, rules)

@@ -53,7 +53,7 @@ def write_output_file(path: Path, is_exclusive: bool = False) -> Iterator[Binary
                 upload_output_file(path, Path(staged.name), is_exclusive)
             return
         create_directory(path.parent)
-        with replace_durably(path, is_exclusive) as file:
+        with replace_durably(path, is_exclusive, may_be_mounted=True) as file:
             yield file
 
 

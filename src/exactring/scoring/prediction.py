@@ -30,7 +30,11 @@ from exactring.scoring.evaluation import Evaluator
 from exactring.scoring.metrics import Evaluation, Float64Array
 from exactring.scoring.saved_model import SavedModel, Scorer, load_model
 from exactring.scoring.segments import SegmentColumns
-from exactring.scoring.training_partitions import is_excluded_partition, is_recorded_period
+from exactring.scoring.training_partitions import (
+    is_excluded_partition,
+    is_excluded_source,
+    is_recorded_period,
+)
 
 PROBABILITY_COLUMN = "probability"
 
@@ -231,6 +235,7 @@ class Model:
             if column in map(normalize_name, source.partition_values)
             and not is_recorded_period(source, column, self._lineage)
             and not is_excluded_partition(source, column, items, rules, dialect, self._table_pool)
+            and not is_excluded_source(source, self._lineage)
         ]
         parts = self._encoder.encode_rows(
             sources, with_labels=False, dialect=dialect, warn=lambda _: None

@@ -7,6 +7,7 @@ from exactring.datasets.stored_exclusions import StoredExclusion
 from exactring.datasets.stored_lineage import DatasetLineage, list_time_partitions
 from exactring.errors import InputError
 from exactring.ingest.fitting.row_selection import RowSelector
+from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.reader import TableReader
@@ -18,6 +19,17 @@ def is_recorded_period(source: Source, column: str, lineage: DatasetLineage) -> 
     """A bundle hides all other partition values."""
     parts = {f"{k}={v}" for k, v in source.partition_values.items() if normalize_name(k) == column}
     return any(parts.intersection(list_time_partitions(item)) for item in lineage.sources)
+
+
+def is_excluded_source(source: Source, lineage: DatasetLineage) -> bool:
+    """Return whether the file had no included record, so that no model learned its partition."""
+    hashes = {
+        item.sha256
+        for item in lineage.sources
+        if item.cell_hashes and not item.cell_hashes.columns  # an included record has a label
+    }
+    hashes -= {i.sha256 for i in lineage.sources if not i.cell_hashes or i.cell_hashes.columns}
+    return bool(hashes) and hash_sources([source])[0].sha256 in hashes
 
 
 def is_excluded_partition(

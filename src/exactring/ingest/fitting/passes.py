@@ -14,6 +14,7 @@ from exactring.ingest.fitting.parsed_rows import ParsedRows, RowCache
 from exactring.ingest.fitting.prepare_input import PrepareInput
 from exactring.ingest.fitting.row_selection import IncludedRows
 from exactring.ingest.fitting.schema import Schema
+from exactring.ingest.tables.chunk import Chunk
 from exactring.ingest.tables.lines import join_lines
 
 Result = TypeVar("Result")
@@ -40,6 +41,7 @@ class Passes:
         self._cache = RowCache(cache_directory, not checkpoints.has_state(INPUT_STATE))
         self._accumulator: object = None
         self._record_count = 0
+        self.check_chunk: Callable[[Chunk], None] = lambda _: None  # after its features are parsed
 
     def run_first_pass(self, add_rows: Callable[[ParsedRows], None], accumulator: object) -> int:
         """Call add_rows for all chunks in parallel, and return the record count.
@@ -85,6 +87,7 @@ class Passes:
         chunk, is_included = included
         labels, weights = self.data.parse_targets(chunk)
         features = self.parser.parse_chunk(chunk)
+        self.check_chunk(chunk)
         keys = [
             format_keys(chunk.get_column(name, self.data.rules), kind, self.data.has_exact_keys)
             for name, kind in self.keys.items()

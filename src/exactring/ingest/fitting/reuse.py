@@ -196,6 +196,8 @@ class StoredFeatures:
         with closing(KeyCounter(spill_path)) as counter, data.pool.drain_on_error():
             updater = VocabularyUpdater(data, stored.categorical_columns, self._directory, counter)
             data.selector.inspect_excluded = updater.add_excluded
+            if data.reader_version > 3:
+                passes.check_chunk = updater.check_included
             try:
                 record_count = passes.run_first_pass(updater.add_included, updater)
             finally:

@@ -7,14 +7,16 @@ a column's notation is equal and its values differ, a cell was edited within its
 Lineage files store hashes of the result, so a change here needs a new reader version.
 """
 
+import numpy as np
+import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.cell_hashes import convert_to_strings
-from exactring.ingest.tables.chunk import Column
+from exactring.ingest.tables.chunk import Column, convert_to_numpy
 from exactring.ingest.tables.lines import join_lines
 from exactring.ingest.tables.values.notation import build_ambiguous_pattern
-from exactring.ingest.tables.values.numbers import match_pattern
+from exactring.ingest.tables.values.numbers import FloatArray, match_pattern
 
 # A spreadsheet rounds longer fractions, and replaces a 16th digit by 0.
 _NUMBER = r"^-?(?:\d{1,15}|[1-8]\d{14}[1-9]|\d{1,8}\.\d\d?0*)$"
@@ -29,7 +31,9 @@ _TYPED_TEXT = (
 
 
 def serialize_notation(column: Column) -> bytes:
-    """Return a line for each cell. The type is part of a form, since it implies a number's unit."""
+    """Return an item for each cell. The type is part of a form, as it implies a number's unit."""
+    if pa.types.is_floating(column.cells.type):
+        return _serialize_floats(convert_to_numpy(column.cells))
     encoded = pc.dictionary_encode(convert_to_strings(column).fill_null(""))
     texts = notations = encoded.dictionary
     type_name = "" if has_text_type(column.cells) else str(column.cells.type)
@@ -47,3 +51,13 @@ def serialize_notation(column: Column) -> bytes:
         marked = pc.utf8_replace_slice(notations, 0, 0, mark.replace(".", ""))
         notations = pc.if_else(is_ambiguous, marked, notations)
     return join_lines(notations.take(encoded.indices))
+
+
+def _serialize_floats(values: FloatArray) -> bytes:
+    """Return values in their own type, with 1 for each whose text would match _NUMBER."""
+    with np.errstate(invalid="ignore"):  # a signalling NaN
+        sizes = np.minimum(abs(values.astype(np.float64)), 1e10)
+        rounded = np.where(sizes < 1e8, sizes.round(2), sizes.round())
+        is_short = (sizes < 1e10) & (rounded.astype(values.dtype) == sizes)
+    notations = np.where(is_short, 1, np.where(np.isnan(values), np.nan, values))
+    return notations.astype(values.dtype.newbyteorder("<")).tobytes()

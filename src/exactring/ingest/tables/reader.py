@@ -65,6 +65,7 @@ class TableReader:
         self.notations = NotationFinder(
             len(sources),
             self._read_columns,
+            functools.cache(self._read_separator),
             request.dialect,
             stored_notation,
             remove_missing_evidence,
@@ -202,6 +203,11 @@ class TableReader:
                     chunk = replace(chunk, table=table, notation=notation, first_index=first_index)
                     yield chunk, notation
                 first_index += chunk.row_count
+
+    def _read_separator(self, source_index: int) -> str | None:
+        source = self._sources[source_index]
+        loaders = split_csv_source(source, self._request) if source.format == "csv" else ()
+        return next((load_chunk().separator for load_chunk in loaders), None)
 
     def _read_columns(self, source_index: int, names: Sequence[str]) -> Iterator[pa.Table]:
         """Read on the calling thread, which may be a worker of the pool."""

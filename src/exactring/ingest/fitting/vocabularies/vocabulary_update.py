@@ -46,6 +46,7 @@ from exactring.ingest.tables.chunk import Chunk, Column, Mask
 from exactring.ingest.tables.lines import join_lines
 from exactring.ingest.tables.values.dates import list_date_formats
 from exactring.ingest.tables.values.text import build_text_array, encode_texts, get_canonicalizer
+from exactring.ingest.undecided_categories import refuse_undecided_categories
 from exactring.job.arrays import Int32Array
 
 _LEADING_KEY_COUNT = 8  # a vocabulary starts with the most frequent keys of its cold start
@@ -91,6 +92,10 @@ class VocabularyUpdater:
                 )
             )
 
+    def check_included(self, chunk: Chunk) -> None:
+        names = [column.name for column in self._columns]
+        refuse_undecided_categories(chunk, names, self._data.rules, self._find_categories)
+
     def add_excluded(self, chunk: Chunk) -> None:
         chunk = replace(chunk, notation=chunk.notation.copy_without_history())
         for index, column in enumerate(self._columns):
@@ -112,9 +117,12 @@ class VocabularyUpdater:
             pool.map_items(lambda item: self._write_column(directory, *item), enumerate(new_keys))
         )
 
-    def _mark_keys(self, keys: pa.Array, columns: Int32Array, is_seen: Mask) -> Int32Array:
+    def _find_categories(self, keys: pa.Array, columns: Int32Array) -> Int32Array:
         lines = hash_keys(self._names.take(columns), keys) if self._are_hashed else keys
-        categories = self._table.find_categories(lines, columns)
+        return self._table.find_categories(lines, columns)
+
+    def _mark_keys(self, keys: pa.Array, columns: Int32Array, is_seen: Mask) -> Int32Array:
+        categories = self._find_categories(keys, columns)
         is_seen[self._row_starts[columns] + categories] = True
         return categories
 

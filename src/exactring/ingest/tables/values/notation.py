@@ -116,6 +116,10 @@ class Notation:
         """Return whether nothing decides the mark of such keys, and their file may have either."""
         return False
 
+    def list_undecided_shapes(self, name: str) -> list[str]:
+        """Return the shapes like 1.234 for which find_text_mark has had to assume a mark."""
+        return []
+
     def get_stored_readings(self, name: str) -> Sequence[CellReading]:
         """Return the readings of earlier datasets in which exclusions compare this column too."""
         return ()
@@ -187,6 +191,7 @@ class NotationFinder:
     """Searches the files of one input on demand, and remembers what each shows. Thread-safe.
 
     read_columns(source_index, names) reads those of names that the file has, from its start.
+    read_separator(source_index) returns None unless the file is CSV.
     dialect overrides what the files show, and stored decides what none shows.
     remove_missing(texts, name, missing_values) drops the declared missing values of a column.
     """
@@ -200,6 +205,7 @@ class NotationFinder:
         self,
         source_count: int,
         read_columns: Callable[[int, Sequence[str]], Iterable[pa.Table]],
+        read_separator: Callable[[int], str | None],
         dialect: Dialect,
         stored: StoredNotation,
         remove_missing: Callable[[pa.Array, str, Sequence[str]], pa.Array],
@@ -215,7 +221,7 @@ class NotationFinder:
         self.has_unambiguous_mark = functools.cache(self._has_unambiguous_mark)
         self.currencies: dict[str, set[str]] = {}
         self.names: dict[str, tuple[str, ...]] = {"number": (), "date": ()}
-        self._read_columns = read_columns
+        self._read_columns, self._read_separator = read_columns, read_separator
         self._locks = [threading.Lock() for _ in range(source_count)]
         self._evidence: dict[tuple[int, str, tuple[str, ...]], str | None] = {}
         self._marks: set[Any] = set()
@@ -226,6 +232,7 @@ class NotationFinder:
         self.feature_kinds: dict[str, ColumnKind] = {}
         self.key_decisions = KeyDecisions()
         self.find_first_mark = functools.cache(self._find_first_mark)
+        self.has_zero_fraction = functools.cache(self._has_zero_fraction)
         # If set, it reads those rows of a source that count as evidence.
         self.read_evidence_rows: Callable[[int], Iterable[pa.Table]] | None = None
         self.derived: list[NotationFinder] = []  # the first is that of the exclusions
@@ -235,7 +242,12 @@ class NotationFinder:
     def derive_finder(self, assumptions: dict[str, str]) -> "NotationFinder":
         """Return a finder with the same kinds. assumptions has evidence by kind, if any."""
         finder = NotationFinder(
-            len(self._locks), self._read_columns, self.dialect, self.stored, self._remove_missing
+            len(self._locks),
+            self._read_columns,
+            self._read_separator,
+            self.dialect,
+            self.stored,
+            self._remove_missing,
         )
         finder._assumptions = assumptions
         self.derived.append(finder)
@@ -260,6 +272,7 @@ class NotationFinder:
         self._marks, self._orders, self._shapes = set(), {}, {}
         self.feature_kinds, self.key_decisions = kinds, KeyDecisions()
         self.find_first_mark.cache_clear()
+        self.has_zero_fraction.cache_clear()
         self.currencies.clear()
         # That also keeps such a column out of the stacks, whose columns share one decimal mark.
         self.currencies.update(
@@ -356,6 +369,15 @@ class NotationFinder:
                 return mark
         return None
 
+    def _has_zero_fraction(self, name: str) -> bool:
+        """Return whether a CSV file whose separator is no comma has a cell like 2,0 in name."""
+        return any(
+            ZERO_FRACTION_SHAPE in split_by_shape(texts)
+            for index in range(len(self._locks))
+            if self._read_separator(index) not in (None, ",")
+            for texts in self._read_evidence_texts(index, name)
+        )
+
     def _read_evidence_texts(self, source_index: int, name: str) -> Iterator[pa.Array]:
         read_rows = self.read_evidence_rows or (lambda index: self._read_columns(index, [name]))
         for table in read_rows(source_index):
@@ -392,6 +414,7 @@ class FileNotation(Notation):
         self.applies_mark_to_keys = bool(finder.stored.applies_mark_to_keys)
         self.follows_date_formats = bool(finder.stored.follows_date_formats)
         self._separator = separator
+        self._undecided_shapes: set[tuple[str, str]] = set()  # with their column names
 
     def replace_finder(self, finder: NotationFinder) -> "FileNotation":
         return FileNotation(finder, self._source_index, self._head, self._separator)
@@ -412,7 +435,7 @@ class FileNotation(Notation):
             or (finder.stored.text_marks or {}).get(name, {}).get(shape)
             or (self._do_files_differ(name) and finder.find_first_mark(name, shape))
             or self._find_file_mark(name)
-            or ("," if shape == ZERO_FRACTION_SHAPE and self._may_group_with_points else ".")
+            or self._assume_text_mark(name, shape)
         )
         if self.compares_chunks and self.get_feature_kind(name) in (None, "text"):
             reading = CellReading(shape=shape, decimal_mark=mark)
@@ -426,6 +449,18 @@ class FileNotation(Notation):
             return bool(self.find_number_format(name, shape).ambiguous_marks)
         stored_marks = (self._finder.stored.text_marks or {}).get(name, {})
         return shape not in stored_marks and self._find_file_mark(name) is None
+
+    def list_undecided_shapes(self, name: str) -> list[str]:
+        return [shape for shape in AMBIGUOUS_PATTERNS if (name, shape) in self._undecided_shapes]
+
+    def _assume_text_mark(self, name: str, shape: str) -> str:
+        """Return the mark of categories if neither an option nor a number shows one."""
+        if self._may_group_with_points:
+            self._undecided_shapes.add((name, shape))
+        has_comma = shape == ZERO_FRACTION_SHAPE and (
+            self._may_group_with_points or self._finder.has_zero_fraction(name)
+        )
+        return "," if has_comma else "."
 
     def _find_file_mark(self, name: str) -> str | None:
         """Return the mark that the options or the numeric columns give this text column."""

@@ -1,0 +1,39 @@
+"""Refusing a new row's category like 2.000 if its embedding row depends on an unknown mark."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+
+import numpy as np
+import pyarrow as pa
+
+from exactring.datasets.manifest import ValueRules
+from exactring.ingest.tables.chunk import Chunk
+from exactring.ingest.tables.values.key_shapes import split_by_shape
+from exactring.ingest.tables.values.notation import FixedNotation, NumberFormat
+from exactring.ingest.tables.values.numbers import refuse_ambiguous_marks
+from exactring.ingest.tables.values.text import encode_texts
+from exactring.job.arrays import Int32Array
+
+
+def refuse_undecided_categories(
+    chunk: Chunk,
+    names: Sequence[str],
+    rules: ValueRules,
+    find_categories: Callable[[pa.Array, Int32Array], Int32Array],
+) -> None:
+    """Check the categorical columns names, after FeatureParser has parsed chunk.
+
+    find_categories(keys, column_indices) returns the stored category of each canonical key.
+    """
+    for column_index, name in enumerate(names):
+        for shape in chunk.notation.list_undecided_shapes(name):
+            column = chunk.get_column(name, rules)
+            if (has_shape := split_by_shape(column.cells).get(shape)) is None:
+                continue
+            readings = []
+            for mark in ".,":
+                notation = FixedNotation("text", NumberFormat(mark))
+                keys, codes = encode_texts(replace(column, notation=notation))
+                column_indices = np.full(len(keys), column_index, np.int32)
+                readings.append(find_categories(keys.fill_null(""), column_indices)[codes])
+            refuse_ambiguous_marks(column, has_shape & (readings[0] != readings[1]))
