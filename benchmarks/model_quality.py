@@ -18,11 +18,11 @@ import pandas as pd
 from sklearn.metrics import log_loss, roc_auc_score
 
 from benchmarks import lightgbm_peer, weak_columns
+from benchmarks.public_data import HMEQ_PATH, SHARED_DATA
 from exactring import api
 from exactring.data.synthetic_files import LABEL_NAME, write_synthetic_loans
 from exactring.job.spec import SyntheticSpec
 
-SHARED_DATA = Path(__file__).parents[2] / "shared/data"
 SYNTHETIC_CARDINALITIES = (50, 1000, 100_000)
 LABEL = "label"
 FOLD_COUNT = 5
@@ -31,7 +31,7 @@ FOLD_COUNT = 5
 def read_table(name: str, directory: Path) -> pd.DataFrame:
     """Return the table called name, with its 0 or 1 label in the column LABEL."""
     if name == "hmeq":
-        return pd.read_csv(SHARED_DATA / "hmeq.csv").rename(columns={"BAD": LABEL})
+        return pd.read_csv(HMEQ_PATH).rename(columns={"BAD": LABEL})
     if name == "cards":
         table = pd.read_csv(SHARED_DATA / "credit_cards.csv", header=1).drop(columns="ID")
         return table.rename(columns={"default payment next month": LABEL})

@@ -15,6 +15,7 @@ import torch
 from numpy.typing import NDArray
 
 from benchmarks.float_twin import FloatTwin
+from benchmarks.public_data import HMEQ_PATH
 from exactring.data.encoding import encode_inputs
 from exactring.datasets.source import open_source
 from exactring.ingest.job_loading import load_job
@@ -27,7 +28,6 @@ from exactring.numerics.model.formats import LOGIT_FRACTION
 from exactring.numerics.model.inference import compute_logits
 from exactring.step.local_trainer import LocalTrainer
 
-HMEQ_PATH = Path(__file__).parents[2] / "shared/data/hmeq.csv"
 SEEDS = (1, 2, 3)
 MAX_AUC_LOSS = 0.002
 MAX_LOG_LOSS_RATIO = 1.005

@@ -6,7 +6,7 @@ import shutil
 import httpx
 import pytest
 
-from benchmarks.quality import HMEQ_PATH
+from benchmarks.public_data import HMEQ_PATH
 from exactring.cluster.run_reader import open_run
 from exactring.errors import ExactringError
 from tests.support.commands import (
