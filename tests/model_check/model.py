@@ -187,6 +187,13 @@ class Model:
     def _check_zone_losses(self, state):
         """Without any one zone, a new leader finds the head, and may replace its members."""
         zones = self._configuration.zones
+        zones_by_disk = {m.disk_id: zone for zone in self._zone_members for m in zone}
+        if any(
+            zones_by_disk.get(transfer.voter_disk_id) != zones_by_disk.get(transfer.holder.disk_id)
+            for disk in state.disks
+            for transfer in disk.transfers
+        ):
+            return  # one zone may then have most votes
         for lost_zone in set(zones):
             disks = [d for d, zone in zip(state.disks, zones, strict=True) if zone != lost_zone]
             contents = tuple(disk.content for disk in disks)
@@ -452,7 +459,7 @@ def _find_head(heard, knowledge, retired):
         is_unreliable = not knowledge.is_stored and quorum.find_unreliable_voter(*arguments, stored)
         if is_unreliable or quorum.find_missing_witnesses(*arguments):
             return None
-    if quorum.find_missing_zone_readers(newest, memberships, machines, retired):
+    if quorum.find_missing_zone_readers(newest, memberships, machines, retired, transfers):
         return None
     return Head(newest.step, memberships, newest.revisions, newest.run_id, transfers)
 

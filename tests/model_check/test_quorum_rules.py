@@ -3,7 +3,7 @@ import itertools
 import pytest
 
 from exactring.cluster.control.commit import quorum, voters
-from exactring.cluster.record import MachineId
+from exactring.cluster.record import MachineId, VoteTransfer
 from tests.model_check import model
 from tests.model_check.model import Configuration, InvariantError, Record, search_states
 
@@ -50,6 +50,10 @@ LARGE_CONFIGURATIONS = {
     "revision_and_disk": Configuration(3, 3, 1, 2, disk_faults=ROLLBACK, has_revisions=True),
     "revision_and_store": Configuration(3, 3, 1, 2, has_faulty_store=True, has_revisions=True),
     "zones_and_election": Configuration(5, 3, 1, 2, zones="abcab"),
+    "zones_and_transfer": Configuration(5, 3, 0, 1, True, zones="abcab", transfer_count=1),
+    "zones_transfer_store_and_disk": Configuration(
+        6, 3, 0, 1, True, ROLLBACK, zones="abcabc", transfer_count=1
+    ),
     "transfers_to_a_joiner": Configuration(3, 2, 1, 1, has_faulty_store=True, transfer_count=2),
     "restored_files_2_records": Configuration(4, 3, 0, 2, True, ROLLBACK, 3, detects_rollback=True),
     "retirement_2_records": Configuration(3, 3, 1, 2, max_retired_count=2),
@@ -119,6 +123,27 @@ def test_absent_voter_of_a_replaced_membership_requires_the_other_zones():
     record = Record((1, 2), 0, m[2:5], (m[:3],), zone_members=(m[::3], m[1::3], m[2::3]))
     missing = quorum.find_missing_zone_readers(record, (m[2:5], m[:3]), (m[0], *m[2:5]), ())
     assert missing == ["m1", "m5"]
+
+
+@pytest.mark.slow
+def test_search_catches_a_transfer_that_disables_the_rule_for_zones(monkeypatch):
+    find_missing = quorum.find_missing_zone_readers
+
+    def find_missing_without_transfers(record, memberships, heard, retired, transfers):
+        return [] if transfers else find_missing(record, memberships, heard, retired)
+
+    monkeypatch.setattr(quorum, "find_missing_zone_readers", find_missing_without_transfers)
+    with pytest.raises(InvariantError, match=STALE_READ):
+        search_states(LARGE_CONFIGURATIONS["zones_transfer_store_and_disk"])
+
+
+def test_zone_members_that_transferred_their_votes_are_not_awaited_after_the_loss_of_a_zone():
+    m = tuple(MachineId(f"m{index}", f"d{index}") for index in range(6))
+    record = Record((1, 2), 0, m[:3], zone_members=(m[::3], m[1::3], m[2::3]))
+    arguments = record, (m[:3],), (m[1], m[2]), ()
+    transfers = [VoteTransfer(member.disk_id, 1, 1, m[0]) for member in m[4:]]
+    assert quorum.find_missing_zone_readers(*arguments, transfers[:1]) == ["m0", "m3", "m5"]
+    assert quorum.find_missing_zone_readers(*arguments, transfers) == []
 
 
 def test_search_catches_a_vote_for_every_machine_of_three_zones(monkeypatch):

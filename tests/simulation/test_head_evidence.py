@@ -5,6 +5,8 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from exactring.cluster.control.commit.vote_transfers import build_next_transfer
+from exactring.cluster.record import MachineId, VoteTransfer
 from exactring.job.spec import Exclusion
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import kill_machines
@@ -116,6 +118,21 @@ def check_leader_waits(world, names):
 def test_two_outdated_voters_of_three_zones_are_no_quorum_without_the_other_machines():
     world = create_world(6, STEP_COUNT, zones="abc")
     names, store = roll_back_voter_change(world)
+    restore_store(world, store)
+    check_leader_waits(world, names)
+
+
+@pytest.mark.parametrize("has_vote_returned", [False, True])
+def test_vote_transfer_between_outdated_voters_of_three_zones_makes_no_quorum(has_vote_returned):
+    world = create_world(6, STEP_COUNT, zones="abc")
+    names, store = roll_back_voter_change(world)
+    disks = [world.disks[name] for name in names]
+    holder, voter = (MachineId(name, world.disks[name].disk_id) for name in names)
+    transfer = VoteTransfer(voter.disk_id, disks[1].state.promised_epoch, 1, holder)
+    if has_vote_returned:  # as after a rolling restart
+        transfer = build_next_transfer(transfer, voter)
+    for disk in disks:
+        disk.state = replace(disk.state, vote_transfers=(transfer,))
     restore_store(world, store)
     check_leader_waits(world, names)
 

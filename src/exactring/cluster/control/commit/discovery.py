@@ -220,10 +220,11 @@ class Discovery:
             for membership in memberships
         )
         missing_names = {name for names in missing for name in names}
-        has_current_zones = not merge_transfers(transfers, [self.newest])
-        if has_current_zones and not missing_names:
+        if not missing_names:
             missing_names.update(
-                quorum.find_missing_zone_readers(self.newest, memberships, heard, retired)
+                quorum.find_missing_zone_readers(
+                    self.newest, memberships, heard, retired, transfers
+                )
             )
         self.missing_machines = sorted(missing_names)
         if self.missing_machines:

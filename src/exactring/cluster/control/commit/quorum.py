@@ -94,15 +94,23 @@ def find_missing_zone_readers(
     memberships: Iterable[Membership],
     heard: Collection[MachineId],
     retired_disk_ids: Collection[str],
+    transfers: Collection[VoteTransfer] = (),
 ) -> list[str]:
     """Return whom a new leader waits for, besides a read quorum, if zones leave few voters.
 
     With a voter of memberships absent, one rolled-back disk can hide a change of voters. Every
-    membership has a voter in each zone, so the machines of all zones but one reveal it.
+    membership has a voter in each zone, so the machines of all zones but one reveal it. A machine
+    whose vote one of transfers has moved to another has left, and is not awaited.
     """
     if not any(_list_absent(_exclude_retired(m, retired_disk_ids), heard) for m in memberships):
         return []
-    zones = [_exclude_retired(zone, retired_disk_ids) for zone in record.zone_members]
+    departed = {
+        member.disk_id
+        for zone in record.zone_members
+        for member, holder in zip(zone, list_holders(zone, record.epoch, transfers), strict=True)
+        if holder.disk_id != member.disk_id
+    }
+    zones = [_exclude_retired(zone, {*retired_disk_ids, *departed}) for zone in record.zone_members]
     absent = [names for zone in zones if (names := _list_absent(zone, heard))]
     count = sum(map(len, zones))
     has_quorum = count - sum(map(len, absent)) >= count_read_quorum(count)
