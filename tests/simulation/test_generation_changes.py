@@ -11,7 +11,6 @@ from tests.simulation.scaling import (
     run_until_event,
 )
 from tests.simulation.test_gray_failures import get_status
-from tests.simulation.test_large_clusters import get_leader
 from tests.simulation.world import run_for
 
 MACHINE_COUNT = 100
@@ -69,26 +68,34 @@ def test_joiner_enters_alone_when_no_crash_follows(world_with_joiner):
     assert get_status(world).machine_count == MACHINE_COUNT
 
 
-@pytest.mark.parametrize("has_late_messages", [False, True])
-def test_many_joiners_are_not_postponed(world_with_joiner, has_late_messages):
-    """A few joiners that connect after the preparation has begun are a join of their own."""
-    world, expected_count = world_with_joiner, MACHINE_COUNT + 20
-    if not has_late_messages:
-        world.clock.draw_delay_s = lambda: world.clock.random.uniform(0, 0.004)
+def test_many_joiners_are_not_postponed(world_with_joiner):
+    world = world_with_joiner
     world.is_ring_stalled, started_at_s = False, world.clock.now_s
     for _ in range(20):
         world.add_machine()
-    if has_late_messages:
-        run_until_event(world, "preparation_started")
-        expected_count = len(get_leader(world)._roster.list_usable())
-        assert expected_count > MACHINE_COUNT + 10
-    while get_status(world).machine_count < expected_count:
+    while get_status(world).machine_count < MACHINE_COUNT + 20:
         run_until_event(world, "training_resumed")
     assert world.clock.now_s - started_at_s < 4
+
+
+def test_joiner_that_misses_the_preparation_of_many_follows_them_but_a_later_one_is_postponed(
+    world_with_joiner,
+):
+    world = world_with_joiner
+    world.is_ring_stalled = False
+    for _ in range(20):
+        world.add_machine()
+    count = count_events(world, "preparation_started")
+    world.clock.run_until(60, lambda: count_events(world, "preparation_started") > count)
+    world.add_machine()
     world.clock.run_until(
-        started_at_s + 30, lambda: get_status(world).machine_count == MACHINE_COUNT + 20
+        world.clock.now_s + 4, lambda: count_events(world, "training_resumed") == 4
     )
-    assert get_status(world).machine_count == MACHINE_COUNT + 20
+    assert get_status(world).machine_count == MACHINE_COUNT + 21
+    world.add_machine()
+    run_until_event(world, "preparation_started")
+    lines = [line for line in world.trace if " preparation_started " in line]
+    assert "'is_postponed': True" in lines[-1]
 
 
 @pytest.mark.parametrize("seed", range(4))

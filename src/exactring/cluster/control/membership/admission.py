@@ -34,6 +34,8 @@ class Admission:
         # A joiner of these machines failed its probation or was lost during it. So that a crash
         # loop delays nobody else, they are prepared only when there is no other work.
         self._unstable_machines: set[str] = set()
+        # The joiners of the last join that was not postponed, and those that connected during it.
+        self._batch: set[Worker] = set()
         self._is_change_due = False
         self._failed_at_s = -math.inf  # the last end of a generation that was not prepared
 
@@ -77,6 +79,8 @@ class Admission:
             self._context.log(
                 "preparation_started", joiner_count=len(joiners), is_postponed=is_postponed
             )
+        if (current := self._running or self._passed) and not current.is_postponed:
+            self._batch = set(joiners)
         self._is_change_due = self._passed is not None and not self._passed.is_postponed
         return self._is_change_due
 
@@ -112,7 +116,8 @@ class Admission:
         limit_s = min(MAX_POSTPONEMENT_IN_TIMEOUTS * context.timeout_s, MAX_POSTPONEMENT_S)
         if context.now_s - self._failed_at_s > limit_s:
             return False
-        member_ratio = len(generation.workers) / max(1, len(joiners))
+        batch = joiners if self._batch.isdisjoint(joiners) else self._batch.union(joiners)
+        member_ratio = len(generation.workers) / max(1, len(batch))
         payback_s = self._roster.policy.change_duration_s * member_ratio
         return payback_s >= MIN_PAYBACK_IN_TIMEOUTS * context.timeout_s
 
