@@ -130,7 +130,7 @@ def ignore_min_workers():
     recovery.find_shortage = lambda _, machines: None if len(machines) > 1 else "one machine"
 
 
-def flip_bit_in_memory():
+def flip_bit_in_memory(create_counter=count_across_restarts):
     """A hardware fault rather than a bug: once, one moment of one holder changes.
 
     The bit is in the second moment's exponent, so it changes the weight in the next steps. Rounding
@@ -138,7 +138,7 @@ def flip_bit_in_memory():
     """
     from exactring.numerics.held_state import HeldState
 
-    real_commit, commit_counts = HeldState.commit, count_across_restarts()
+    real_commit, commit_counts = HeldState.commit, create_counter()
 
     def commit(self):
         real_commit(self)
@@ -150,12 +150,12 @@ def flip_bit_in_memory():
     HeldState.commit = commit
 
 
-def flip_bit_in_snapshot():
+def flip_bit_in_snapshot(create_counter=count_across_restarts):
     """The smallest fault: the lowest bit of one moment differs in one holder's save, no weight."""
     from exactring.numerics.held_state import HeldState
 
     real_commit, real_export = HeldState.commit, HeldState.export_chunk
-    commit_counts, pending_chunks = count_across_restarts(), set()
+    commit_counts, pending_chunks = create_counter(), set()
 
     def commit(self):
         real_commit(self)
@@ -255,11 +255,11 @@ def miscount_overflows_once():
     HeldState.get_pending_counts = get_pending_counts
 
 
-def miscompute_loss_once():
+def miscompute_loss_once(create_counter=count_across_restarts):
     """The first time that FAULTY_STEP runs, its loss is wrong, which no checksum can see."""
     from exactring.cluster.worker import step_loop
 
-    real_summarize, call_counts = step_loop.summarize_step, count_across_restarts()
+    real_summarize, call_counts = step_loop.summarize_step, create_counter()
 
     def summarize_step(job, layout, step, *arguments):
         summary = real_summarize(job, layout, step, *arguments)
@@ -269,11 +269,11 @@ def miscompute_loss_once():
     step_loop.summarize_step = summarize_step
 
 
-def flip_bit_in_dataset_page():
+def flip_bit_in_dataset_page(create_counter=count_across_restarts):
     """Flip a bit of a prefetched page once on each machine, after the page was verified."""
     from exactring.cluster.worker.pages.page_windows import Window
 
-    real_read, call_counts = Window.read_batch, count_across_restarts()
+    real_read, call_counts = Window.read_batch, create_counter()
 
     def read_batch(self, indices, *arguments):
         if next(call_counts) == FAULTY_STEP:
@@ -330,6 +330,11 @@ BUGS = {
     "wrong-digest-once": miscompute_digest_once,
     "wrong-count-once": miscount_overflows_once,
     "wrong-loss-once": miscompute_loss_once,
+    # These recur in every process, so also after the restart that follows a failed check.
+    "recurring-bit-flip": lambda: flip_bit_in_memory(itertools.count),
+    "recurring-bit-flip-in-snapshot": lambda: flip_bit_in_snapshot(itertools.count),
+    "recurring-bit-flip-in-page": lambda: flip_bit_in_dataset_page(itertools.count),
+    "recurring-wrong-loss": lambda: miscompute_loss_once(itertools.count),
     "omitted-frame": omit_frames,
     "postponed-joins": postpone_every_join,
     "no-threads": refuse_threads,

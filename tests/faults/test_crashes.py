@@ -1,5 +1,7 @@
 """Processes and machines that die, leave and join."""
 
+import re
+import time
 from dataclasses import replace
 
 import pytest
@@ -155,11 +157,14 @@ def test_exclusion_is_added_while_workers_are_ahead_of_the_head(start_cluster):
     cluster.kill_hosts("coordinator-0")
     faults.wipe_disk(cluster, "coordinator-0")
     cluster.job_path.write_text(old_job_file)
-    cluster.processes.pop("readers").kill()  # a refused coordinator reports `failed` until it exits
     cluster.start_hosts("coordinator-0")
     assert cluster.processes.pop("coordinator-0").wait_for_exit() == 2
     assert "stop = 8000 was removed" in (cluster.directory / "coordinator-0.log").read_text()
     cluster.write_job(cluster.workload)
-    cluster.start_readers(cluster.urls)
+    restarted_at_s = time.monotonic()
     cluster.start_hosts("coordinator-0")
-    cluster.finish()
+    cluster.wait_for_all_machines()
+    cluster.stop()
+    for violation in cluster.list_violations():  # a refused coordinator reports `failed`
+        assert re.match(r"failed: .*stop = 8000 was removed", violation.message)
+        assert violation.evidence[0]["start_s"] < restarted_at_s

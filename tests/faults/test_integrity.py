@@ -50,6 +50,11 @@ def test_core_that_breaks_publishes_nothing_with_row_checks_alone(start_cluster)
     finish_after_faulty_machine(cluster, "broken-core")
 
 
+@pytest.mark.parametrize("recompute_options", [()], ids=["default"])
+def test_core_that_breaks_publishes_nothing_with_default_options(start_cluster):
+    test_core_that_breaks_publishes_nothing_with_row_checks_alone(start_cluster)
+
+
 def test_recomputation_raises_no_false_alarm_through_kills(start_cluster):
     options = ("--recompute-fraction", 0.4)
     cluster = start_cluster(SAMPLED, machine_count=3, workers_per_machine=2, options=options)

@@ -54,9 +54,12 @@ def test_bit_flip_in_one_holder_is_never_published(start_cluster, fault):
 
 
 def test_recomputed_step_that_differs_fails_the_job_and_overwrites_nothing(start_cluster):
-    cluster = start_cluster(machine_count=2)
+    check_job_fails_and_overwrites_nothing(start_cluster(machine_count=2), "step-applied-twice")
+
+
+def check_job_fails_and_overwrites_nothing(cluster, bug):
     cluster.wait_for_step(FAULTY_STEP)
-    faults.force_recomputation(cluster, build_command("step-applied-twice"))
+    faults.force_recomputation(cluster, build_command(bug))
     status = cluster.wait_for_status(state="failed")
     assert status["exit_code"] == 4
     assert f"step {FAULTY_STEP}" in status["reason"]

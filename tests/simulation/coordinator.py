@@ -15,7 +15,7 @@ LEASE_S = 1.0
 class Store:
     def __init__(self):
         self.holder, self.expires_at_s, self.record = None, 0.0, None
-        self.epoch, self.commands = 0, Commands()
+        self.epoch, self.epoch_writer, self.commands = 0, None, Commands()
 
 
 class Coordinator(Process):
@@ -59,13 +59,14 @@ class Coordinator(Process):
             self._reads[request_id] = answer
             self.handle(events.ReadRequested(request_id))
 
-    def stop_job(self):
-        """Return whether the store has the command, as the HTTP API requires."""
-        if not (self.leader and self._holds_lease(self.leader)):
-            return False
-        self._store.commands = self._store.commands.add_stop(self.clock.now_s, self.host)
-        self.handle(events.StopRequested(self.clock.now_s))
-        return True
+    def stop_job(self, requested_at_s=None):
+        """Return whether the store has the command. A leader without the lease gets it too."""
+        at_s = self.clock.now_s if requested_at_s is None else requested_at_s
+        is_stored = self.leader is not None and self._store.holder == self._leader_id
+        if is_stored:
+            self._store.commands = self._store.commands.add_stop(at_s, self.host)
+        self.handle(events.StopRequested(at_s))
+        return is_stored
 
     def retire_machines(self, names, accepts_unknown_saves=False):
         """Return whether the command was accepted, and the store has it."""
@@ -83,6 +84,8 @@ class Coordinator(Process):
         leader, meter, now_s = self.leader, self._world.meter, self.clock.now_s
         if leader is None:
             return
+        if isinstance(event, events.StopRequested):
+            self._world.last_stop_at_s = now_s
         for action in meter.handle(leader, event, now_s) if meter else leader.handle(event, now_s):
             if self._exit_if_refused():
                 return
@@ -90,12 +93,15 @@ class Coordinator(Process):
                 case events.Send(connection_id, message) if connection_id in self.connections:
                     if isinstance(message, protocol.Commit):
                         self._world.proposals.append(message.record)
+                    self._record_stop_generation(message)
                     self.connections[connection_id].send_to_worker(message)
                 case events.Close(connection_id) if connection_id in self.connections:
                     self.connections.pop(connection_id).close_from_coordinator()
                 case events.Record(history, files):
                     self._world.check_revision_files(history, files)
                     self.call_later(self.clock.draw_delay_s(), self._record, leader, history)
+                case events.RecordEpoch(epoch) if self._reads and leader._discovery.head:
+                    self.call_later(self.clock.draw_delay_s(), self._check_lease, leader, epoch)
                 case events.RecordEpoch(epoch):
                     self.call_later(self.clock.draw_delay_s(), self._record_epoch, leader, epoch)
                 case events.AnswerRead(request_id, is_confirmed):
@@ -106,6 +112,12 @@ class Coordinator(Process):
                     self._world.log(self.host, "resigned", reason)
                     self._end_term()
                     return
+
+    def _record_stop_generation(self, message):
+        """A stop before the start of this process has been resumed."""
+        start = message.start if isinstance(message, protocol.RelayedStart) else message
+        if isinstance(start, protocol.Start) and self._world.last_stop_at_s >= self._started_at_s:
+            self._world.stop_generations.add(start.generation)
 
     def _exit_if_refused(self):
         """Only a new process with an earlier job file is refused. The operator starts another."""
@@ -126,9 +138,14 @@ class Coordinator(Process):
 
     def _record_epoch(self, leader, epoch):
         if self._holds_lease(leader):
-            is_lease_check = epoch == self._store.epoch == self.leader._context.epoch
-            assert epoch > self._store.epoch or is_lease_check
-            self._store.epoch = epoch
+            assert epoch > self._store.epoch
+            self._store.epoch, self._store.epoch_writer = epoch, self._leader_id
+            self.handle(events.EpochRecorded())
+
+    def _check_lease(self, leader, epoch):
+        """An elected leader confirms a read with a fenced write, which must change nothing."""
+        if self._holds_lease(leader):
+            assert (epoch, self._leader_id) == (self._store.epoch, self._store.epoch_writer)
             self.handle(events.EpochRecorded())
 
     def _record(self, leader, history):

@@ -256,11 +256,7 @@ def _run_liveness_phase(world, faults):
         leaders = [c for c in world.coordinators.values() if c.leader]
         for coordinator in leaders:
             if set(faults.destroyed) & set(coordinator.leader.get_status(False).missing_machines):
-                # Before the first publication, the store cannot be told from a lost one.
-                is_new_run = world.published is None
-                names, leader = tuple(faults.destroyed), coordinator.leader
-                is_refused = bool(is_new_run and leader and leader.find_retirement_problem(names))
-                coordinator.handle(events.RetireRequested(names, is_refused))
+                coordinator.handle(events.RetireRequested(tuple(faults.destroyed)))
         clock.run_until(clock.now_s + 1)
         is_done = world.final_status and any(c.leader and c.leader.is_done for c in leaders)
         if is_done and not world.list_unrepaired_chunks() and _has_last_checkpoint(world):

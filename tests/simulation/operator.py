@@ -46,7 +46,7 @@ class Operator:
         self._clock.call_later(POLL_INTERVAL_S, self._stop_and_resume)
         if world.scenario.has_stop and world.published:
             for coordinator in world.coordinators.values():
-                coordinator.run(coordinator.stop_job)
+                coordinator.run(coordinator.stop_job, self._clock.now_s)
 
     def _add_exclusion(self):
         """The workers' memory may already be past from_step."""

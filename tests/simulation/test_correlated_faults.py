@@ -1,5 +1,7 @@
 """The loss of a zone, of all holders of a chunk, and of a tenth of the machines."""
 
+import itertools
+import re
 from collections import Counter
 
 import pytest
@@ -131,15 +133,32 @@ def test_leader_goes_on_after_one_of_two_zones_was_slow_and_the_other_is_lost():
     run_until_step(world, saved_step + 20)
 
 
-@pytest.mark.parametrize("waits_for_successors", [True, False])
-def test_leader_goes_on_after_the_loss_of_one_of_two_zones(waits_for_successors):
-    """The successor of a slow voter joins one record later."""
-    world = create_world(20, zones="ab")
+def list_slow_voters(world):
+    """Return the slow voters of the proposals that the published record has replaced."""
+    records = list({record.order: record for record in world.proposals}.values())
+    published_index = records.index(world.published.record)
+    lines = (line for line in world.trace if " slow_voters_replaced " in line)
+    names = []
+    for earlier, record in itertools.pairwise(records[: published_index + 1]):
+        is_reduced = set(record.members) < set(earlier.members)
+        names = names + re.findall(r"machine-\d+", next(lines)) if is_reduced else []
+    return names
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("timing", ["at_step_20", "no_late_messages", "after_successors"])
+def test_leader_goes_on_after_the_loss_of_one_of_two_zones(timing, seed):
+    """Only the record that omits slow voters has fewer than 14. The next has their successors."""
+    world = create_world(20, zones="ab", seed=seed)
+    if timing == "no_late_messages":
+        world.clock.draw_delay_s = lambda: world.clock.random.uniform(0, 0.004)
     run_until_step(world, 20)
-    if waits_for_successors:
-        world.clock.run_until(world.clock.now_s + 0.5, lambda: len(list_voters(world)) == 14)
-    count = 7 if waits_for_successors else len(list_voters(world)) // 2
-    assert count >= 6
+    count = 7
+    if timing == "after_successors":
+        world.clock.run_until(world.clock.now_s + 5, lambda: not list_slow_voters(world))
+    elif timing == "at_step_20":
+        slow_counts = Counter(world.zones[name] for name in list_slow_voters(world))
+        count -= max(slow_counts.values(), default=0)
     assert Counter(world.zones[name] for name in list_voters(world)) == {"a": count, "b": count}
     saved_step = world.published.record.step
     destroy_machines(world, [name for name in world.workers if world.zones[name] == "a"])
@@ -288,6 +307,28 @@ def test_spare_copies_leave_room_for_saves_and_archives(
     run_until_step(world, 145)
     spares = [count_fewest_copies(world, item.step) for item in world.published.record.spare_saves]
     assert (count_fewest_copies(world, 25), max(spares, default=None)) == expected_counts
+
+
+def test_spare_copies_are_on_every_machine_with_room_for_three_saves_and_on_no_other():
+    """The case (False, 6) above. Six copies of each chunk would leave too little room."""
+    world = create_world(8, archive_interval=25)
+    sizes = STATE_BYTES_PER_VALUE * Layout(world.run.job).chunk_value_counts
+    free_byte_count = 6 * (3 * int(sizes.sum()) // 8)
+    world.free_byte_counts = dict.fromkeys(world.workers, free_byte_count)
+    run_until_step(world, 145)
+    receivers = {
+        name
+        for name, (worker,) in world.workers.items()
+        if 3 * sizes[worker.list_held_chunks()].sum() < free_byte_count
+    }
+    step = world.published.record.spare_saves[0].step
+    for chunk in range(world.chunk_count):
+        allowed, copies = (
+            receivers.union(list_holders(world, chunk)),
+            world.list_copies(step, chunk),
+        )
+        assert allowed.issuperset(copies)
+        assert len(copies) == min(6, len(allowed))
 
 
 def test_archive_waits_for_a_slow_holder_only_until_a_timeout():

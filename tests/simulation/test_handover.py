@@ -22,13 +22,13 @@ from tests.simulation.world import run_for
 NOTICE_S = 6  # failure timeouts, as 30 s are by default
 
 
-def terminate_machines(world, names):
+def terminate_machines(world, names, notice_s=NOTICE_S):
     """Return how long their workers took to exit."""
     workers = [worker for name in names for worker in world.workers[name]]
     started_at_s = world.clock.now_s
     for worker in workers:
-        worker.terminate(NOTICE_S)
-    world.clock.run_until(started_at_s + NOTICE_S, lambda: not any(w.is_alive for w in workers))
+        worker.terminate(notice_s)
+    world.clock.run_until(started_at_s + notice_s, lambda: not any(w.is_alive for w in workers))
     destroy_machines(world, names)
     return world.clock.now_s - started_at_s
 
@@ -90,8 +90,8 @@ def test_leaving_machines_wait_for_others_that_are_about_to_reconnect():
     assert count_events(world, "handover_finished") == 1
 
 
-@pytest.mark.parametrize("restart_delay_s", [1, 3, 1000])
-def test_leaving_machines_wait_for_a_crashed_one_that_may_be_the_second_to_stay(restart_delay_s):
+def crash_second_staying_machine(restart_delay_s):
+    """Return the world 2 s after the crash, and the machines that will leave."""
     world = create_world(5, step_count=2000)
     run_until_step(world, 10)
     crashed_name, _, *leaving_names = sorted(world.workers)
@@ -99,9 +99,29 @@ def test_leaving_machines_wait_for_a_crashed_one_that_may_be_the_second_to_stay(
         worker.kill()
     run_for(world, 2)
     world.clock.call_later(restart_delay_s, world.start_workers, crashed_name)
-    has_exited_early = terminate_machines(world, leaving_names) < NOTICE_S - 1
-    assert has_exited_early == (restart_delay_s < NOTICE_S)
-    assert count_events(world, "handover_finished") == (restart_delay_s < NOTICE_S)
+    return world, leaving_names
+
+
+@pytest.mark.parametrize("restart_delay_s", [1, 3])
+def test_leaving_machines_wait_for_a_crashed_one_that_may_be_the_second_to_stay(restart_delay_s):
+    world, leaving_names = crash_second_staying_machine(restart_delay_s)
+    assert terminate_machines(world, leaving_names) < NOTICE_S - 1
+    assert count_events(world, "handover_finished") == 1
+
+
+@pytest.mark.parametrize(
+    ("restart_delay_s", "min_duration_s", "max_duration_s"),
+    [(10, 10, 14), (22, 22, 25), (1000, 27, 29)],
+)
+def test_leader_waits_30_s_for_a_crashed_machine_and_then_dismisses_the_leaving_ones(
+    restart_delay_s, min_duration_s, max_duration_s
+):
+    """Simulated workers lack the timeout of real ones, which test_handover_timeout.py checks."""
+    world, leaving_names = crash_second_staying_machine(restart_delay_s)
+    assert min_duration_s < terminate_machines(world, leaving_names, 60) < max_duration_s
+    lines = "".join(line for line in world.trace if " handover_finished " in line)
+    handed_over_names = [name for name in leaving_names if repr(name) in lines]
+    assert handed_over_names == ([] if restart_delay_s == 1000 else leaving_names)
 
 
 def test_shutdown_of_all_machines_hands_nothing_over():

@@ -154,6 +154,18 @@ def test_chunk_lost_after_the_last_save_is_repaired():
     assert not world.list_unrepaired_chunks()
 
 
+@pytest.mark.parametrize("damaged_disk_count", [1, 2])
+def test_chunk_lost_after_the_last_save_is_repaired_with_its_spare_copy(damaged_disk_count):
+    world = create_stopped_world(3)
+    for disk in list(world.disks.values())[:damaged_disk_count]:
+        assert disk.chunks[UNTIL_STEP]
+        disk.chunks[UNTIL_STEP] = frozenset()
+    assert bool(world.list_unrepaired_chunks()) == (damaged_disk_count == 2)
+    run_for(world, 15)
+    assert not world.list_unrepaired_chunks()
+    assert {len(world.list_copies(UNTIL_STEP, chunk)) for chunk in range(world.chunk_count)} == {3}
+
+
 def test_full_disk_does_not_fill_the_other_disk_with_abandoned_saves():
     world = create_world(2)
     world.clock.run_until(5, lambda: world.published and world.published.record.step > 0)

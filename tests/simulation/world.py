@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
@@ -72,6 +73,8 @@ class World:
         self.earlier_runs, self.has_outdated_followers = [], False
         self.lineages = {}  # by the hash of the job file's excluded values
         self.backup_record = None  # the newest one in the run's backup
+        self.last_stop_at_s = -math.inf  # when a leader last received a stop
+        self.stop_generations = set()  # the numbers of those that were started during a stop
         self.meter = None  # a LeaderMeter
         self.cut_links, self.full_disks, self.stalls = set(), set(), {}
         self.create_heartbeat = None  # from a machine name; replaces the workers' own heartbeats
@@ -150,8 +153,9 @@ class World:
 
     def join_ring(self, worker):
         key = worker.start.generation, worker.start.plan
-        is_only_saving = worker.plan.last_step == worker.plan.step
-        assert len(worker.plan.members) >= self.scenario.min_workers or is_only_saving
+        is_stopping = worker.start.generation in self.stop_generations
+        is_stop_save = is_stopping and worker.plan.last_step == worker.plan.step
+        assert len(worker.plan.members) >= self.scenario.min_workers or is_stop_save
         if key not in self._rings:
             self._rings.add(key)
             Ring(self, worker.start.generation, worker.plan)
