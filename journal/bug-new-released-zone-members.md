@@ -5,6 +5,6 @@
 **Cause.** `zone_members` included the leaving machines, and an idle job writes no later record.
 
 **Fix.** The list omits them. A leaving non-voter gets a record of its own, unless that would remove a voter. In an inactive run it stores a
-[transfer](bug-new-departed-voters-keep-their-votes.md), after which a leader ignores the list.
+[transfer](bug-new-departed-voters-keep-their-votes.md), after which a leader omits that machine. Ignoring the whole list [moved the saved step back](bug-new-transfer-disables-zone-rule.md).
 
 **Test.** `tests/simulation/test_overlapping_leaves.py::test_zone_is_lost_after_machines_have_left_a_stopped_job`.

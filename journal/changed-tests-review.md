@@ -13,10 +13,10 @@ The simulator dropped the peer lists, because delivering them shifted its seeded
 | A renamed machine was refused | [Product](bug-new-renamed-machine-refused-as-copy.md) | Test unchanged |
 | "The head went back" in `test_store_that_is_older_than_a_voter_…` | Test: store and disks all had the publication (1, 3), so the store was not older. An old store beside an old disk of three voters is outside the model. | It waits until the store is older |
 | `test_stop_below_min_workers_…` saved step 24, not 23 | Test: one worker had finished 24, and the others had it pending | It requires the highest step in memory |
-| `test_many_joiners_are_not_postponed` | Test: 3 of 21 joiners were late, and their own join was postponed as documented | The old assertion runs without late messages; the old timing requires all that were usable at the preparation |
-| `test_leader_goes_on_after_the_loss_of_one_of_two_zones` | Test: it counted voters between a slow one's exclusion and its successor's entry | One case waits for 7 and 7; the other keeps the timing and requires equal counts |
-| Seed 2526 never finished | Simulator: one of two voters was destroyed before the first publication. `retire` then asks for `--accept-unknown-saves`, as documented. | The operator passes it, only if nothing was ever published |
-| `notices`, seed 56, at 3496a9b | Simulator: the lease check stores the leader's own epoch again; all three epochs were 2 | Its assertion already allows exactly that |
+| `test_many_joiners_are_not_postponed` | Test: 3 of 21 joiners were late, and their own join was postponed as documented | That was a fault of the product, and the changed test was weaker; [corrected](#the-comparison-with-the-released-tests). |
+| `test_leader_goes_on_after_the_loss_of_one_of_two_zones` | Test: it counted voters between a slow one's exclusion and its successor's entry | The changed test was weaker, since it allowed 6 and 6 without a cause; [corrected](#the-comparison-with-the-released-tests). |
+| Seed 2526 never finished | Simulator: one of two voters was destroyed before the first publication. `retire` then asks for `--accept-unknown-saves`, as documented. | The operator passed it after any refusal before the first publication, which was weaker; [corrected](#the-comparison-with-the-released-tests). |
+| `notices`, seed 56, at 3496a9b | Simulator: the lease check stores the leader's own epoch again; all three epochs were 2 | The assertion allowed more than that; [corrected](#the-comparison-with-the-released-tests). |
 
 The review itself wrote the changes in the fourth to eighth row, so a second review checked them. It found the sixth and the eighth slightly weaker.
 The late joiners must now join too, the seventh has a lower bound, and the operator passes the flag only after a refusal.
@@ -26,13 +26,13 @@ Seeds 10,000 to 10,029 passed in each of 20 scenarios, of which four were new co
 
 | Test | Verdict |
 |---|---|
-| Fault tests and their reference use `--recompute-fraction 0` | As strict: it was their value before. 15 of the tests also run with the new default; those of `test_failpoints.py` do not. |
-| One-time planted faults count across restarts | As strict: their tests have one worker a machine, and the same assertions. |
+| Fault tests and their reference use `--recompute-fraction 0` | The same timing as before, but weaker about the default options, with which only 15 tests ran; [corrected](#the-comparison-with-the-released-tests). |
+| One-time planted faults count across restarts | Weaker: a failed check now restarts the worker, and no test had the fault in the new process; [corrected](#the-comparison-with-the-released-tests). |
 | Handover and backup audits, the model check, the simulator's disks | Stricter: only checks were added. |
-| Simulator: a leader may store its own epoch again | As strict for every new epoch. |
-| Simulator: a ring below `min_workers` may save | **Restored** in part: the ring now asserts `min_workers` at each step. Saving after `stop` is intended. |
+| Simulator: a leader may store its own epoch again | Weaker: it required neither a read nor that this term had stored the epoch; [corrected](#the-comparison-with-the-released-tests). |
+| Simulator: a ring below `min_workers` may save | Weaker: it was also allowed without a stop; [corrected](#the-comparison-with-the-released-tests). |
 | Simulator: recomputing from step 0 despite an origin | Allowed only in the new scenario with edits. |
-| `test_leaving_machines_wait_for_a_crashed_one_…`, `test_spare_saves_of_a_large_state_…`, `test_a_lost_archive_…`, `test_altered_shards_…`, the unfinished batch job, the copy of a file | Stricter: each asserted a bug, and now asserts its absence. |
+| `test_leaving_machines_wait_for_a_crashed_one_…`, `test_spare_saves_of_a_large_state_…`, `test_a_lost_archive_…`, `test_altered_shards_…`, the unfinished batch job, the copy of a file | Each asserted a bug, and now asserts its absence. But the first lost its upper bound; [corrected](#the-comparison-with-the-released-tests). |
 | `test_the_verdict_counts_the_replayed_intervals` | As strict: "do not join" has another case. |
 | `read_steps` in `test_directory_reader.py` | Weaker: any `stop` could fail. **Restored:** it must fail in a single directory without a head, and answer elsewhere. |
 | `test_machines_cache_their_share_…` | Weaker: no shard was repaired from the store any more. **Restored** by damaging both copies. The two other outage tests are as strict. |
@@ -64,9 +64,9 @@ A third review, which wrote none of these changes, compared each with the test t
 |---|---|
 | `test_worker_fails_at_each_phase_of_a_save[111111]` | As strict: the machine, the six failpoints and the waits are those from before 49dc8bd. It is a `scale` case, so CI runs only the one with three machines. |
 | The capped link, with its disk | As strict: the old ending, after a stricter assertion on the durations. It is a `scale` case too. |
-| 6fee69c, `count >= 6` | Stricter: an added assertion. The other case still requires 7 and 7 voters. |
-| 6fee69c, the late joiners | As strict without late messages: all 20 within 4 s. With them, the few late ones get 30 s, as a join of their own. |
-| d76b007, the simulated operator | Stricter: it passes the flag only if nothing was ever published and the leader would refuse. After a publication, a wrong refusal still fails the history. |
+| 6fee69c, `count >= 6` | Still weaker than at e7e2432; [corrected](#the-comparison-with-the-released-tests). |
+| 6fee69c, the late joiners | Still weaker than at e7e2432; [corrected](#the-comparison-with-the-released-tests). |
+| d76b007, the simulated operator | Still weaker than at e7e2432: the product decided when the flag was passed; [corrected](#the-comparison-with-the-released-tests). |
 | `is_table=False` in `bit_flips.py` | As strict: callers without the argument flip writable memory, as at e7e2432. |
 | The start order in `test_follower_takes_over_with_the_values_of_an_edit` | Weaker: the follower no longer ran while the edit was published, which was the bug's trigger. **Restored** as a second case. Its leader has a long failure timeout, so that it does not resign while its machines start. The review wrote this case itself; its assertions are unchanged. |
 
@@ -77,11 +77,11 @@ A fourth review, which wrote none of these changes and edited no test, read each
 | Change | Verdict |
 |---|---|
 | `spare_copies=0` in `test_leader_that_gets_sigterm_…` and `test_quarantine_of_a_flapping_machine_…` | As strict: five machines had no spare copies before. With the default, both fail with no copy of the saved step, but that is no bug. They terminate every machine that has a chunk, which is now four of five. That is a shutdown, whose last copy the simulator does not make. With the default and any three of the four, all 8 cases pass. |
-| `spare_copies=0` in `test_chunk_lost_after_the_last_save_is_repaired` | As strict. With the default only its precondition fails, since two copies remain. The third was restored on each of the three disks. |
-| `many_chunks` in `test_spare_copies_leave_room_for_saves_and_archives` | Weaker: another workload kept the old expectation. The old job gets 5 copies instead of 6 with six free saves. That is right, because three of its machines hold 2.1 to 2.6 times the mean, and lack room for three saves. **Restored:** both jobs run now, and all six cases pass. |
+| `spare_copies=0` in `test_chunk_lost_after_the_last_save_is_repaired` | The same copies as before, but no test had the default; [corrected](#the-comparison-with-the-released-tests). |
+| `many_chunks` in `test_spare_copies_leave_room_for_saves_and_archives` | Weaker: another workload kept the old expectation. Both jobs run now, but no test showed why the old one gets 5 copies instead of 6; [corrected](#the-comparison-with-the-released-tests). |
 | `--failure-timeout 60` in `test_follower_takes_over_with_the_values_of_an_edit` | Accepted, although it raises a limit. The original wrongly assumed that a leader without machines never resigns. Only that leader has the long timeout; the successor and all assertions are unchanged. Without the option, the case passed three of three runs at a load of about 100. |
 | `test_job_that_has_ended_recomputes_its_lost_checkpoint`; `test_capacity.py`; the two counts of a model's downloaded bytes | As strict: exact expectations of documented changes. |
-| The model check | Stricter. The earlier configurations keep their actions and invariants, and each new rule has a mutation that the search catches. One gap is new: after a vote's transfer the product skips the rule for zones, which the model does not, and no configuration has both. |
+| The model check | The earlier configurations keep their actions and invariants. But after a vote's transfer the product skipped the rule for zones and the model did not, which hid a bug; [corrected](#the-comparison-with-the-released-tests). |
 | The simulator's `Leaving` and `file_system_id`; the fixtures for handovers and S3 | As strict: they follow the protocol. |
 | The mocks in `test_stop_request.py` and `test_object_store_tls.py` | As strict: a new argument, and the request id that S3 sends. No assertion changed. |
 | `bit_flips.py` | Stricter: it also compares the weights hash, and reports an older step. A broken HTTP response is repeated within the same timeout. |
@@ -93,6 +93,39 @@ A fourth review, which wrote none of these changes and edited no test, read each
 | The marker of a switch; both copies of `best.json`; the paused runner; `upload_file`; bodies that became functions | As strict: other set-ups with the same assertions. |
 | Two cases of `test_job_does_not_overflow` and `test_peers_that_the_last_leader_never_saw_…` (both new since d76b007) became expected failures | Weaker: their fixes were undone, for `init` and for the [shutdown](bug-new-crashed-peers-not-awaited.md). The assertions are unchanged, and the marks are strict. |
 | The paused write; the deleted backup; further seeds and cases; removed `xfail` marks | Stricter. |
+
+## The comparison with the released tests
+
+An independent reading of the whole difference from e7e2432 in `tests/simulation`, `tests/faults` and `tests/model_check` found six checks weaker and five doubtful.
+The reviews above had mostly compared a change with its predecessor. The author of the corrections wrote this section.
+
+| Finding | The released form on today's code | Correction |
+|---|---|---|
+| All 20 joiners within 4 s only without late messages | Fails: 6.9 s | [Product fixed](bug-new-late-joiners-postponed.md); the released test is back unchanged |
+| No upper bound on the exit with `restart_delay_s=1000` | Fails, and is wrong: it requires the leader to give up within 5T. Until then, the history equals one in which the machine returns after 10T and must get the handover. | The leader must hand over after 10 s and 22 s, and give up 30 s after the crash, within 1 s. The exit time is a timer of the real worker, so `test_handover_timeout.py` requires it within 25 to 30 s. |
+| 7 and 7 voters at step 20 | Fails, and is wrong: e7e2432 itself fails it on 37 of 100 seeds, and today's code on 32. The record that omits a slow voter has no successor yet. | An exact count at step 20: 7, less the slow voters of a zone that this record omits. Exactly 7 and 7 without late messages, and in the first record with successors. Five seeds each. |
+| Spare copies (3, 5) instead of (3, 6) | Fails, and is wrong: e7e2432 reached 6 with spare copies on machines that had room for 2.3 to 2.8 saves, against its promise of three (Z6). | A further test requires each chunk on every machine with room, up to 6, and on no other. |
+| Plans that only save skip `min_workers` | Wrong only during a stop, which saves below it | Allowed only in a generation that was started after a stop, by a coordinator that has not resumed it |
+| A leader may store its own epoch | Wrong only for the lease check of a read, which is new | An election has the released assertion. A lease check needs a pending read, and must repeat the epoch that this term stored. |
+| Stops miss leaders without the lease | Passes | Restored: they get the stop, and keep their term |
+| A forced retirement | Seed 2526 fails, and the test is wrong: e7e2432 also needs the flag if one of two voters is destroyed before the first publication. That looks like a lost store, after that voter saved with other machines. | The released command is always sent. The flag follows only in that case, which the simulator decides without asking the product. |
+| `spare_copies=0` in `test_chunk_lost_after_the_last_save_is_repaired` | Its precondition fails, since the spare copy remains | It also runs with the default and one or two damaged disks, and requires all three copies back |
+| Four planted faults do not recur after a restart | All four fail, and are wrong now: a fault of each process occurred once only because no process was restarted. A repeated one must exclude the machine or fail the job, as at e7e2432. | `test_recurring_faults.py` has the released faults and requires those outcomes, with and without recomputation |
+| `broken-core` and others lack the default recomputation | See below | `broken-core` runs with both values again, and so do seven more tests, with every planted bit flip and wrong loss |
+
+The other removed or changed lines:
+
+| Change | Verdict |
+|---|---|
+| `test_exclusion_is_added_while_…` stopped its readers while the old job file was refused | Weaker. **Restored:** they run throughout, and may see only that refusal. |
+| The model applied the rule for zones after a transfer, and the product did not | It hid a [wrong answer](bug-new-transfer-disables-zone-rule.md). Both call one function now, and two configurations have zones and transfers. |
+| `has_outdated_followers` in the scenario `revision` | As strict: the old job file still leads, as a follower's. A new process with it is refused, which the scenario with edits covers. |
+| The simulated worker's failure cause `origin`; the disk's check of a commit | As strict: they follow the protocol. |
+| The interval of a large state's spare saves; 4 copies of a recomputed checkpoint | Stricter: a shorter interval, and a further copy. |
+| `bit_flips.py`, `remove_terminated_machines`, the parameters of `test_failpoints.py`, `test_gray_failures.py` and `test_mixed_faults.py` | As strict or stricter: every released case and assertion remains. |
+| The reference run uses `--recompute-fraction 0` | As strict: that was its value. |
+
+Seeds 20,000 to 20,299 passed in each of 23 scenarios, with the stricter simulator and no forced retirement, before the two fixes of the product.
 
 ## Promises that became weaker
 

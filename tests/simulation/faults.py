@@ -249,6 +249,14 @@ def _has_last_checkpoint(world):
     return bool(world.scenario.overflow_step) or all(copies)
 
 
+def _has_lost_one_of_two_first_voters(world, destroyed_names):
+    """Only then is accepts_unknown_saves needed: the store cannot be told from a lost one."""
+    return world.published is None and any(
+        len(record.members) == 2 and any(m.name in destroyed_names for m in record.members)
+        for record in world.proposals
+    )
+
+
 def _run_liveness_phase(world, faults):
     """With every fault undone and destroyed machines retired, the job finishes and is repaired."""
     clock, leaders = world.clock, []
@@ -257,6 +265,8 @@ def _run_liveness_phase(world, faults):
         for coordinator in leaders:
             if set(faults.destroyed) & set(coordinator.leader.get_status(False).missing_machines):
                 coordinator.handle(events.RetireRequested(tuple(faults.destroyed)))
+                if _has_lost_one_of_two_first_voters(world, faults.destroyed):
+                    coordinator.handle(events.RetireRequested(tuple(faults.destroyed), True))
         clock.run_until(clock.now_s + 1)
         is_done = world.final_status and any(c.leader and c.leader.is_done for c in leaders)
         if is_done and not world.list_unrepaired_chunks() and _has_last_checkpoint(world):
