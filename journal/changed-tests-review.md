@@ -111,7 +111,7 @@ The reviews above had mostly compared a change with its predecessor. The author 
 | A forced retirement | Seed 2526 fails, and the test is wrong: e7e2432 also needs the flag if one of two voters is destroyed before the first publication. That looks like a lost store, after that voter saved with other machines. | The released command is always sent. The flag follows only in that case, which the simulator decides without asking the product. |
 | `spare_copies=0` in `test_chunk_lost_after_the_last_save_is_repaired` | Its precondition fails, since the spare copy remains | It also runs with the default and one or two damaged disks, and requires all three copies back |
 | Four planted faults do not recur after a restart | All four fail, and are wrong now: a fault of each process occurred once only because no process was restarted. A repeated one must exclude the machine or fail the job, as at e7e2432. | `test_recurring_faults.py` has the released faults and requires those outcomes, with and without recomputation |
-| `broken-core` and others lack the default recomputation | See below | `broken-core` runs with both values again, and so do seven more tests, with every planted bit flip and wrong loss |
+| `broken-core` and others lack the default recomputation | Those added pass | `broken-core` and seven more tests run with both values. The rest, such as those of `test_failpoints.py` and `test_disk_faults.py`, run only without recomputation, to bound the time of CI. |
 
 The other removed or changed lines:
 
