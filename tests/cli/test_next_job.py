@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import shutil
 
 import pytest
 
@@ -161,3 +162,37 @@ def test_machine_that_returns_after_the_next_job_has_finished_switches_and_train
         assert first.run_id in {run.run_id for run in describe_runs(tmp_path / "c").inactive}
         assert run_json_command("status", tmp_path / "bundle")["chain_hash"] == second.chain_hash
         assert [machine.poll() for machine in machines] == [None] * 3
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_deletion_records", [True, False])
+def test_machine_that_missed_the_end_of_a_deleted_run_resumes_it_under_a_new_run_id(
+    tmp_path, coordinators, has_deletion_records
+):
+    url = coordinators.url
+    with contextlib.ExitStack() as stack:
+        machines = [start_machine(stack, url, tmp_path / name, "--workers", 1) for name in "abc"]
+        with coordinators.start_job(1, ENDLESS_STEP_COUNT, min_workers=2):
+            wait_for_status(url, lambda status: status.machine_count == 3)
+            wait_until(HistoryStore(tmp_path / "c").read_published_record, COMMAND_TIMEOUT_S)
+            machines[2].kill()
+            wait_for_status(url, lambda status: status.machine_count == 2)
+            wait_for_progress(url)
+            first = open_run(url).stop_job(600)
+            run_command("export", url, "--output", tmp_path / "bundle")
+            for name in "ab":
+                wait_until(functools.partial(inactive_runs.is_run_exported, tmp_path / name))
+        start_machine(stack, url, tmp_path / "c", "--workers", 1)
+        for seed in (2, 3):
+            with coordinators.start_job(seed, 12, min_workers=3):
+                wait_for_status(url, lambda status: status.state == "finished")
+        shutil.rmtree(tmp_path / "job-1")
+        for name in () if has_deletion_records else "ab":
+            (tmp_path / name / "deleted-runs.json").unlink(missing_ok=True)
+        with coordinators.start_job(1, ENDLESS_STEP_COUNT, min_workers=2):
+            resumed = wait_for_status(url, lambda status: status.saved_step is not None)
+        assert resumed.run_id != first.run_id, (resumed.saved_step, first.saved_step)
+        with coordinators.start_job(1, ENDLESS_STEP_COUNT, min_workers=2):
+            assert wait_for_progress(url).run_id == resumed.run_id
+        expected = {first.run_id: first.saved_step} if has_deletion_records else {}
+        assert describe_runs(tmp_path / "a").deleted_steps == expected

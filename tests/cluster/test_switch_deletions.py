@@ -8,7 +8,9 @@ import pytest
 from exactring.cluster.disk import inactive_runs
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.inactive_runs import describe_runs, finish_switch, request_switch
+from exactring.cluster.launch.supervisor import lock_data_directory
 from exactring.cluster.protocol import Promise
+from tests.cluster.test_history_store import LEDGER, commit_entries
 
 CHUNK_FILE = "checkpoints/step-000000001/all.chunks"
 
@@ -60,6 +62,42 @@ def test_files_of_the_user_stay_at_their_paths(tmp_path, switches_back):
     assert list_inactive_letters(tmp_path) == ["c"]
     assert [run.settings_hash for run in describe_runs(tmp_path).inactive] == ["c" * 64]
     assert set(tmp_path.rglob("model.pt")) == {tmp_path / "checkpoints/champion/model.pt", *paths}
+
+
+@pytest.mark.parametrize("switches_back", [False, True])
+@pytest.mark.parametrize(
+    "parent", ["checkpoints/step-000000001", "checkpoints/step-000000007/own", "history"]
+)
+def test_files_of_the_user_outlive_the_run_whose_directory_has_them(
+    tmp_path, parent, switches_back
+):
+    create_run(tmp_path, "a")
+    write_file(tmp_path / parent / "model.pt", "weights")
+    for letter in "bcd":
+        switch_run(tmp_path)
+        create_run(tmp_path, letter)
+        if switches_back and letter == "b":
+            switch_run(tmp_path, "a")
+    assert list_inactive_letters(tmp_path) == ["c"]
+    assert [run.settings_hash for run in describe_runs(tmp_path).inactive] == ["c" * 64]
+    [path] = tmp_path.glob(f"runs/[!.]*/{parent}/model.pt")
+    run_directory = path.parents[parent.count("/") + 1]
+    assert [item for item in run_directory.rglob("*") if item.is_file()] == [path]
+
+
+@pytest.mark.parametrize("name", ["model.pt", "model.manifest", ".model.pt.tmp"])
+def test_publications_and_restarts_delete_no_file_of_the_user(tmp_path, name):
+    create_run(tmp_path, "a")
+    parents = "checkpoints/step-000000001", "checkpoints/step-000000002", "history"
+    paths = [tmp_path / parent / name for parent in parents]
+    for path in paths:
+        write_file(path, "weights")
+    store = HistoryStore(tmp_path)
+    assert commit_entries(store, 1, LEDGER[:5])
+    store.mark_published((1, 1))
+    lock_data_directory(tmp_path)
+    assert not (tmp_path / CHUNK_FILE).exists()
+    assert [path for path in paths if not path.exists()] == []
 
 
 @pytest.mark.parametrize("next_letter", ["", "a"])

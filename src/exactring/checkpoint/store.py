@@ -11,7 +11,6 @@ import contextlib
 import functools
 import os
 import secrets
-import shutil
 from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 
@@ -22,10 +21,13 @@ from exactring.checkpoint.chunk_file import (
     read_chunk_index,
     write_chunk_file,
 )
+from exactring.checkpoint.file_deletion import delete_matching_files
 from exactring.checkpoint.manifest import hash_manifest, split_hashes
 from exactring.files import TEMPORARY_SUFFIX, create_directory, sync_directory, write_durably
 
 _DAMAGED, _UNREADABLE = _MARKER_SUFFIXES = ".damaged", ".unreadable"
+_MANIFEST_NAME_PATTERN = r"[0-9a-f]{64}\.manifest"
+_FILE_NAME_PATTERN = rf"{_MANIFEST_NAME_PATTERN}|.+\.chunks|.+\.\d+\.(damaged|unreadable)"
 
 
 class CheckpointStore:
@@ -89,9 +91,12 @@ class CheckpointStore:
         self.delete_other_steps(lambda step: step >= below_step or step in retained_steps)
 
     def delete_other_steps(self, is_retained: Callable[[int], bool]) -> None:
+        """The user's own files in a step's directory stay, and so does that directory."""
         for step in self._list_steps():
             if not is_retained(step):
-                shutil.rmtree(self._get_step_directory(step), ignore_errors=True)
+                delete_matching_files(self._get_step_directory(step), _FILE_NAME_PATTERN)
+                with contextlib.suppress(OSError):
+                    self._get_step_directory(step).rmdir()
 
     def delete_abandoned_writes(self) -> None:
         """Delete the unfinished chunk files of dead processes. All writers share one host."""
@@ -121,11 +126,10 @@ class CheckpointStore:
         for step in self._list_steps():
             if step >= below_step or step in retained_steps:
                 continue
-            paths = self._list_files(step, "*")
-            if paths and all(".manifest" in path.suffixes for path in paths):
+            suffixes = {item for path in self._list_files(step, "*") for item in path.suffixes}
+            if ".manifest" in suffixes and suffixes.isdisjoint((".chunks", *_MARKER_SUFFIXES)):
+                delete_matching_files(self._get_step_directory(step), _MANIFEST_NAME_PATTERN)
                 with contextlib.suppress(OSError):  # a write or a deletion has begun meanwhile
-                    for path in paths:
-                        path.unlink()
                     self._get_step_directory(step).rmdir()
 
     def list_step_directories(self) -> list[Path]:

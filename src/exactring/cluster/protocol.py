@@ -128,6 +128,7 @@ class StoredRun(Struct, frozen=True):
 class MachineRuns(Struct, frozen=True):
     current: StoredRun | None = None
     inactive: tuple[StoredRun, ...] = ()
+    deleted_steps: dict[str, Natural] = {}  # the last published step of each deleted run, by id
 
 
 class MachineState(Message, frozen=True, kw_only=True):

@@ -9,6 +9,7 @@ from weakref import WeakSet
 
 from exactring.cluster import protocol
 from exactring.cluster.control import events, reporting
+from exactring.cluster.control.commit.deleted_runs import DeletedRuns
 from exactring.cluster.control.commit.discovery import Head, has_longer_ledger
 from exactring.cluster.control.commit.file_transfer import FileLoader
 from exactring.cluster.control.commit.history_copies import HistoryCopies
@@ -53,6 +54,7 @@ class Leader:
         self._roster = Roster(context)
         self._state = TermState(context, self._roster)
         self._discovery = self._state.discovery
+        self._deleted_runs = DeletedRuns(context, self._roster)
         self._reads = ReadConfirmer(context, self._roster)
         self._repair = Repair(context, self._roster)
         self._handover = Handover(self._state)
@@ -257,6 +259,7 @@ class Leader:
     def _check_machine(self, machine: Machine, state: protocol.MachineState) -> None:
         if self._state.publisher and state.record and state.record.run_id != self._discovery.run_id:
             self._state.publisher.check_record()
+        self._deleted_runs.record_deletions(state)
         self._discovery.check_state(machine, state)
         is_before_first_record = self._state.publisher and not self.published
         if (
@@ -373,6 +376,8 @@ class Leader:
             context.fail(error.exit_code, str(error))
             return
         publisher = Publisher(context, self._roster, Head(history, head.memberships), run_id)
+        if publisher.latest and self._needs_new_run_id(publisher.latest.record, head):
+            publisher.amend(resumed_run_id=context.term.leader_id)
         stopped_at_unix_s = head.history.record.stopped_at_unix_s if head.history else None
         if stopped_at_unix_s is not None and self._state.stopped_at_unix_s is None:
             # Only a stop that the store has lost is ordered by comparing clocks.
@@ -390,6 +395,12 @@ class Leader:
         self._state.publisher = publisher
         self._state.recovery = Recovery(context, self._roster, publisher)
         context.log("leader_elected", epoch=context.epoch)
+
+    def _needs_new_run_id(self, record: CommitRecord, head: Head) -> bool:
+        if self._deleted_runs.has_later_step(record):
+            return True
+        may_have_later_step = self._deleted_runs.may_have_later_step(record, head.memberships)
+        return may_have_later_step and not self._discovery.accepts_unknown_saves
 
     def _advance_training(self, publisher: Publisher, recovery: Recovery) -> None:
         latest, stopped_at_unix_s = publisher.latest, self._state.stopped_at_unix_s

@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from exactring.checkpoint.file_deletion import delete_matching_files
 from exactring.checkpoint.manifest import hash_manifest
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.chunk_listing import encode_listing
@@ -68,6 +69,7 @@ from exactring.ledger.entry import LedgerEntry, decode_entries, encode_entries, 
 from exactring.locks import wait_for_lock
 
 FORMAT_VERSION = 1
+_FILE_NAME_PATTERN = r"state\.json|(job|ledger)-[0-9a-f]{8}\.jsonl?|restore-[0-9a-f]{16}\.marker"
 
 
 class HistoryDelta(msgspec.Struct, frozen=True):
@@ -126,6 +128,16 @@ class HistoryStore:
     def set_aside_history(self) -> None:
         with wait_for_lock(self._lock_path):
             self._disk_id = self._create_empty_history().disk_id
+
+    def delete_history(self) -> None:
+        """The user's own files stay, and so does their directory."""
+        self.revision_files.delete_files()
+        delete_matching_files(self._directory, _FILE_NAME_PATTERN)
+        with suppress(OSError):
+            self._directory.rmdir()
+
+    def has_state_file(self) -> bool:
+        return (self._directory / "state.json").exists()
 
     def read_disk_id(self) -> str:
         return self._disk_id or self._read_state().disk_id
@@ -460,9 +472,7 @@ class HistoryStore:
             "state.json",
             *(item.name for item in (state.job, state.ledger, state.marker) if item),
         }
-        for path in self._directory.iterdir():
-            if path.name not in used_names and path.name != REVISION_FILES_NAME:
-                path.unlink()
+        delete_matching_files(self._directory, _FILE_NAME_PATTERN, used_names)
 
     def _read_state(self) -> _State:
         path = self._directory / "state.json"

@@ -22,12 +22,14 @@ from msgspec.structs import replace
 from exactring.cluster.disk.blobs import DamagedHistoryError
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.protocol import MachineRuns, StoredRun
+from exactring.cluster.record import Natural
 from exactring.decoding import DECODE_ERRORS
 from exactring.files import create_directory, open_output, sync_directory, write_durably
 
 RUNS_DIRECTORY = "runs"
 _HISTORY_DIRECTORY = "history"  # the last part of a run that a switch moves
 _REQUEST_FILE = "switch.json"
+_DELETED_RUNS_FILE = "deleted-runs.json"  # MachineRuns.deleted_steps
 _LOCK_FILE = "workers.lock"
 _LOCK_POLL_INTERVAL_S = 0.02
 _DONE_FILE = "history.done"  # the promise of the last leader that said that the job had ended
@@ -99,7 +101,8 @@ def describe_runs(directory: Path) -> MachineRuns:
             inactive.append(_describe_run(path))
         except OSError as error:  # the current run does not need it
             _logger.warning("cannot read the run in %s: %s", path, error)
-    return MachineRuns(_describe_run(directory), tuple(filter(None, inactive)))
+    current = _describe_run(directory)
+    return MachineRuns(current, tuple(filter(None, inactive)), _read_deleted_steps(directory))
 
 
 def mark_run_ended(directory: Path) -> None:
@@ -223,14 +226,39 @@ def _fits_twice(path: Path) -> bool:
     return has_inodes and shutil.disk_usage(path.parent).free >= 2 * sum(sizes)
 
 
+def _read_deleted_steps(directory: Path) -> dict[str, int]:
+    try:
+        content = (directory / _DELETED_RUNS_FILE).read_bytes()
+        return msgspec.json.decode(content, type=dict[str, Natural])
+    except (OSError, *DECODE_ERRORS):
+        return {}
+
+
+def _record_deletion(directory: Path, path: Path) -> bool:
+    """Store the last step of the exported run in path, and return whether that succeeded."""
+    store, steps = HistoryStore(path), _read_deleted_steps(directory)
+    try:
+        if record := store.read_published_record():
+            for run_id in (record.run_id, record.public_run_id):
+                steps[run_id] = max(record.step, steps.get(run_id, 0))
+        retry_on_full_disk(
+            lambda: write_durably(directory / _DELETED_RUNS_FILE, msgspec.json.encode(steps)),
+            lambda: store.checkpoints.delete_other_steps(lambda _: False),
+        )
+    except OSError as error:
+        _logger.warning("%s stays, because its deletion cannot be recorded: %s", path, error)
+        return False
+    return True
+
+
 def _delete_exported_runs(directory: Path, kept_name: str | None) -> None:
     for path in list_run_directories(directory):
-        if path.name != kept_name and is_run_exported(path):
+        if path.name != kept_name and is_run_exported(path) and _record_deletion(directory, path):
             _logger.info("deleting %s, which was exported", path)
             path.rename(path.with_name(f".{path.name}"))  # so that no part of it is ever resumed
     for path in list_run_directories(directory, prefix="."):
         _delete_run_files(path)
-        if path.exists() and not (path / _HISTORY_DIRECTORY).exists():  # it has the user's files
+        if path.exists() and not HistoryStore(path).has_state_file():  # it has the user's files
             with suppress(OSError):
                 path.rename(path.with_name(path.name[1:]))
 
@@ -238,7 +266,7 @@ def _delete_exported_runs(directory: Path, kept_name: str | None) -> None:
 def _delete_run_files(path: Path) -> None:
     """Delete the files that a worker has written in path, and path if it has no others."""
     checkpoints = HistoryStore(path).checkpoints
-    shutil.rmtree(path / _HISTORY_DIRECTORY, ignore_errors=True)
+    HistoryStore(path).delete_history()
     checkpoints.delete_other_steps(lambda _: False)
     deletions = [(path / name).unlink for name in _RUN_FILES]
     for delete in (*deletions, checkpoints.directory.rmdir, path.rmdir):

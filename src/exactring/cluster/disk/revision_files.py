@@ -1,10 +1,12 @@
 """A voter's copies of the files of the job's revisions: lineage, excluded values and bitmaps."""
 
 import hashlib
+import re
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 from pathlib import Path
 
+from exactring.checkpoint.file_deletion import delete_matching_files
 from exactring.cluster.protocol import FILE_PART_BYTES, FilePart, ReadFilePart, StoreFilePart
 from exactring.cluster.record import CommitRecord, hash_content
 from exactring.files import create_directory, open_output, sync_directory, sync_file, write_durably
@@ -70,6 +72,11 @@ class RevisionFileStore:
         for content in contents:
             create_directory(self._directory)
             write_durably(self._directory / hash_content(content), content)
+
+    def delete_files(self) -> None:
+        delete_matching_files(self._directory, f"[0-9a-f]{{64}}({re.escape(_PARTIAL_SUFFIX)})?")
+        with suppress(OSError):
+            self._directory.rmdir()
 
     def _is_intact(self, path: Path) -> bool:
         try:

@@ -134,8 +134,9 @@ def _replay_intervals(settings: WorkerSettings, read_timeout_s: Callable[[], flo
 def lock_data_directory(directory: Path, timeout_s: float = LOCK_TIMEOUT_S) -> DirectoryLock:
     """Lock directory, and delete the unfinished files of workers that were killed."""
     lock = DirectoryLock(directory, timeout_s)
-    for path in directory.glob(f"checkpoints/step-*/.*{TEMPORARY_SUFFIX}"):
-        path.unlink(missing_ok=True)
+    for suffix in (".chunks", ".manifest"):
+        for path in directory.glob(f"checkpoints/step-*/.*{suffix}*{TEMPORARY_SUFFIX}"):
+            path.unlink(missing_ok=True)
     return lock
 
 
