@@ -95,7 +95,9 @@ def test_publications_and_restarts_delete_no_file_of_the_user(tmp_path, name):
     store = HistoryStore(tmp_path)
     assert commit_entries(store, 1, LEDGER[:5])
     store.mark_published((1, 1))
-    lock_data_directory(tmp_path)
+    store.checkpoints.delete_lone_manifests(3, ())
+    store.checkpoints.delete_steps(3, ())
+    lock_data_directory(tmp_path).close()
     assert not (tmp_path / CHUNK_FILE).exists()
     assert [path for path in paths if not path.exists()] == []
 
