@@ -11,14 +11,12 @@ ROOT = Path(__file__).parents[2]
 
 
 @pytest.mark.slow
-def test_every_test_is_collected_without_the_peer_packages():
+def test_every_test_is_collected_without_the_peer_packages(tmp_path, monkeypatch):
     names = re.findall(r"^(\w+)==", (ROOT / "requirements-peer.txt").read_text(), re.MULTILINE)
     assert "torch" in names
-    program = (
-        f"import sys, pytest; sys.modules.update(dict.fromkeys({names}));"
-        "sys.exit(pytest.main(['--collect-only', '-qq', '-p', 'no:cacheprovider']))"
-    )
-    result = subprocess.run(
-        [sys.executable, "-c", program], cwd=ROOT, capture_output=True, text=True, check=False
-    )
+    for name in names:
+        (tmp_path / f"{name}.py").write_text(f"raise ModuleNotFoundError(name={name!r})")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    command = [sys.executable, "-m", "pytest", "--collect-only", "-qq", "-p", "no:cacheprovider"]
+    result = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=False)
     assert result.returncode == 0, result.stdout[-3000:]
