@@ -1,13 +1,14 @@
-# An exclusion cannot select some missing keys (open)
+# An exclusion could not select some missing keys
 
 **Found by.** A lead of the independent tests, then reproduced.
 
-**Symptom.** A job's value `UNK` or `-1` matches no record if it is a `--missing-value`, nor does `""`, although `prepare` selects all three. A date that is a `--missing-value` matches none in `prepare` either. `""` beside other values was dropped silently.
+**Symptom.** A job's value `UNK` or `-1` matched no record if it was a `--missing-value`, nor did `""`, although `prepare` selects all three. A date that is a `--missing-value` matched none in `prepare` either.
 
-**Cause.** A key file has an empty line for a missing key, and also for an excluded record. Dates are compared after missing values are removed.
+**Cause.** A key file had an empty line for a missing key, and also for an excluded record. Dates were compared after missing values were removed.
 
-**Fix in part.** A job now reports `""`, as it does other values without a match.
+**Fix.** A key file of format 3 has a tab and the key for a declared missing value. Values compare it, and ranges do not; without the tab, `-1` would be in `..5`.
+`""` selects those lines, and the empty ones of included records. On a released dataset it still selects nothing, so its jobs keep their hashes. Date values also compare the missing cells that are valid dates.
 
-**Not fixed.** Selecting these cells was not attempted. Keeping every code in the key file would put `-1` into ranges. Selecting by `""` would let a stray empty string, which released jobs ignore, exclude every record without a key in all later weeks.
+**Test.** `tests/data/test_missing_value_exclusions.py`.
 
-**Test.** `test_job_reports_an_empty_value_that_selects_no_record` in `tests/data/test_known_data_issues.py`. `test_job_selects_the_missing_key_that_prepare_selects` and `test_value_selects_a_date_that_is_a_missing_value` are expected to fail.
+**Cost.** The dataset hash now tells a key's declared missing value from an empty cell. A stray `""` in a job excludes every record without a key, as `COLUMN=` does in `prepare`.

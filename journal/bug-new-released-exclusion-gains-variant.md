@@ -12,4 +12,9 @@
 
 **Cost.** One more read of the column at the first such variant; not measured.
 
-**Still open.** The independent test of this fix found that `1.2` is still excluded, with a warning, in a file with decimal commas. Its fuzzing showed the same for some `--key` columns, and for `1,500` beside an excluded `1500`. There was no time for a fix. `test_released_comma_key_keeps_the_fraction_beside_it_with_decimal_commas` is expected to fail.
+**Second fix.** The independent test of that fix found that `1.2` was still excluded in a file with decimal commas, as was `1,500` beside an excluded `1500`. The search compared numbers, and a cell that equals an excluded number
+never reached the check for distinct keys. The search now compares texts. The upgrade copies the released digests to an item of the kind `released`, and those spare a distinct key.
+A later exclusion of the same number removes its digest from that item. Without the item, a distinct `1,500` would outlast its own erasure, which is stored as `1500`.
+The test is `test_equal_number_beside_a_released_key_stays_until_it_is_excluded`. The item doubles the stored released digests, so over 1,000,000 of them get none.
+
+**What remains.** If the first input after the upgrade has `1.2` without `1,2`, it is excluded, with a warning. The released bundle is the same whether `1.2` was another key or is the erased one respelled.

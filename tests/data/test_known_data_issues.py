@@ -15,7 +15,6 @@ from tests.data.test_training_rows import assert_accepted, build_table
 from tests.support.exclusions import (
     exclude_range,
     exclude_values,
-    list_excluded,
     list_job_excluded,
 )
 from tests.support.tables import assert_batches_equal, format_csv
@@ -89,23 +88,6 @@ def test_released_exclusion_of_a_comma_key_keeps_the_fraction_beside_it(preparer
     assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
 
 
-@expect_failure("a key file has an empty line for a missing key, which no job selects")
-@pytest.mark.parametrize(("code", "value"), [("UNK", "UNK"), ("-1", "-1"), ("-1", "")])
-def test_job_selects_the_missing_key_that_prepare_selects(preparer, code, value):
-    cells, options = ["5", code, "7", "8"], {"keys": ["id"], "missing_values": [code]}
-    expected = select_rows(preparer, cells, exclude_values("id", "5", value), **options)
-    select_rows(preparer, cells, **options)
-    section = f'column = "id"\nvalues = ["5", "{value}"]'
-    assert list_job_excluded(preparer.output, section) == expected == [0, 1]
-
-
-@expect_failure("a date that is a --missing-value is compared as missing")
-def test_value_selects_a_date_that_is_a_missing_value(preparer):
-    cells = ["2020-01-01", "9999-12-31", "2020-01-02", "2020-01-03"]
-    options = {"keys": ["id"], "missing_values": [cells[1]]}
-    assert select_rows(preparer, cells, exclude_values("id", cells[1]), **options) == [1]
-
-
 @pytest.mark.parametrize("reader_version", [3, 4])
 def test_job_reports_an_empty_value_that_selects_no_record(preparer, caplog, reader_version):
     dialect = Dialect(reader_version=reader_version)
@@ -123,14 +105,6 @@ def test_range_selects_an_undeclared_key_that_is_a_missing_value(preparer):
         exclude_range("id", "998", "1000"),
     )
     assert select_rows(preparer, range(997, 1003), bounds, **options) == [1, 2, 3]
-
-
-@expect_failure("with a decimal comma, a released exclusion of 1,2 also selects 1.2")
-def test_released_comma_key_keeps_the_fraction_beside_it_with_decimal_commas(preparer):
-    source = preparer.write_file(format_table(["1,2", "1.2", "A", "B"], ";", rate=["31,5"] * 4))
-    options = {"categorical": ["id"], "excluded_filters": [exclude_values("id", "1,2")]}
-    expected = list_excluded(preparer.prepare_inputs(source, dialect=RELEASED, **options))
-    assert list_excluded(preparer.prepare_inputs(source, preprocessing=preparer.output)) == expected
 
 
 @expect_failure("in a comma-separated file without a decimal mark, 2,0 may be a list of codes")

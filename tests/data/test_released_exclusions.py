@@ -162,3 +162,21 @@ def test_released_job_file_loads_a_range_end_with_a_zone_suffix(preparer, zone):
     select_rows(preparer, cells, keys=["id"], dialect=Dialect(reader_version=3))
     section = f'column = "id"\nminimum = "2024-01-13{zone}"'
     assert list_job_excluded(preparer.output, section) == [4, 5, 6, 7]  # compared as text
+
+
+@pytest.mark.parametrize("role", ["keys", "categorical", "ignore"])
+@pytest.mark.parametrize(
+    ("key", "other_key", "rate"),
+    [("1,2", "1.2", "31,5"), ("1.2", "1,2", "31,5"), ("1500", "1,500", "31.5")],
+)
+def test_equal_number_beside_a_released_key_stays_until_it_is_excluded(
+    preparer, role, key, other_key, rate
+):
+    source = preparer.write_file(format_table([key, other_key, *"ABCDEF"], ";", rate=[rate] * 8))
+    options = {role: ["id"], "excluded_filters": [exclude_values("id", key, "A")]}
+    result = preparer.prepare_inputs(source, Dialect(reader_version=3), **options)
+    assert list_excluded(result) == [0, 2]
+    added = [exclude_values("id", other_key)]
+    for filters, expected in ([], [0, 2]), ([], [0, 2]), (added, [0, 1, 2]), ([], [0, 1, 2]):
+        options = {"preprocessing": preparer.output, "excluded_filters": filters}
+        assert list_excluded(preparer.prepare_inputs(source, **options)) == expected

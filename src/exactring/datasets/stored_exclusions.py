@@ -24,15 +24,28 @@ from exactring.job.spec import Spec
 EXCLUSIONS_NAME = "exclusions.json"
 DIGEST_TYPE = np.dtype("S16")
 MAX_DIGEST_COUNT = 10_000_000  # in base64, they must fit a bundle's limit of 256 MiB a document
+MAX_RELEASED_DIGEST_COUNT = (
+    1_000_000  # in addition; more are compared like those of a new exclusion
+)
 
 # "text", "number" and "date" say how cells become digests. "unrecorded" stands for an exclusion
 # of an earlier release, which stored only the column. The variant kinds refine a "text" item:
 # "folded" has the folded form of each text that differs from it, "shared" an entry for each further
 # text with such a form (half of each of the two digests), and "distinct" the included keys.
+# "released" has the texts of reader versions 1 to 3 that no later exclusion has repeated.
 ExclusionKind = Literal[
-    "text", "number", "date", "missing", "range", "unrecorded", "folded", "shared", "distinct"
+    "text",
+    "number",
+    "date",
+    "missing",
+    "range",
+    "unrecorded",
+    "folded",
+    "shared",
+    "distinct",
+    "released",
 ]
-VARIANT_KINDS = "folded", "shared", "distinct"
+VARIANT_KINDS = "folded", "shared", "distinct", "released"
 
 _NUMBER = re.compile(r"[-+]?\d+(\.\d+)?([eE][-+]?\d{1,3})?", re.ASCII)
 
@@ -85,7 +98,8 @@ def merge_exclusions(items: Iterable[StoredExclusion]) -> tuple[StoredExclusion,
         item.replace_digests(np.unique(np.concatenate(parts)).tobytes())
         for item, parts in sorted(groups.items(), key=lambda group: repr(group[0]))
     ]
-    if (count := sum(len(item.digest_array) for item in merged)) > MAX_DIGEST_COUNT:
+    count = sum(len(item.digest_array) for item in merged if item.kind != "released")
+    if count > MAX_DIGEST_COUNT:
         raise InputError(
             f"the exclusions have {count} values, with those of earlier datasets; the limit is "
             f"{MAX_DIGEST_COUNT}. Delete those rows, and pass --lift-exclusion COLUMN"
@@ -135,6 +149,9 @@ def extend_exclusions(
             if not is_further.any():
                 continue
             item = item.replace_digests(entries[is_further].tobytes())
+        elif item.kind == "text":
+            repeated = msgspec.structs.replace(item, kind="released")
+            extended = list(subtract_items(extended, [repeated]))
         extended.append(item)
     return merge_exclusions(extended)
 

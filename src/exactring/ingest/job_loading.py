@@ -134,11 +134,14 @@ def _resolve_section(
         if section.column is None and section.start is not None and section.stop is not None:
             return [build_exclusion(start=section.start, stop=section.stop)]
         if section.column is not None and not has_index:
-            if any(isinstance(value, str) and not value.strip() for value in section.values or ()):
+            has_empty_value = any(
+                isinstance(x, str) and not x.strip() for x in section.values or ()
+            )
+            if has_empty_value and not _has_exact_keys(dataset):
                 _logger.warning(
                     f"the exclusion on column {section.column!r} has an empty value, which matches "
-                    "no record in a job; to exclude the records without a key, pass "
-                    f"--exclude-value {section.column}= to `prepare`"
+                    "no record of a dataset of reader version 3 or lower; to exclude the records "
+                    f"without a key, pass --exclude-value {section.column}= to `prepare`"
                 )
             return _resolve_column(
                 _build_filter(section, dataset), dataset, bitmaps, build_exclusion, keep_distinct
@@ -175,12 +178,17 @@ def _resolve_column(
     return [build_exclusion(start=start, stop=stop) for start, stop in ranges.tolist()]
 
 
+def _has_exact_keys(dataset: Path | None) -> bool:
+    return dataset is not None and any(key.kind for key in read_manifest(dataset).key_columns)
+
+
 def _build_filter(section: ExclusionSection, dataset: Path | None) -> ColumnFilter:
-    """A key file does not tell a missing value from an excluded one, so "" selects nothing."""
+    """On a dataset of an earlier release "" selects nothing, so that its jobs keep their hashes."""
     assert section.column is not None
-    is_exact = dataset is not None and any(key.kind for key in read_manifest(dataset).key_columns)
+    is_exact = _has_exact_keys(dataset)
     format_value = partial(_format_value, is_exact=is_exact)
-    values = [text for text in map(format_value, section.values or ()) if text.strip()]
+    texts = (format_value(value).strip() for value in section.values or ())
+    values = [text for text in texts if text or is_exact]
     return ColumnFilter(
         column=section.column,
         values=None if section.values is None else values,

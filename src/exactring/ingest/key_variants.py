@@ -20,6 +20,7 @@ import pyarrow.compute as pc
 
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT
 from exactring.datasets.stored_exclusions import StoredExclusion
+from exactring.datasets.stored_notation import CellReading
 from exactring.ingest.exclusions.carried_exclusions import (
     StoredMatcher,
     hash_column_keys,
@@ -27,15 +28,20 @@ from exactring.ingest.exclusions.carried_exclusions import (
 )
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.key_folding import list_cell_forms, list_flag_forms, list_folded_forms
+from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.tables.values.keys import CellKeys, encode_keys, encode_named_keys
+from exactring.ingest.tables.values.numbers import match_pattern
 from exactring.ingest.tables.values.text import (
+    SPACES,
     build_text_array,
 )
 from exactring.job.arrays import Int32Array, Int64Array
 
 MAX_LISTED_COUNT = 5
 _FRACTION = r"^-?\d+[.,]\d+$"
+_GROUPED = r"^-?[1-9]\d{0,2},\d{3}$"
+_GROUPED_READING = CellReading(shape="grouped")  # 1,500 is folded as it is written
 _FLAG_WORDS = frozenset({*"01tfyn", "true", "false", "yes", "no"})
 
 
@@ -126,7 +132,7 @@ class VariantMatcher:
 
     def match_rows(self, column: Column) -> Mask:
         """column must lack the rows that have an excluded key itself."""
-        encoded = encode_named_keys(column)
+        encoded = _encode_variant_keys(column)
         keys, texts = encoded.get_keys().fill_null(""), encoded.texts.fill_null("")
         # +7 is a variant of 007 by its number, and of +007 by its text.
         respelled = np.flatnonzero(convert_to_mask(pc.not_equal(keys, texts)))
@@ -143,7 +149,10 @@ class VariantMatcher:
         is_carried = np.zeros(len(keys), np.bool_)
         is_carried[owners[self._match_carried(spellings.take(sources), folded)]] = True
         if self._index.has_second_forms and not column.notation.applies_mark_to_keys:
-            is_carried[is_carried] = ~self._keep_distinct_fractions(column, keys.filter(is_carried))
+            for items in (keys, texts):
+                is_carried[is_carried] = ~self._keep_distinct_fractions(
+                    column, items.filter(is_carried)
+                )
         rows = np.union1d(np.flatnonzero(is_carried), owners[groups >= 0])  # of keys
         for items in (keys, texts):
             rows = rows[~self._match_digests(self._distinct, items.take(rows))]
@@ -152,11 +161,32 @@ class VariantMatcher:
             distinct_rows = new_rows[convert_to_mask(is_distinct)]
             self.distinct_keys.update(keys.take(distinct_rows).to_pylist())
             rows = np.setdiff1d(rows, distinct_rows)
+        if self._index.has_second_forms and match_pattern(texts.take(rows), _GROUPED).any():
+            column.notation.record_selection(self.name, [_GROUPED_READING])
         self._is_group_matched[groups[np.isin(owners, rows) & (groups >= 0)]] = True
         with self._lock:
             examples = {*self._examples, *keys.take(rows).to_pylist()}
             self._examples = heapq.nsmallest(MAX_LISTED_COUNT + 1, examples)
         return np.isin(encoded.codes, rows)
+
+    def match_released_keys(self, match_cells: Callable[[Column], Mask], column: Column) -> Mask:
+        """Return the rows of match_cells, except distinct keys that only equal one as a number.
+
+        Reader versions 1 to 3 compared texts, so they kept 1,500 beside an excluded 1500.
+        """
+        is_match = match_cells(column).copy()
+        if len(rows := np.flatnonzero(is_match)) > 0:
+            texts, _, codes = encode_named_keys(column.take_rows(rows))
+            texts = texts.fill_null("")
+            is_kept = ~self._match_digests(self._carried_keys, texts)
+            is_new = is_kept & ~self._match_digests(self._distinct, texts)
+            is_kept[is_new] = self._keep_distinct_fractions(column, texts.filter(is_new))
+            is_match[rows] = ~is_kept[codes]
+        return is_match
+
+    @functools.cached_property
+    def _carried_keys(self) -> StoredMatcher | None:
+        return _build_matcher(self.name, self._key_digests)
 
     def match_found_keys(self, keys: pa.Array) -> Mask:
         """Return which of the constructor's keys had a variant that was excluded."""
@@ -191,8 +221,8 @@ class VariantMatcher:
         """Read the column of the whole input, at the first variant and only once."""
         with self._lock:
             if self._search_result is None:
-                keys = []
-                for _, parts in itertools.groupby(read_keys(column), operator.itemgetter(0)):
+                keys, files = [], read_keys(column, _encode_variant_keys)
+                for _, parts in itertools.groupby(files, operator.itemgetter(0)):
                     search = VariantSearch(self._index)
                     for _, encoded in parts:
                         search.add_cells(encoded)
@@ -216,14 +246,13 @@ class VariantMatcher:
 
         Those keys must have the other decimal mark.
         """
-        key_matcher = _build_matcher(self.name, self._key_digests)
         for _, parts in itertools.groupby(read_keys(column), operator.itemgetter(0)):
             exact_keys: set[str] = set()
             matched_forms = defaultdict[str, set[str]](set)
             for _, encoded in parts:
-                keys = encoded.get_keys().drop_null()
+                keys = encoded.texts.drop_null()
                 keys = keys.filter(pc.match_substring_regex(keys, _FRACTION))
-                is_exact = self._match_digests(key_matcher, keys)
+                is_exact = self._match_digests(self._carried_keys, keys)
                 exact_keys.update(keys.filter(is_exact).to_pylist())
                 keys = keys.filter(~is_exact & ~self._match_digests(self._distinct, keys))
                 if len(keys) > 0:
@@ -248,6 +277,30 @@ class VariantMatcher:
                 self._has_only_flags = _has_only_flags(column)
         is_match &= bool(self._has_only_flags)
         return forms.filter(is_match), rows[is_match]
+
+
+def _encode_variant_keys(column: Column) -> CellKeys:
+    """Like encode_named_keys, but 1,500 stays as it is written if its comma may group thousands.
+
+    It may if no input has shown the mark of such keys, or if one of them was a variant before.
+    """
+    encoded, notation, name = encode_named_keys(column), column.notation, column.name
+    is_amount = notation.get_feature_kind(name) == "number"
+    if is_amount or not (notation.applies_mark_to_keys and has_text_type(column.cells)):
+        return encoded
+    rows = np.empty(len(encoded.texts), np.int64)
+    rows[encoded.codes] = np.arange(len(encoded.codes))
+    cells = pc.utf8_trim(column.cells.take(rows), SPACES).cast(pa.large_string())
+    if not (is_grouped := match_pattern(cells, _GROUPED)).any():
+        return encoded
+    if _GROUPED_READING not in notation.get_stored_readings(name):
+        has_decimal_comma = notation.find_key_format(name, "1,234").decimal_mark == ","
+        if not (has_decimal_comma and notation.is_mark_inherited(name, "1,234")):
+            return encoded
+        notation.record_selection(name, [_GROUPED_READING])
+    is_converted = is_grouped & convert_to_mask(pc.not_equal(cells, encoded.texts))
+    texts = pc.if_else(is_converted, cells, encoded.texts)
+    return CellKeys(texts, pc.if_else(is_converted, None, encoded.numbers), encoded.codes)
 
 
 def _has_only_flags(column: Column) -> bool:

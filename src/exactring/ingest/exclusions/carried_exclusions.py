@@ -41,7 +41,11 @@ from exactring.ingest.tables.values.dates import (
     match_date_formats,
     parse_dates,
 )
-from exactring.ingest.tables.values.keys import encode_named_keys, parse_second_fractions
+from exactring.ingest.tables.values.keys import (
+    clear_missing_values,
+    encode_named_keys,
+    parse_second_fractions,
+)
 from exactring.ingest.tables.values.notation import FixedNotation, NumberFormat
 from exactring.ingest.tables.values.numbers import FloatArray, match_pattern, parse_numbers
 from exactring.ingest.tables.values.text import (
@@ -109,7 +113,7 @@ def append_fractions(tokens: pa.Array, fractions: pa.Array) -> pa.Array:
 
 def encode_date_tokens(column: Column) -> Iterator[tuple[pa.Array, Int64Array]]:
     """Yield (tokens, codes) for the days, the seconds and the instants of the rows of column."""
-    seconds = _parse_date_cells(column)
+    seconds = _parse_named_dates(column)
     for prefix, values in ("day", floor_to_days(seconds)), ("time", seconds):
         distinct, codes = np.unique(values, return_inverse=True)
         yield (tokens := _format_tokens(prefix, distinct)), codes
@@ -276,6 +280,18 @@ def match_valid_cells(column: Column, match_cells: Callable[[Column], Mask]) -> 
     return is_match, is_invalid
 
 
+def convert_valid_cells(column: Column, convert_cells: Callable[[Column], pa.Array]) -> pa.Array:
+    """Return the value of each row, or null where convert_cells raises CellError."""
+    results = [pa.nulls(0)]
+
+    def add_result(part: Column) -> Mask:
+        results.append(convert_cells(part))
+        return np.ones(len(part.cells), np.bool_)
+
+    is_valid, _ = match_valid_cells(column, add_result)
+    return results[-1].take(pa.array(np.cumsum(is_valid) - 1, mask=~is_valid))
+
+
 def match_missing(column: Column) -> Mask:
     """Return the rows that have no value, or a declared missing one in any notation."""
     texts, codes = encode_texts(column)
@@ -289,6 +305,15 @@ def match_missing(column: Column) -> Mask:
         if kind in ("date", None):
             is_missing |= match_valid_cells(column, lambda part: np.isnan(parse_dates(part)))[0]
     return is_missing
+
+
+def _parse_named_dates(column: Column) -> FloatArray:
+    """Like _parse_date_cells, but a --missing-value that is a valid date keeps its seconds."""
+    seconds, named = _parse_date_cells(column), clear_missing_values(column)
+    if named is not column and len(rows := np.flatnonzero(np.isnan(seconds))) > 0:
+        dates = convert_valid_cells(named.take_rows(rows), lambda x: pa.array(_parse_date_cells(x)))
+        seconds[rows] = dates.cast(pa.float64()).to_numpy(zero_copy_only=False)
+    return seconds
 
 
 def _parse_date_cells(column: Column) -> FloatArray:

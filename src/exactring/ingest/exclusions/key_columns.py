@@ -5,6 +5,7 @@ import hashlib
 import logging
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -12,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from exactring.datasets.bitmaps import get_bitmap_name, open_bitmap
 from exactring.datasets.manifest import (
     ColumnKind,
     Manifest,
@@ -27,7 +29,12 @@ from exactring.datasets.stored_exclusions import (
     read_dataset_exclusions,
 )
 from exactring.errors import InputError, MismatchError
-from exactring.ingest.exclusions.carried_exclusions import StoredMatcher, digest_tokens
+from exactring.ingest.exclusions.carried_exclusions import (
+    StoredMatcher,
+    convert_valid_cells,
+    digest_tokens,
+    match_valid_cells,
+)
 from exactring.ingest.exclusions.cell_readings import list_key_readings
 from exactring.ingest.exclusions.filters import is_compared_inexactly
 from exactring.ingest.exclusions.job_values import (
@@ -46,10 +53,11 @@ from exactring.ingest.key_variants import (
 )
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.parallel import OrderedPool
-from exactring.ingest.tables.chunk import Column, Mask
+from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.tables.lines import split_lines
 from exactring.ingest.tables.values.dates import parse_dates
 from exactring.ingest.tables.values.keys import (
+    clear_missing_values,
     encode_keys,
     find_hidden_keys,
     list_global_codes,
@@ -62,11 +70,13 @@ from exactring.ingest.tables.values.text import (
     build_text_array,
     parse_texts,
 )
+from exactring.numerics.sampling.excluded_records import ExcludedRecords
 from exactring.resources import count_available_cores
 
 _BLOCK_BYTES = 1 << 20  # a block of one-letter keys takes about 20 times its size
 _MAX_LINE_BYTES = 32 << 20
 _MAX_THREAD_COUNT = 8  # the sequential reader feeds no more
+_MISSING_PREFIX = "\t"  # of the line of a --missing-value; no key has a tab
 _STORED_RULES = ValueRules(literal_values=DEFAULT_MISSING_VALUES)  # only an empty line is missing
 
 _logger = logging.getLogger(__name__)
@@ -77,6 +87,27 @@ def format_keys(column: Column, kind: ColumnKind, is_exact: bool) -> pa.Array:
 
     Without is_exact, a number that is not a plain integer is rounded to a float.
     """
+    keys, named = _format_present_keys(column, kind, is_exact), clear_missing_values(column)
+    if not is_exact or named is column or keys.null_count == 0:
+        return keys
+    is_missing = convert_to_mask(keys.is_null())
+    named = named.take_rows(np.flatnonzero(is_missing))
+    # A value like UNK is a text in a column of any kind.
+    converters = (partial(_format_missing_keys, is_date=x) for x in (kind == "date", False))
+    texts = pc.coalesce(*(convert_valid_cells(named, x).cast(keys.type) for x in converters))
+    lines = pc.utf8_replace_slice(texts, 0, 0, _MISSING_PREFIX)
+    return pc.replace_with_mask(keys, is_missing, lines)
+
+
+def _format_missing_keys(column: Column, is_date: bool) -> pa.Array:
+    return (
+        _format_present_keys(column, "date", True)
+        if is_date
+        else _format_exact_keys(column, "text")
+    )
+
+
+def _format_present_keys(column: Column, kind: ColumnKind, is_exact: bool) -> pa.Array:
     if kind == "date":
         seconds = parse_dates(column)
         ticks = np.nan_to_num(seconds, posinf=2**53, neginf=-(2**53)).astype("datetime64[s]")
@@ -179,20 +210,33 @@ def find_matching_records(
     search = VariantSearch(FoldedIndex(reporter.text_keys, is_exact))
     ranges = matcher.list_items() if is_exact and column_filter.values is None else []
     range_variants = build_range_variant_matchers(ranges, (), manifest.preprocessing.rules)
+    names_values = all(item.kind != "range" for item in ranges)
+    # The empty line of a record that `prepare` excluded is no missing key.
+    excluded = (
+        _open_excluded_records(directory, manifest) if "" in (column_filter.values or ()) else None
+    )
+    missing_counts: list[int] = []
 
     def match_block(block: tuple[int, bytes]) -> tuple[int, Mask]:
         first_index, content = block
         column = _build_stored_column(path, name, content, rules, first_index)
         column = replace(column, notation=notation.copy_without_history())
+        column, named = _split_missing_values(column)
         if value_check is not None:
             value_check.check_keys(column)
         if len(reporter.text_keys) > 0:
-            search.add_keys(column.cells)
+            search.add_keys(named.cells)
         for item in range_variants:
             item.add_job_keys(column.cells)
         if reporter is not matcher:
-            reporter.match_rows(column)
-        return first_index, matcher.match_rows(column)
+            _match_keys(reporter.match_rows, column, named if names_values else column)
+        is_match = _match_keys(matcher.match_rows, column, named if names_values else column)
+        if excluded is not None:
+            is_included = ~excluded.build_mask(first_index, first_index + len(is_match))
+            is_missing = _match_missing_keys(column, manifest.preprocessing.rules) & is_included
+            missing_counts.append(int(is_missing.sum()))
+            is_match = is_match & is_included | is_missing
+        return first_index, is_match
 
     blocks = _read_blocks(path, key_columns[names.index(name)].file_hash)
     with OrderedPool(min(count_available_cores(), _MAX_THREAD_COUNT)) as pool:
@@ -210,7 +254,13 @@ def find_matching_records(
     if variants := search.list_variants(is_distinct=True):
         _logger.warning(describe_distinct_keys(name, variants))
         keep_distinct(digest_tokens(name, "distinct", build_text_array(variants)))
-    if (message := reporter.describe_misses()) is not None:
+    messages = [reporter.describe_misses()] * (list(remaining.values or ()) != [""])
+    if "" in (remaining.values or ()) and not any(missing_counts):
+        messages.append(
+            f"the exclusion on column {column_filter.column!r} has an empty value, which matches "
+            "no record"
+        )
+    for message in filter(None, messages):
         if records.count == 0:
             raise InputError(message)
         _logger.warning(message)
@@ -234,15 +284,53 @@ def match_stored_keys(
         )
     path = directory / get_keys_name(index := names.index(name))
     rules, notation = _get_stored_rules(manifest), _get_stored_notation(manifest, name)
-    matchers = [StoredMatcher(i) for i in items if i.column == name and i.kind not in VARIANT_KINDS]
+    items = [item for item in items if item.column == name and item.kind not in VARIANT_KINDS]
+    matchers = [(StoredMatcher(item), item.kind != "range") for item in items]
     for first_index, content in _read_blocks(path, manifest.key_columns[index].file_hash):
         column = _build_stored_column(path, name, content, rules, first_index)
         column = replace(column, notation=notation.copy_without_history())
         is_match = np.zeros(len(column.cells), np.bool_)
-        for matcher in matchers:
+        column, named = _split_missing_values(column)
+        for matcher, names_values in matchers:
             with contextlib.suppress(InputError):  # a job would be refused, so `prepare` had it
-                is_match |= matcher.match_rows(column)
+                is_match |= _match_keys(
+                    matcher.match_rows, column, named if names_values else column
+                )
         yield first_index, is_match
+
+
+def _split_missing_values(lines: Column) -> tuple[Column, Column]:
+    """Return the keys without those of a --missing-value, and with them."""
+    is_missing = pc.starts_with(lines.cells, _MISSING_PREFIX)
+    if not is_missing.true_count:
+        return lines, lines
+    keys, named = (
+        pc.if_else(is_missing, "", lines.cells),
+        pc.utf8_ltrim(lines.cells, _MISSING_PREFIX),
+    )
+    return replace(lines, cells=keys), replace(lines, cells=named)
+
+
+def _match_keys(match_cells: Callable[[Column], Mask], keys: Column, named: Column) -> Mask:
+    """Also compare the cells in which named differs, which need not be of the column's kind."""
+    is_match = match_cells(keys).copy()
+    if named is not keys:
+        rows = np.flatnonzero(pc.not_equal(keys.cells, named.cells))
+        is_match[rows] |= match_valid_cells(named.take_rows(rows), match_cells)[0]
+    return is_match
+
+
+def _match_missing_keys(keys: Column, rules: ValueRules) -> Mask:
+    """A --missing-value like 999 that may be an identifier has no _MISSING_PREFIX."""
+    texts = build_text_array(["", *list_global_codes(rules, keys.name)])
+    return convert_to_mask(pc.is_in(keys.cells, texts))
+
+
+def _open_excluded_records(directory: Path, manifest: Manifest) -> ExcludedRecords:
+    count, records = manifest.record_count, manifest.excluded_records
+    hashes = [records.bitmap_hash] if records and records.bitmap_hash else []
+    bitmaps = [open_bitmap(directory / get_bitmap_name(item), item, count) for item in hashes]
+    return ExcludedRecords(count, manifest.excluded_ranges, bitmaps)
 
 
 def _build_stored_column(

@@ -187,9 +187,10 @@ class _ValueMatcher:
                 own = digest_values(self._name, "number", numbers).digest_array
                 is_stored = np.isin(own, digests["number"]).reshape(-1, len(numbers)).all(axis=0)
                 is_left[self._key_indices[is_number][is_stored]] = False
-        if is_left.all():
+        is_missing_left = self._matches_missing and "missing" not in digests
+        if is_left.all() and is_missing_left == self._matches_missing:
             return self._filter
-        values = list(itertools.compress(self._values, is_left))
+        values = [*itertools.compress(self._values, is_left), *[""] * is_missing_left]
         return ColumnFilter(column=self._filter.column, values=values) if values else None
 
     def _read_dates(self, column: Column, is_iso_date: Mask, notation: FixedNotation) -> None:
@@ -249,7 +250,7 @@ class _RangeMatcher:
 
     def match_rows(self, column: Column) -> Mask:
         is_match = self._range.match_rows(column)
-        if self._point and self._range.kind == "number":  # which also names a --missing-value
+        if self._point:  # which also names a --missing-value
             is_match |= self._point.match_rows(column)
         self.add_matches(is_match)
         return is_match

@@ -9,7 +9,6 @@ import heapq
 import itertools
 import threading
 from collections.abc import Iterable, Iterator
-from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
@@ -18,15 +17,20 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import StoredExclusion
 from exactring.ingest.exclusions.carried_exclusions import (
+    convert_valid_cells,
     digest_tokens,
     is_text_range,
-    match_valid_cells,
 )
 from exactring.ingest.key_folding import MIN_SEGMENTED_BYTES
 from exactring.ingest.key_variants import MAX_LISTED_COUNT, format_key_list, read_keys
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.tables.values.keys import CellKeys
-from exactring.ingest.tables.values.text import build_text_array, encode_texts, get_canonicalizer
+from exactring.ingest.tables.values.text import (
+    build_text_array,
+    encode_texts,
+    get_canonicalizer,
+    parse_texts,
+)
 from exactring.ingest.tables.values.text_guards import remove_text_guards
 from exactring.job.arrays import Int64Array
 
@@ -155,14 +159,9 @@ def build_range_variant_matchers(
 
 def _encode_valid_texts(column: Column) -> tuple[pa.Array, Int64Array]:
     """Like encode_texts, with null for each invalid cell."""
-    is_valid, _ = match_valid_cells(column, lambda part: encode_texts(part)[1] >= 0)
-    texts, codes = build_text_array([None]), np.zeros(len(is_valid), np.int64)
-    if is_valid.any():
-        part = replace(column, notation=column.notation.copy_without_history())
-        part.encodings.extend(column.encodings)
-        valid_texts, valid_codes = encode_texts(part.take_rows(np.flatnonzero(is_valid)))
-        texts, codes[is_valid] = pa.concat_arrays([texts, valid_texts]), valid_codes + 1
-    return texts, codes
+    texts = convert_valid_cells(column, parse_texts).cast(pa.large_string())
+    encoded = pc.dictionary_encode(texts, null_encoding="encode")
+    return encoded.dictionary, np.asarray(encoded.indices, np.int64)
 
 
 def _encode_text_keys(column: Column) -> CellKeys:

@@ -7,7 +7,11 @@ import msgspec
 import numpy as np
 
 from exactring.datasets.manifest import ValueRules
-from exactring.datasets.stored_exclusions import StoredExclusion, merge_exclusions
+from exactring.datasets.stored_exclusions import (
+    MAX_RELEASED_DIGEST_COUNT,
+    StoredExclusion,
+    merge_exclusions,
+)
 from exactring.datasets.stored_notation import StoredNotation
 from exactring.errors import InputError
 from exactring.ingest.exclusions.carried_exclusions import (
@@ -37,7 +41,7 @@ def list_released_items(column_filter: ColumnFilter, rules: ValueRules) -> list[
     column_filter, name = convert_point_range(column_filter), normalize_name(column_filter.column)
     if column_filter.values is None:
         return digest_filters([column_filter], rules)
-    values = list_filter_texts(column_filter)
+    values = list(filter(None, list_filter_texts(column_filter)))
     items = [digest_tokens(name, "text", build_text_array(map(get_canonicalizer(rules), values)))]
     if numbers := list(filter(has_distinct_float, values)):
         items.append(digest_values(name, "number", numbers))
@@ -59,6 +63,9 @@ def upgrade_items(
         )
         if item.kind == "text" and mark != "." and rules.canonical_form:
             upgraded += _digest_grouped_spellings(item)
+    texts = [item for item in upgraded if item.kind == "text"]
+    if sum(len(item.digest_array) for item in texts) <= MAX_RELEASED_DIGEST_COUNT:
+        upgraded += [msgspec.structs.replace(item, kind="released") for item in texts]
     return merge_exclusions(upgraded)
 
 

@@ -5,11 +5,17 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 
 from exactring.datasets.manifest import ValueRules
-from exactring.datasets.stored_exclusions import VARIANT_KINDS, StoredExclusion, extend_exclusions
+from exactring.datasets.stored_exclusions import (
+    VARIANT_KINDS,
+    StoredExclusion,
+    extend_exclusions,
+    subtract_items,
+)
 from exactring.datasets.stored_notation import CellReading
 from exactring.ingest.exclusions.carried_exclusions import (
     StoredMatcher,
@@ -68,14 +74,22 @@ class RowFilter:
                 self._filter_names, filters, self._filter_matchers, strict=True
             )
         ]
+        released = (
+            msgspec.structs.replace(i, kind="text") for i in carried if i.kind == "released"
+        )
+        exact_items = subtract_items(carried, released)
         functions += [
             (item.column, StoredMatcher(item).match_rows, item.kind == "range", item.kind == "text")
-            for item in carried
+            for item in exact_items
             if item.kind not in VARIANT_KINDS
         ]
         # With its column's name, and whether it is a range.
-        self._matchers = [
-            (name, ReadingMatcher(match, readings[name, is_range], is_range, has_digests), is_range)
+        self._matchers: list[tuple[str, Callable[[Column], Mask], bool]] = [
+            (
+                name,
+                ReadingMatcher(match, readings[name, is_range], is_range, has_digests).match_rows,
+                is_range,
+            )
             for name, match, is_range, has_digests in functions
         ]
         names = {item.column for item in carried if item.kind == "text"}
@@ -84,6 +98,12 @@ class RowFilter:
             VariantMatcher(name, self.list_keys(name), carried, reader_version > 3)
             for name in sorted(names)
         ]
+        by_name = {matcher.name: matcher for matcher in self._variant_matchers}
+        for stored in subtract_items(carried, exact_items) if exact_items != (*carried,) else ():
+            name, match = stored.column, StoredMatcher(stored).match_rows
+            match = ReadingMatcher(match, readings[name, False], False, True).match_rows
+            match_released = functools.partial(by_name[name].match_released_keys, match)
+            self._matchers.append((name, match_released, False))
         self._given_ranges = [
             (item, matcher)
             for column_filter, matcher in zip(filters, self._filter_matchers, strict=True)
@@ -126,8 +146,8 @@ class RowFilter:
         # The rows in which no variant is sought, by column. Reader version 3 had one mask for all.
         has_value = defaultdict[str, Mask]((is_excluded & (not is_exact)).copy)
         unchecked: list[tuple[str, Callable[[Column], Mask], Mask, Mask]] = []
-        for name, matcher, is_range in self._matchers:
-            is_match, is_invalid = match_valid_cells(get_column(name), matcher.match_rows)
+        for name, match_cells, is_range in self._matchers:
+            is_match, is_invalid = match_valid_cells(get_column(name), match_cells)
             match_counts += is_match
             has_value[name if is_exact else ""] |= is_match & (not is_range)
             if is_range or is_invalid.any():
@@ -135,7 +155,7 @@ class RowFilter:
                 if is_code.any():  # only in a --key column does a range refuse a missing value
                     keys = find_hidden_keys(get_column(name), list_global_codes(self._rules, name))
                     is_code &= convert_to_mask(keys.is_valid())
-                unchecked.append((name, matcher.match_rows, is_match, is_code))
+                unchecked.append((name, match_cells, is_match, is_code))
         for variants in self._variant_matchers if chunk.notation.reader_version > 2 else ():
             rows = np.flatnonzero(~has_value[variants.name if is_exact else ""])
             column = get_column(variants.name).take_rows(rows)
@@ -153,7 +173,7 @@ class RowFilter:
 
     def list_functions(self) -> dict[tuple[str, int], Callable[[Column], Mask]]:
         """Return what matches each exclusion, by column name and index. Variants come last."""
-        functions = {(item[0], i): item[1].match_rows for i, item in enumerate(self._matchers)}
+        functions = {(item[0], i): item[1] for i, item in enumerate(self._matchers)}
         for index, item in enumerate(self._range_variants, len(functions)):
             functions[item.name, index] = item.match_rows
         return functions | {(item.name, -1): item.match_rows for item in self._variant_matchers}

@@ -91,9 +91,14 @@ def encode_keys(column: Column) -> CellKeys:
 
 def encode_named_keys(column: Column) -> CellKeys:
     """Like encode_keys, but a --missing-value keeps its key, so that an exclusion can name it."""
+    return encode_keys(clear_missing_values(column))
+
+
+def clear_missing_values(column: Column) -> Column:
+    """Return column without the rules of --missing-value, from reader version 4 on."""
     if column.rules.missing_values and column.notation.reader_version > 3:
-        column = replace(column, rules=msgspec.structs.replace(column.rules, missing_values=()))
-    return encode_keys(column)
+        return replace(column, rules=msgspec.structs.replace(column.rules, missing_values=()))
+    return column
 
 
 def list_global_codes(rules: ValueRules, column_name: str) -> list[str]:

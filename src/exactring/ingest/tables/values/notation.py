@@ -120,6 +120,10 @@ class Notation:
         """Return the shapes like 1.234 for which find_text_mark has had to assume a mark."""
         return []
 
+    def is_mark_inherited(self, name: str, shape: str) -> bool:
+        """Return whether only the other numbers of an earlier input give such keys their mark."""
+        return False
+
     def get_stored_readings(self, name: str) -> Sequence[CellReading]:
         """Return the readings of earlier datasets in which exclusions compare this column too."""
         return ()
@@ -461,6 +465,16 @@ class FileNotation(Notation):
             self._may_group_with_points or self._finder.has_zero_fraction(name)
         )
         return "," if has_comma else "."
+
+    def is_mark_inherited(self, name: str, shape: str) -> bool:
+        finder, stored = self._finder, self._finder.stored
+        columns = finder.names["number"], (name,)
+        return bool(stored.decimal_mark) and not (
+            finder.dialect.decimal_mark
+            or name in finder.column_marks | finder.stored_column_marks
+            or any(shape in (x or {}).get(name, {}) for x in (stored.text_marks, stored.key_marks))
+            or any(finder.collect_evidence("number", names) - {None} for names in columns)
+        )
 
     def _find_file_mark(self, name: str) -> str | None:
         """Return the mark that the options or the numeric columns give this text column."""
