@@ -42,7 +42,6 @@ def test_an_outage_of_a_preprocessing_file_is_no_usage_error(tmp_path, monkeypat
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, reason="the return of a holder lifts no quarantine")
 def test_a_finished_run_ends_its_pause_when_a_late_holder_returns(tmp_path):
     job, _ = (write_dataset_job(tmp_path, week) for week in (0, 1))
     job.write_text(job.read_text().replace("[8]", "[700, 700]"))

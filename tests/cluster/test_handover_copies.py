@@ -8,12 +8,17 @@ from contextlib import ExitStack, closing
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import hash_chunk_state
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.handover.final_attempts import HANDOVER_TIMEOUT_S, finish_handover
+from exactring.cluster.handover.final_attempts import (
+    HANDOVER_TIMEOUT_S,
+    attempt_handover,
+    finish_handover,
+)
 from exactring.cluster.handover.peer_book import PeerBook, write_peers
 from exactring.cluster.handover.receiver import CopyReceiver
 from exactring.cluster.handover.sender import CopySender
@@ -169,6 +174,34 @@ def test_ledger_goes_to_two_zones(create_directories):
     result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
     assert result.is_complete
     assert others[2].peer.machine in result.machines  # the leaver has no chunk to confirm
+
+
+def test_renamed_peer_counts_once(create_directories):
+    leaver, other = create_directories([None] * 2)
+    leaver.write_chunk(7, 0)
+    renamed = replace(other.peer, machine=replace(other.peer.machine, name="renamed"))
+    result = CopySender(leaver.path, None).confirm_copies([other.peer, renamed], TIMEOUT_S)
+    assert (result.staying_count, result.copy_counts) == (1, {"step 7 of the current run": 1})
+
+
+def test_chunks_whose_history_was_set_aside_are_not_released(create_directories):
+    leaver, *others = create_directories([None] * 3)
+    leaver.write_chunk(7, 0)
+    HistoryStore(leaver.path).set_aside_history()
+    result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
+    assert result.list_parts() == ["step 7 of the current run"]
+
+
+def test_shutdown_succeeds_if_the_peers_were_leaving_at_the_first_attempt(tmp_path, caplog):
+    with ExitStack() as stack:
+        leaver, *others = (DataDirectory(tmp_path / f"m{i}", None, stack) for i in range(3))
+        leaver.write_chunk(7, 0)
+        write_peers(leaver.path, Peers([other.peer for other in others], 0, 6.0))
+        for other in others:
+            other.receiver.is_leaving = True
+        assert not attempt_handover(leaver.path, None)
+    finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)
+    assert "no other machine runs" in caplog.text
 
 
 @pytest.mark.xfail(strict=True, raises=IncompleteCopyError, reason="they may have new addresses")

@@ -8,9 +8,15 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from exactring.cluster.control.commit.vote_transfers import list_holders
 from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.inactive_runs import list_run_directories
+from exactring.cluster.handover import peer_book
 from exactring.cluster.handover.final_attempts import finish_handover
+from exactring.cluster.handover.held_runs import map_run_directories
 from exactring.cluster.handover.peer_book import read_peers, write_peers
+from exactring.cluster.handover.peer_client import PeerClient
+from exactring.cluster.handover.votes import VoteSender
 from exactring.cluster.protocol import Commit, Peer, Peers
 from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
@@ -18,7 +24,7 @@ from exactring.cluster.worker.leader.departure import Departure
 from exactring.cluster.worker.resources import Resources
 from tests.cluster.test_handover_copies import TIMEOUT_S, build_chunk
 from tests.cluster.test_history_store import LEDGER, commit_entries
-from tests.cluster.test_vote_transfers import create_cluster  # noqa: F401
+from tests.cluster.test_vote_transfers import create_cluster, read_states  # noqa: F401
 from tests.support.waiting import wait_until
 
 
@@ -96,3 +102,39 @@ def test_peer_with_another_coordinator_url_is_the_last_resort(cluster, has_other
     wait_until(lambda: moved.peer in read_peers(leaver.path).machines, TIMEOUT_S)
     finish_handover(leaver.path, None, -math.inf)
     assert bool(moved.store.list_states()) != has_other_peers
+
+
+@pytest.mark.parametrize("later_event", [None, "other_leader", "same_leader", "same_url"])
+def test_move_of_a_peer_outlives_a_restart_of_the_leaver(cluster, monkeypatch, later_event):
+    moved, leaver, *others = cluster.machines[::-1]
+    leaver.store.write_chunks(1, [build_chunk(1, index) for index in range(32)])
+    asyncio.run(join_cluster(moved, [leaver, *others], "first"))
+    asyncio.run(join_cluster(leaver, [moved, *others], "first"))
+    start_worker(moved, "second")
+    if later_event == "same_url":
+        start_worker(moved, "first")
+    elif later_event:
+        asyncio.run(join_cluster(moved, [leaver] * (later_event == "same_leader"), "second"))
+    monkeypatch.setattr(peer_book, "_peer_states", bytearray(len(peer_book._peer_states)))
+    start_worker(leaver, "first")
+    finish_handover(leaver.path, None, -math.inf)
+    assert bool(moved.store.list_states()) == (later_event in ("same_leader", "same_url"))
+    assert (leaver.peer in read_peers(moved.path).machines) == (later_event != "other_leader")
+
+
+def test_concurrent_senders_give_a_restarted_voter_one_vote(create_cluster):  # noqa: F811
+    cluster, senders = create_cluster([None] * 5, 3), []
+    cluster.hand_over(cluster.machines[:3], staying := cluster.machines[3:])
+    transfers = [item for state in read_states(staying).values() for item in state.vote_transfers]
+    holders = list_holders(cluster.members, 1, transfers)
+    voter = next(cluster.machines[i] for i, h in enumerate(holders) if holders.count(h) == 1)
+    write_peers(voter.path, Peers([machine.peer for machine in staying], 0, TIMEOUT_S))
+    start_worker(voter, "url")
+    for machine in staying:
+        [path], client = list_run_directories(machine.path), PeerClient(voter.peer, None, TIMEOUT_S)
+        run = map_run_directories(machine.path)[path]
+        senders.append(VoteSender(path, run, {client: client.read_listing([run]).runs[0]}))
+    for sender in senders:
+        sender.balance_votes(None)
+    wait_until(lambda: set(cluster.count_votes().values()) == {1}, TIMEOUT_S)
+    assert cluster.count_votes()[voter.path.name] == 1

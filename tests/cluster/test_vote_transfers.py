@@ -15,10 +15,9 @@ from exactring.cluster.control.commit.vote_transfers import list_holders
 from exactring.cluster.disk import history
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.inactive_runs import describe_runs, list_run_directories
-from exactring.cluster.handover.held_runs import map_run_directories
 from exactring.cluster.handover.peer_client import PeerClient
 from exactring.cluster.handover.sender import CopySender
-from exactring.cluster.handover.votes import VoteSender, balance_votes
+from exactring.cluster.handover.votes import balance_votes
 from exactring.cluster.protocol import Commit, Promise
 from exactring.cluster.record import MachineId
 from tests.cluster.test_handover_copies import TIMEOUT_S, DataDirectory, build_chunk
@@ -188,17 +187,26 @@ def test_vote_does_not_return_to_a_voter_that_holds_another(create_cluster):
     assert cluster.count_votes() == {"m0": 1, "m2": 1, "m3": 1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the senders do not coordinate")
-def test_concurrent_senders_give_a_restarted_voter_one_vote(create_cluster):
-    cluster, senders = create_cluster([None] * 5, 3), []
-    cluster.hand_over(cluster.machines[:3], staying := cluster.machines[3:])
-    transfers = [item for state in read_states(staying).values() for item in state.vote_transfers]
-    holders = list_holders(cluster.members, 1, transfers)
-    voter = next(cluster.machines[i] for i, h in enumerate(holders) if holders.count(h) == 1)
-    for machine in staying:
-        [path], client = list_run_directories(machine.path), PeerClient(voter.peer, None, TIMEOUT_S)
-        run = map_run_directories(machine.path)[path]
-        senders.append(VoteSender(path, run, {client: client.read_listing([run]).runs[0]}))
-    for sender in senders:
-        sender.balance_votes(None)
-    assert cluster.count_votes()[voter.path.name] == 1
+@pytest.mark.parametrize("voter_count", [2, 3])
+def test_chunks_of_a_run_with_a_damaged_state_go_to_machines_with_its_history(
+    create_cluster, voter_count
+):
+    cluster = create_cluster([None] * 4, voter_count)
+    (leaver, *staying), (store, *other_stores) = cluster.machines, cluster.stores
+    store.checkpoints.write_chunks(4, [chunk := build_chunk(4, 0)])
+    next(leaver.path.glob("runs/*/history/state.json")).write_text("damaged")
+    for other in other_stores:
+        stored = other.read_history(is_published=True)
+        other.set_aside_history()
+        other.store_published(replace(stored, record=replace(stored.record, run_id="a" * 16)))
+    (leaver.path / "runs/unknown-00000000").rename(leaver.path / f"runs/{'a' * 16}-00000000")
+    result = CopySender(leaver.path, None).confirm_copies([m.peer for m in staying], TIMEOUT_S)
+    assert result.is_complete == (voter_count == 3)
+    assert all(other.checkpoints.list_states() == {4: [chunk[:2]]} for other in other_stores)
+
+
+def test_second_leaver_supplies_a_manifest_that_the_first_had_damaged(create_cluster):
+    cluster = create_cluster([None] * 4, 2)
+    next(cluster.machines[0].path.rglob("*.manifest")).write_text("damaged")
+    cluster.hand_over(cluster.machines[:2], staying := cluster.machines[2:])
+    assert [len(state.manifest_hashes) for state in read_states(staying).values()] == [1, 1]

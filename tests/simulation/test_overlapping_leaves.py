@@ -146,10 +146,19 @@ def test_stopped_job_is_readable_with_replacements_after_most_voters_have_left(j
     assert read_saved_step(world) == 20
 
 
-@pytest.mark.parametrize(
-    "is_stopped",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="it exits at once"))],
-)
+def test_leader_of_a_stopped_job_awaits_notices_that_follow_its_own_sigterm():
+    world = create_stopped_world(3)
+    names, leader = list(world.workers), get_leader(world)
+    new_names = [world.add_machine() for _ in names]
+    run_for(world, 5)
+    world.coordinators["coordinator-0"].handle(events.StopRequested(None))
+    for worker in (worker for name in names for worker in world.workers[name]):
+        world.clock.call_later(0.03, worker.terminate, NOTICE_S)
+    world.clock.run_until(world.clock.now_s + NOTICE_S, lambda: leader.is_done)
+    assert leader.is_done and set(list_voters(world)) == set(new_names)
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
 def test_leader_that_gets_sigterm_moves_the_votes_before_it_exits(is_stopped):
     world = create_world(5, step_count=2000)
     run_until_step(world, 20)

@@ -52,3 +52,7 @@ def test_joiners_do_not_end_the_wait_for_a_late_member(monkeypatch):
 
     resume_after_election()
     check_probation(monkeypatch, world)
+
+
+def test_joiners_pass_their_probation_if_a_late_member_leaves_one_replica(monkeypatch):
+    check_probation(monkeypatch, create_world(7, step_count=2000, replicas=2), crashed_count=1)

@@ -392,6 +392,7 @@ class Peers(Message, frozen=True):
     is_last: bool = False  # the coordinator has received SIGTERM
     lost_names: tuple[str, ...] = ()  # those of machines that lost_count includes
     coordinator_urls: tuple[str, ...] = ()  # the worker's own, which it adds on receipt
+    former_machines: tuple[MachineId, ...] = ()  # its peers under earlier coordinator_urls
 
 
 class ConfirmCopies(Message, frozen=True):

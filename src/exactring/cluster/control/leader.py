@@ -205,6 +205,8 @@ class Leader:
                 self._request_read(request_id)
             case events.StopRequested(None):
                 state.is_exiting = True
+                if self._notified_workers:
+                    self._handover.await_notices()
             # A client repeats its request while it waits, which must not add records to wait for.
             case events.StopRequested(at_unix_s) if state.stopped_at_unix_s is None or self.is_done:
                 state.stopped_at_unix_s = at_unix_s
@@ -408,6 +410,8 @@ class Leader:
         recovery.is_exiting = self._state.is_exiting
         if latest and latest.record.stopped_at_unix_s != stopped_at_unix_s:
             publisher.amend(stopped_at_unix_s=stopped_at_unix_s)
+            if stopped_at_unix_s is not None:
+                publisher.stopped_at_s = self._context.now_s
         if self._state.failure:
             recovery.end_generation("the job failed")
             recovery.send_surveys()
@@ -448,13 +452,9 @@ class Leader:
 
     def _awaits_handover(self) -> bool:
         """After Done, this coordinator and the receivers of a handover may exit."""
-        if self._state.is_handing_over:
+        if self._state.is_exiting:
             return self._handover.is_under_way
-        if self._notified_workers:
-            return False
-        return (
-            self._handover.is_under_way if self._state.is_exiting else self._handover.has_receivers
-        )
+        return not self._notified_workers and self._handover.has_receivers
 
     def _is_idle(self) -> bool:
         publisher = self._state.publisher

@@ -32,8 +32,11 @@ def compute_handover_timeout_s(failure_timeout_s: float) -> float:
 
 
 def attempt_handover(directory: Path, tls: TlsContexts | None) -> bool:
+    """The peers that are leaving may exit before this machine listens for their notices."""
     peers, sender = read_peers(directory), CopySender(directory, tls)
-    return sender.confirm_copies(peers.machines, peers.failure_timeout_s).is_complete
+    result = sender.confirm_copies(peers.machines, peers.failure_timeout_s)
+    record_leaves(directory, result.leaving_names)
+    return result.is_complete
 
 
 def finish_handover(directory: Path, tls: TlsContexts | None, noticed_at_s: float) -> None:

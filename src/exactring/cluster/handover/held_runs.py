@@ -1,5 +1,6 @@
 """The runs of a data directory, current and inactive, as both sides of a handover see them."""
 
+from collections.abc import Container, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -8,7 +9,8 @@ from msgspec.structs import replace
 from exactring.cluster.disk.blobs import DamagedHistoryError
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.inactive_runs import is_run_exported, list_run_directories
-from exactring.cluster.network.handover_messages import RunKey, RunListing
+from exactring.cluster.network.handover_messages import PeerListing, RunKey, RunListing
+from exactring.cluster.record import History
 
 
 def map_run_directories(directory: Path) -> dict[Path, RunKey]:
@@ -27,18 +29,52 @@ def map_run_directories(directory: Path) -> dict[Path, RunKey]:
     return runs
 
 
+def map_damaged_runs(directory: Path, intact_paths: Container[Path]) -> dict[Path, RunKey]:
+    """Return the runs that have chunks, but no history. Only an inactive run's name has its id."""
+    runs = {
+        path: RunKey(None, path.name.partition("-")[0], is_current=False)
+        for path in list_run_directories(directory)
+    }
+    runs[directory] = RunKey(None, None, is_current=True)
+    return {
+        path: run
+        for path, run in runs.items()
+        if path not in intact_paths
+        and _has_lost_history(path)
+        and any(HistoryStore(path).checkpoints.list_states().values())
+    }
+
+
+def _has_lost_history(path: Path) -> bool:
+    try:
+        HistoryStore(path).read_disk_id()
+    except DamagedHistoryError:
+        return True
+    return any(path.glob("history.damaged-*"))
+
+
 def has_disk_id(directory: Path, disk_id: str) -> bool:
     """A peer may know this machine from a run that is inactive by now."""
+    return disk_id in _read_disk_ids(directory)
+
+
+def is_former_peer(directory: Path, listing: PeerListing) -> bool:
+    """Return whether listing's machine has changed its coordinators since a leader listed both."""
+    former = listing.former_disk_ids
+    return bool(former) and not set(former).isdisjoint(_read_disk_ids(directory))
+
+
+def _read_disk_ids(directory: Path) -> Iterator[str]:
     for path in (directory, *list_run_directories(directory)):
         with suppress(OSError):
-            if HistoryStore(path).read_disk_id() == disk_id:
-                return True
-    return False
+            yield HistoryStore(path).read_disk_id()
 
 
 def find_run_directory(directory: Path, run: RunKey) -> Path | None:
     """Return where directory stores the run that another machine knows as run."""
     runs = map_run_directories(directory)
+    if run.settings_hash is None:
+        return next((p for p, key in runs.items() if run.run_id and key.run_id == run.run_id), None)
     for path, key in runs.items():
         has_same_id = None in (key.run_id, run.run_id) or key.run_id == run.run_id
         if key.settings_hash == run.settings_hash and has_same_id:
@@ -51,6 +87,11 @@ def read_retired_disk_ids(path: Path) -> tuple[str, ...]:
         if record := HistoryStore(path).read_stored_record():
             return record.retired_disk_ids
     return ()
+
+
+def list_intact_files(store: HistoryStore, history: History) -> list[str]:
+    """Return the hashes of the manifests and revision files of history that store can read."""
+    return [*history.manifests, *filter(store.revision_files.find_file, history.record.file_hashes)]
 
 
 def summarize_run(path: Path) -> RunListing:

@@ -80,6 +80,16 @@ class PeerBook:
         self.is_leaving = self.has_moved = False
         self.start_listener: Callable[[Peer], None] = lambda _: None
 
+    def record_move(self) -> None:
+        """Store has_moved for the listings, because a peer may miss the notice, or restart."""
+
+        def update(previous: Peers) -> Peers:
+            former, known = set(previous.former_machines), {p.machine for p in previous.machines}
+            former = former | known if self.has_moved else former - known
+            return replace(previous, former_machines=tuple(sorted(former)))
+
+        self._update_peers(update)
+
     def store_leader_list(self, peers: Peers, is_complete: bool = False) -> None:
         """is_complete says that every running machine has had the time to connect to the leader.
 
@@ -88,6 +98,10 @@ class PeerBook:
         names = {peer.machine.name for peer in peers.machines}
 
         def update(previous: Peers) -> Peers:
+            former = tuple(item for item in previous.former_machines if item.name not in names)
+            return replace(merge_machines(previous), former_machines=former)
+
+        def merge_machines(previous: Peers) -> Peers:
             for peer in filter(self._has_left, set(peers.machines).difference(previous.machines)):
                 _set_peer_state(self._directory, peer.machine.name, PeerState.MAY_RUN)
             is_long = not self.is_leaving and len(peers.machines) >= MIN_PEER_COUNT
@@ -129,12 +143,19 @@ class PeerBook:
 
     def serve_notice(self, connection: Connection, notice: PeerNotice) -> None:
         name = notice.sender.machine.name
+        former_names = {item.name for item in read_peers(self._directory).former_machines}
+        may_be_foreign = notice.has_moved or name in former_names
 
         def update(previous: Peers) -> Peers:
             if notice.is_leaving or notice.sender in previous.machines:
                 return previous
-            others = [peer for peer in previous.machines if peer.machine.name != name]
-            if notice.has_moved and others == previous.machines:
+            others = [
+                peer
+                for peer in previous.machines
+                if peer.machine.name != name
+                and peer.machine.disk_id != notice.sender.machine.disk_id
+            ]
+            if may_be_foreign and others == previous.machines:
                 return previous
             return replace(previous, machines=[*others, notice.sender])
 
@@ -144,7 +165,7 @@ class PeerBook:
             self._record_contact(name, notice.is_leaving)
             send_value(connection, self.is_leaving)
             self._update_peers(update)
-            if not (notice.is_leaving or notice.has_moved):
+            if not (notice.is_leaving or may_be_foreign):
                 self.start_listener(notice.sender)
 
     def _has_left(self, peer: Peer) -> bool:

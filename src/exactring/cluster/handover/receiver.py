@@ -3,6 +3,7 @@
 import secrets
 import shutil
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,7 +12,13 @@ from msgspec.structs import replace
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.cluster.disk.history import HistoryDelta, HistoryStore
 from exactring.cluster.disk.inactive_runs import RUNS_DIRECTORY, format_run_name
-from exactring.cluster.handover.held_runs import find_run_directory, has_disk_id, summarize_run
+from exactring.cluster.handover.held_runs import (
+    find_run_directory,
+    has_disk_id,
+    list_intact_files,
+    summarize_run,
+)
+from exactring.cluster.handover.peer_book import read_peers
 from exactring.cluster.handover.peer_client import HistoryWithFiles, receive_value, send_value
 from exactring.cluster.network.chunk_transfer import receive_chunks
 from exactring.cluster.network.handover_messages import (
@@ -37,6 +44,7 @@ class CopyReceiver:
         self.is_leaving = False
         self.expects_leader = True  # which makes a run the current one of an empty directory
         self.write_count = 0  # only its changes matter, so a lost increment is harmless
+        self.vote_listener: Callable[[], None] = lambda: None
 
     def serve_request(self, connection: Connection, request: HandoverRequest) -> None:
         if request.disk_id != self._disk_id:
@@ -46,7 +54,11 @@ class CopyReceiver:
         if isinstance(request, ListingRequest):
             free_byte_count = shutil.disk_usage(self._directory).free
             runs = list(map(self._list_run, request.runs))
-            send_value(connection, PeerListing(self.is_leaving, free_byte_count, runs))
+            former = tuple(item.disk_id for item in read_peers(self._directory).former_machines)
+            send_value(
+                connection,
+                PeerListing(self.is_leaving, free_byte_count, runs, self._disk_id, former),
+            )
         elif isinstance(request, ChunkOffer):
             if not self.is_leaving:
                 self._receive_chunks(connection, request)
@@ -100,7 +112,7 @@ class CopyReceiver:
     def _receive_history(self, connection: Connection, offer: HistoryOffer) -> None:
         path = self._open_run(offer.run)
         store = HistoryStore(path)
-        is_needed = not _has_intact_history(store, offer.order)
+        is_needed = not _has_intact_history(store, offer)
         send_value(connection, is_needed)
         history, files = receive_value(connection, HistoryWithFiles) if is_needed else (None, [])
         with self._history_lock:
@@ -117,10 +129,12 @@ class CopyReceiver:
                 store.store_delta(
                     replace(delta, ledger=encode_entries(history.entries)), store.read_promise()[1]
                 )
-            self.write_count += store.store_vote_transfers(offer.vote_transfers)
-        self._send_confirmation(
-            connection, not is_needed or _has_intact_history(store, offer.order)
-        )
+            if history:
+                _restore_manifests(store, history.manifests)
+            if store.store_vote_transfers(offer.vote_transfers):
+                self.write_count += 1
+                self.vote_listener()
+        self._send_confirmation(connection, not is_needed or _has_intact_history(store, offer))
 
     def _send_confirmation(self, connection: Connection, reply: object) -> None:
         """After this machine's own notice, its handover may have listed the disk already."""
@@ -135,9 +149,21 @@ def _mark_runs_inactive(request: HandoverRequest) -> HandoverRequest:
     return replace(request, run=replace(request.run, is_current=False))
 
 
-def _has_intact_history(store: HistoryStore, order: tuple[int, int]) -> bool:
+def _has_intact_history(store: HistoryStore, offer: HistoryOffer) -> bool:
     history = store.read_history(is_published=False, is_head_only=True)  # verifies the checksums
-    return history is not None and history.record.order >= order
+    if history is None or history.record.order < offer.order:
+        return False
+    required = {*history.record.file_hashes, *(c.manifest_hash for c in history.record.checkpoints)}
+    return (required & offer.file_hashes).issubset(list_intact_files(store, history))
+
+
+def _restore_manifests(store: HistoryStore, manifests: dict[str, bytes]) -> None:
+    """Write those of manifests that store's own record names, and that store lacks."""
+    record = store.read_stored_record()
+    for item in record.checkpoints if record else ():
+        manifest = manifests.get(item.manifest_hash)
+        if manifest and not store.checkpoints.read_manifest(item.step, item.manifest_hash):
+            store.checkpoints.write_manifest(item.step, manifest)
 
 
 def _is_consistent(history: History) -> bool:

@@ -17,6 +17,8 @@ from pathlib import Path
 
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.handover.held_runs import (
+    is_former_peer,
+    map_damaged_runs,
     map_run_directories,
     read_retired_disk_ids,
     summarize_run,
@@ -87,15 +89,18 @@ class CopySender:
         with ThreadPoolExecutor(MAX_PARALLEL_REQUESTS, "handover") as executor:
             try:
                 self._runs = map_run_directories(self._directory)
+                self._runs |= map_damaged_runs(self._directory, self._runs)
             except OSError as error:
                 self._runs, result.copy_counts[f"unreadable runs ({error})"] = {}, 0
             peers = sorted(peers, key=lambda peer: peer.machine)
             clients = [PeerClient(peer, self._tls, timeout_s) for peer in peers]
             replies = dict(zip(clients, executor.map(self._read_listing, clients), strict=True))
             listings = {c: reply for c, reply in replies.items() if isinstance(reply, PeerListing)}
-            receivers = [self._create_receiver(*item) for item in listings.items()]
+            # A machine that was renamed may be among peers twice.
+            distinct = {listing.disk_id: client for client, listing in listings.items()}
+            receivers = [self._create_receiver(c, listings[c]) for c in distinct.values()]
             staying = [item for item in receivers if not listings[item.client].is_leaving]
-            staying = self._exclude_moved(staying)
+            staying = self._exclude_moved(staying, listings)
             result.staying_count = len(self._exclude_retired(self._directory, staying))
             result.answering_names = [client.peer.machine.name for client in listings]
             result.leaving_names = [c.peer.machine.name for c in listings if listings[c].is_leaving]
@@ -104,6 +109,9 @@ class CopySender:
             ]
             for path in self._runs:
                 try:
+                    if self._runs[path].settings_hash is None:
+                        self._confirm_damaged_run(path, staying, executor, result)
+                        continue
                     known = [summarize_run(path), *(item.runs[path] for item in receivers)]
                     newest = max(known, key=lambda listing: listing.published_order)
                     usable = self._exclude_retired(path, staying)
@@ -128,11 +136,18 @@ class CopySender:
             keys.intersection_update(runs[path].chunks.get(step, ()) if path in runs else ())
         return _Receiver(client, runs, listing.free_byte_count - RESERVED_BYTES, confirmed)
 
-    def _exclude_moved(self, receivers: list[_Receiver]) -> list[_Receiver]:
+    def _exclude_moved(
+        self, receivers: list[_Receiver], listings: dict[PeerClient, PeerListing]
+    ) -> list[_Receiver]:
         """Machines that may serve another cluster are used only if too few others stay."""
         names = {item: item.client.peer.machine.name for item in receivers}
         states = {item: get_peer_state(self._directory, name) for item, name in names.items()}
-        members = [item for item in receivers if states[item] != PeerState.HAS_MOVED]
+        members = [
+            item
+            for item in receivers
+            if states[item] != PeerState.HAS_MOVED
+            and not is_former_peer(self._directory, listings[item.client])
+        ]
         return members if len(members) >= REQUIRED_COPY_COUNT else receivers
 
     def _exclude_retired(self, path: Path, receivers: list[_Receiver]) -> list[_Receiver]:
@@ -158,7 +173,31 @@ class CopySender:
         if (holders := self._confirm_history(path, receivers)) is not None:
             result.copy_counts[f"the ledger of {name}"] = len(holders)
             result.machines.update(item.client.peer.machine for item in holders)
-        steps = _list_retained_chunks(path, newest)
+        self._confirm_chunks(path, newest, receivers, executor, result)
+
+    def _confirm_damaged_run(
+        self,
+        path: Path,
+        staying: list[_Receiver],
+        executor: ThreadPoolExecutor,
+        result: Confirmation,
+    ) -> None:
+        """Its chunks are useful only on the machines that have its history."""
+        receivers = [item for item in staying if item.runs[path].retention]
+        listings = (item.runs[path] for item in receivers)
+        newest = max(listings, key=lambda listing: listing.published_order, default=RunListing())
+        if not newest.is_exported:
+            self._confirm_chunks(path, newest, receivers, executor, result)
+
+    def _confirm_chunks(
+        self,
+        path: Path,
+        newest: RunListing,
+        receivers: list[_Receiver],
+        executor: ThreadPoolExecutor,
+        result: Confirmation,
+    ) -> None:
+        name, steps = self._describe_run(path), _list_retained_chunks(path, newest)
         self._last_steps.setdefault(path, max(steps, default=0))
         while offers := self._plan_offers(path, steps, receivers):
             list(executor.map(self._send_offers, itertools.repeat(path), offers, offers.values()))

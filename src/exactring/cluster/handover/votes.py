@@ -10,6 +10,8 @@ from exactring.cluster.control.commit import vote_transfers
 from exactring.cluster.disk.blobs import DamagedHistoryError
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.handover.held_runs import (
+    is_former_peer,
+    list_intact_files,
     map_run_directories,
     read_retired_disk_ids,
     summarize_run,
@@ -40,7 +42,9 @@ def offer_history(path: Path, run: RunKey, client: PeerClient, is_published: boo
 
     disk_id = client.peer.machine.disk_id
     order = own.published_order if is_published else own.stored_order
-    offer = HistoryOffer(disk_id, run, order, is_published, own.promise, own.vote_transfers)
+    head = store.read_history(is_published=is_published, is_head_only=True)
+    hashes = frozenset(list_intact_files(store, head) if head else ())
+    offer = HistoryOffer(disk_id, run, order, is_published, own.promise, own.vote_transfers, hashes)
     return client.offer_history(offer, read_history)
 
 
@@ -162,17 +166,24 @@ class VoteSender:
         return is_complete
 
 
-def balance_votes(directory: Path, zone: str | None, clients: Sequence[PeerClient]) -> None:
-    """Share the votes that directory has received with machines that have returned or joined."""
+def balance_votes(
+    directory: Path, zone: str | None, clients: Sequence[PeerClient], min_vote_count: int = 1
+) -> None:
+    """Share the votes that directory has received with machines that have returned or joined.
+
+    It skips the runs of which directory holds fewer than min_vote_count votes.
+    """
     for path, run in map_run_directories(directory).items():
         sender = VoteSender(path, run, {})
-        if run.is_current or not any(map(_is_received, sender.list_votes())):
+        votes = [] if run.is_current else sender.list_votes()
+        if len(votes) < min_vote_count or not any(map(_is_received, votes)):
             continue
         retired_disk_ids = read_retired_disk_ids(path)
         for client in clients:
             with suppress(OSError):
                 reply = client.read_listing([run])
-                if not (reply.is_leaving or reply.runs[0].disk_id in retired_disk_ids):
+                is_retired = reply.runs[0].disk_id in retired_disk_ids
+                if not (reply.is_leaving or is_retired or is_former_peer(directory, reply)):
                     sender.listings[client] = reply.runs[0]
         sender.balance_votes(zone)
 

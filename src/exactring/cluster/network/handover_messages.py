@@ -10,7 +10,7 @@ MAX_FRAME_BYTES = 1 << 32  # a history has the whole ledger and every archive's 
 
 
 class RunKey(Struct, frozen=True):
-    settings_hash: Hash
+    settings_hash: Hash | None  # None if the history is damaged, and only the chunks remain
     run_id: str | None  # None until the directory has a record
     is_current: bool  # on the leaving machine
 
@@ -37,6 +37,8 @@ class PeerListing(Struct, frozen=True):
     is_leaving: bool
     free_byte_count: Natural
     runs: list[RunListing]  # in the order of the request
+    disk_id: str  # of its current run; it also answers to those of its inactive runs
+    former_disk_ids: tuple[str, ...] = ()  # of its peers under earlier coordinator URLs
 
 
 class ChunkOffer(Struct, frozen=True, tag=True):
@@ -60,6 +62,7 @@ class HistoryOffer(Struct, frozen=True, tag=True):
     is_published: bool
     promise: tuple[Natural, str]  # epoch and leader id
     vote_transfers: tuple[VoteTransfer, ...]
+    file_hashes: frozenset[str] = frozenset()  # of the sender's intact manifests and revision files
 
 
 class PeerNotice(Struct, frozen=True, tag=True):

@@ -1,6 +1,7 @@
 """Writing commit records to the voters, and publishing those that all of them have stored."""
 
 import functools
+import math
 from collections.abc import Iterable
 from typing import Any
 
@@ -60,6 +61,7 @@ class Publisher:
         self._memberships = head.memberships
         self._is_dirty = head.history is not None
         self.proposed_sequence = 0
+        self.stopped_at_s = math.inf  # machines that connect later are replacements
         if head.history:
             context.retired_disk_ids.update(head.history.record.retired_disk_ids)
             self._withhold_steps_before_origin()
@@ -135,7 +137,9 @@ class Publisher:
             lost_head = None
         archives = {item.step: item for item in (*self._origin_archives, *record.archives)}
         archives |= {step: checkpoint} if is_archive else {}
-        machine_count = len(self._roster.list_usable())
+        usable = self._roster.list_usable()
+        earlier_count = sum(machine.connected_at_s <= self.stopped_at_s for machine in usable)
+        machine_count = min(len(usable), max(earlier_count, record.machine_count))
         if self.latest and step <= record.step:  # machines that joined an idle job are replacements
             machine_count = min(machine_count, record.machine_count or machine_count)
         record = replace(

@@ -1,11 +1,13 @@
 """What follows from the errors that workers report: quarantine, a retry, or the job's end."""
 
+import math
 import os
+from collections.abc import Callable
 
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.roster import Machine, Roster, Worker, count_computing_workers
-from exactring.cluster.record import Failure
+from exactring.cluster.record import Failure, MachineId
 from exactring.errors import InputError
 
 MAX_ERRORS_WITHOUT_PROGRESS = 8
@@ -30,6 +32,9 @@ class FailurePolicy:
         self._input_error_machines: set[str] = set()
         self._failed_generations: set[int] = set()  # all workers may report the same error
         self._failed_machines: set[str] = set()
+        # The reasons for the quarantines of machines that lacked the data for a recomputation.
+        self._data_problems: dict[MachineId, str] = {}
+        self._holders_checked_at_s = -math.inf
 
     def record_saved_step(self, step: int) -> None:
         if step > self._saved_step:
@@ -49,6 +54,11 @@ class FailurePolicy:
             failure.exit_code == InputError.exit_code and self._can_wait_for_holders()
         ):
             self._roster.report_finding(Finding(machine.id, "unusable", failure.message))
+            if (
+                self._can_wait_for_holders()
+                and self._roster.find_quarantine(machine) == failure.message
+            ):
+                self._data_problems[machine.id] = failure.message
             return
         self._failed_generations.add(generation)
         is_fatal = len(self._failed_generations) >= MAX_ERRORS_WITHOUT_PROGRESS
@@ -60,6 +70,26 @@ class FailurePolicy:
             is_fatal = (is_short and is_local) or len(self._input_error_machines) >= 2
         if is_fatal:
             self._context.fail(failure.exit_code, failure.message)
+
+    def recall_holders(self, has_saved_step: Callable[[list[Machine]], bool]) -> None:
+        """End the quarantines for missing data if those machines make recomputing needless."""
+        context, roster = self._context, self._roster
+        if (
+            not self._data_problems
+            or context.now_s < self._holders_checked_at_s + context.timeout_s
+        ):
+            return
+        self._holders_checked_at_s = context.now_s
+        machines = [
+            machine
+            for machine_id, problem in self._data_problems.items()
+            if (machine := roster.find_machine(machine_id))
+            and roster.find_quarantine(machine) == problem
+        ]
+        if machines and has_saved_step([*roster.list_usable(), *machines]):
+            for machine in machines:
+                roster.policy.mark_optional(machine.id)
+            roster.lift_optional_quarantines({machine.id for machine in machines})
 
     def _can_wait_for_holders(self) -> bool:
         """A run that has saved its last step reads data only to recompute absent chunks."""

@@ -148,6 +148,10 @@ class QuarantinePolicy:
         now_s = self._context.now_s
         return [(key, item) for key, item in self._quarantines.items() if now_s < item.until_s]
 
+    def mark_optional(self, machine_id: MachineId) -> None:
+        """The cause of the machine's quarantine no longer prevents it from working."""
+        self._quarantines[machine_id].is_optional = True
+
     def lift_optional_quarantines(self, machine_ids: Container[MachineId] | None = None) -> bool:
         """End those of machine_ids, by default of all machines. Return whether any ended."""
         lifted = [

@@ -46,7 +46,7 @@ class Handover:
         self._leaves: dict[Machine, _Leave] = {}
         self._noticed_machines: set[MachineId] = set()
         self._numbers = itertools.count()
-        self._noticed_at_s = state.context.now_s
+        self._noticed_at_s = self._notices_due_at_s = state.context.now_s
         self._has_recorded_earlier_losses = False
         self._is_training = False  # or it was, at this coordinator's SIGTERM or in these leaves
         self._ending: tuple[Generation, list[Machine]] | None = None  # its end detaches them
@@ -58,7 +58,8 @@ class Handover:
     @property
     def is_under_way(self) -> bool:
         """A coordinator that exits now would leave the votes of leaving machines in place."""
-        return self.has_receivers and not self._is_overdue()
+        awaits_notices = self._context.now_s < self._notices_due_at_s
+        return awaits_notices or (self.has_receivers and not self._is_overdue())
 
     @property
     def keeps_absent_voters(self) -> bool:
@@ -68,6 +69,14 @@ class Handover:
             return False
         absent = {member for member in published.record.members if not roster.find_machine(member)}
         return bool(absent) and absent <= self._noticed_machines
+
+    def await_notices(self) -> None:
+        """Wait for machines that are signalled with this coordinator, if their votes can move."""
+        context, published = self._context, self._state.published
+        if published and not context.run.expected_machines:
+            record = published.record
+            if len(self._roster.list_usable()) > min(record.machine_count, len(record.members)):
+                self._notices_due_at_s = context.now_s + BATCH_WAIT_IN_TIMEOUTS * context.timeout_s
 
     def receive_notice(self, worker: Worker) -> None:
         worker.is_leaving, self._noticed_at_s = True, self._context.now_s

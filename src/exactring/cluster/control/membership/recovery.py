@@ -134,6 +134,7 @@ class Recovery:
     def advance_recovery(self) -> None:
         self._check_health()
         self._roster.lift_zone_quarantines()
+        self._failure_policy.recall_holders(self._has_saved_step)
         usable = self._roster.list_usable()
         workers = [
             machine.workers[index] for machine in usable for index in sorted(machine.workers)
@@ -497,7 +498,7 @@ class Recovery:
         if copy_count == 0 or is_behind or self._expects_later_step(point, memories):
             self._refresh_listings()
             return False
-        if copy_count < MIN_HOLDER_COUNT:
+        if copy_count < MIN_HOLDER_COUNT and self._previous:  # a new leader has waited already
             return False
         self.pause_reason = None
         if self._previous is None:
@@ -568,6 +569,10 @@ class Recovery:
         return choose_restore_point(
             self._context, memories, usable, latest, external=external, max_step=max_step
         )
+
+    def _has_saved_step(self, machines: list[Machine]) -> bool:
+        latest = self._publisher.latest
+        return latest is not None and self._find_newest_disk_step(machines) == latest.record.step
 
     def _find_newest_disk_step(self, usable: list[Machine]) -> int:
         point = choose_restore_point(self._context, [], usable, self._publisher.latest, external={})

@@ -57,6 +57,7 @@ class Departure:
         address = settings.advertised_host, training.endpoint.port
         self._own_peer = protocol.Peer(machine, address, settings.zone)
         training.peer_book.start_listener = self._receive_start_notice
+        training.copy_receiver.vote_listener = self._receive_votes
         training.peer_book.has_moved = is_other_cluster(self._peers, settings.coordinator_urls)
         if settings.worker_index == 0 and self._peers.machines:
             self._notice_thread.submit(self._send_start_notices)
@@ -135,6 +136,7 @@ class Departure:
             time.sleep(LISTING_WAIT_S)
 
     def _send_start_notices(self) -> None:
+        self._training.peer_book.record_move()
         peers = self._list_peers()
         interval_s = NOTICE_RETRY_IN_TIMEOUTS * self._peers.failure_timeout_s
         while peers := self._send_notices(peers):
@@ -144,12 +146,16 @@ class Departure:
     def _receive_start_notice(self, peer: protocol.Peer) -> None:
         self._vote_thread.submit(lambda: self._balance_votes([peer]))
 
-    def _balance_votes(self, peers: list[protocol.Peer]) -> None:
+    def _receive_votes(self) -> None:
+        """Several senders may each have chosen this machine as the one with the fewest votes."""
+        self._vote_thread.submit(lambda: self._balance_votes(self._list_peers(), min_vote_count=2))
+
+    def _balance_votes(self, peers: list[protocol.Peer], min_vote_count: int = 1) -> None:
         resources, timeout_s = self._resources, self._peers.failure_timeout_s
         if peers and not self._training.copy_receiver.is_leaving:
             clients = [PeerClient(peer, resources.tls, timeout_s) for peer in peers]
             with contextlib.suppress(OSError):  # the votes stay until the next list
-                balance_votes(self._directory, resources.settings.zone, clients)
+                balance_votes(self._directory, resources.settings.zone, clients, min_vote_count)
 
     def _is_staying(self, peer: protocol.Peer) -> bool | None:
         """Return None if peer neither answers nor refuses the connection."""
