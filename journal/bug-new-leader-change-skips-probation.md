@@ -15,3 +15,6 @@ The independent test of this fix showed that joiners also ended the wait for a l
 **Test.** `tests/simulation/test_probation.py`.
 
 **Cost.** One more generation change if machines join while there is no leader.
+
+**With `--replicas 2`,** a member that was absent for over T/2 left one copy of some chunks, and the new leader then started with the joiners too. It has already waited for that member, so it now
+starts with the former members: `test_joiners_pass_their_probation_if_a_late_member_leaves_one_replica`.

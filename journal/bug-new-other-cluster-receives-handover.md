@@ -11,3 +11,6 @@ Comparing URLs between machines was rejected, because each may spell them differ
 **What failed.** Sending no notice at all: the machine still answered at its old address, and a cluster whose coordinator had moved was not found.
 
 **Test.** `tests/cluster/test_start_notices.py`.
+
+**The mark lapsed if the leaver restarted,** or was down at the notice, because only the leaver's memory had it. The machine that moves now stores its former peers in `peers.json`, and names them in each listing,
+until a leader lists them again. Their start notices do not add them to its new list either. The test is `test_move_of_a_peer_outlives_a_restart_of_the_leaver`.

@@ -14,3 +14,10 @@ Storing the notices was not tried. It would cover only the second form, and a st
 
 **Expected failures.** `tests/cluster/test_handover_copies.py::test_shutdown_succeeds_if_the_peers_exited_before_this_machine_listened` and
 `tests/cluster/test_shutdown_detection.py::test_peers_that_the_last_leader_never_saw_do_not_prevent_a_shutdown`.
+
+**One case is fixed.** A machine that gets SIGTERM during its start first asks its peers for copies, and it discarded their answer that they were leaving. It now keeps that:
+`test_shutdown_succeeds_if_the_peers_were_leaving_at_the_first_attempt`.
+
+**The rest cannot be told apart.** Let X and Y leave with notice, and then A. In one history X and Y stay off. In the other they start at new addresses while A is down, hear a leader, and so end their
+start notices; in the second form they are also paused during the short term. A then starts, and has the same files, the same list from any leader, and refused connections at both old addresses.
+Exit code 0 is right in the first history, and releases a disk without copies beside two running machines in the second. Stored notices are equal in both too.
