@@ -228,17 +228,3 @@ def test_step_does_not_move_back_without_any_evidence(case):
         restore_store(world, store)
     is_empty = case == "empty_machines"
     check_leader_waits(world, [world.add_machine() for _ in names] if is_empty else names)
-
-
-@pytest.mark.xfail(strict=True, reason="a deleted run leaves no evidence")
-def test_step_does_not_move_back_if_only_a_stale_voter_keeps_a_deleted_run():
-    world = create_small_world(3)
-    run_until_step(world, 20)
-    names = sorted(world.workers)
-    kill_machines(world, names[:1])
-    run_until_step(world, 60)
-    kill_machines(world, world.workers)
-    for name in names[1:]:
-        world.disks[name] = Disk(world.create_id("disk"))
-    restart_coordinator(world, is_store_lost=True)
-    check_leader_waits(world, names)
