@@ -9,3 +9,5 @@
 **Fix.** A float's form is decided by rounding it, and a float without a form is hashed as its bits.
 
 **Test.** `tests/data/test_notation_hashes.py`, which also compares the forms with those of the texts.
+
+**Cost.** Such a table now takes 6.7 to 7.5 s of processor time (three runs, busy host), against 30.1 s before the fix (one run) and 2.4 to 3.5 s for e7e2432, which has no pass that hashes the cells.

@@ -15,6 +15,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+import exactring.background  # noqa: F401 - must precede each import of ThreadPoolExecutor
 from exactring.audit.export import export_bundle
 from exactring.audit.replay import ReplayResult, replay_bundle
 from exactring.audit.run_settings import load_run_settings
@@ -23,6 +24,7 @@ from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import LocalClusterSettings
 from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION, RunOptions
 from exactring.cluster.status import Status, check_final_status
+from exactring.decimal_contexts import build_context
 from exactring.errors import MismatchError
 from exactring.ingest.options import Dialect, PrepareOptions, convert_to_builtin
 from exactring.ingest.prepare import PrepareResult, prepare_dataset
@@ -56,21 +58,12 @@ __all__ = [
 ]
 
 PathName = str | os.PathLike[str]
-_DECIMAL_CONTEXT = decimal.Context(
-    prec=28,
-    rounding=decimal.ROUND_HALF_EVEN,
-    Emin=-999_999,
-    Emax=999_999,
-    capitals=1,
-    clamp=0,
-    traps=[decimal.InvalidOperation, decimal.DivisionByZero, decimal.Overflow],
-)
 
 
 @contextmanager
 def _use_default_decimal_context() -> Iterator[None]:
     """Keep the caller's precision, rounding and traps from changing a job or its hash."""
-    with decimal.localcontext(_DECIMAL_CONTEXT):
+    with decimal.localcontext(build_context()):
         yield
 
 

@@ -4,8 +4,20 @@ import functools
 import threading
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import Any, TypeVar
+
+try:
+    from concurrent.futures import ThreadPoolExecutor
+except RuntimeError:
+    # The main thread has returned, so the module cannot register its exit handler. Calling that at
+    # once gives the state that an earlier import would have now.
+    _register_atexit = vars(threading)["_register_atexit"]
+    vars(threading)["_register_atexit"] = lambda handler, *args, **kwargs: handler(*args, **kwargs)
+    try:
+        from concurrent.futures import ThreadPoolExecutor
+    finally:
+        vars(threading)["_register_atexit"] = _register_atexit
 
 Result = TypeVar("Result")
 

@@ -4,7 +4,7 @@ A step between machines takes about 0.1 s however small it is, so many workers p
 fewer and larger steps. journal/large-batch.md has the trials behind each constant.
 """
 
-from decimal import Context, Decimal
+from decimal import Decimal
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from exactring.cluster.intervals.sizing import RING_STEP_FLOOR_S, estimate_step_ns
 from exactring.cluster.launch.local_cluster import MAX_WORKER_COUNT
 from exactring.cluster.run_checks import check_range
+from exactring.decimal_contexts import build_context
 from exactring.errors import InputError
 from exactring.job.job_file import MAX_DECIMAL_PLACES
 from exactring.job.spec import Job
@@ -96,5 +97,5 @@ def _scale_rate(rate: Decimal, factor: int, exponent: Decimal) -> Decimal:
 
 def _multiply_by_power(value: Decimal, factor: int, exponent: Decimal) -> Decimal:
     """Return three digits of the product. The decimal module gives the same on every machine."""
-    product = Context(prec=3).multiply(value, Context().power(factor, exponent))
+    product = build_context(3).multiply(value, build_context().power(factor, exponent))
     return round(product, MAX_DECIMAL_PLACES).normalize()

@@ -3,17 +3,18 @@
 The decimal module rounds exp and ln correctly, so the tables are the same on every platform.
 """
 
-from decimal import Context, Decimal
+from decimal import Decimal
 
 import numpy as np
 from numpy.typing import NDArray
 
+from exactring.decimal_contexts import build_context
 from exactring.job.arrays import Int32Array, Int64Array
 from exactring.job.layout import ERROR_FRACTION
 from exactring.numerics.model.formats import LOGIT_FRACTION, LOGIT_LIMIT, LOSS_FRACTION
 
 _PROBABILITY_FRACTION = 40
-_CONTEXT = Context(prec=19)  # one machine word; a test compares the tables with 50 digits
+_CONTEXT = build_context(19)  # one machine word; a test compares the tables with 50 digits
 
 
 def _round_to_fixed(values: list[Decimal], fraction: int) -> Int64Array:
