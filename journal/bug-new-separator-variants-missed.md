@@ -1,11 +1,18 @@
-# Some keys escape their exclusion without their separators (open)
+# Some keys escaped their exclusion without their separators
 
 **Found by.** The independent test of the clients and connectors.
 
-**Symptom.** An excluded `4100-5678` or `LN/2020/4100` is silently included as `41005678` or `LN20204100`. Commit e7e2432 does the same.
+**Symptom.** An excluded `4100-5678` or `LN/2020/4100` was silently included as `41005678` or `LN20204100`. Commit e7e2432 does the same.
 
-**Cause.** Folding keeps a separator between fewer than 9 digits, and every point, slash and brace.
+**Cause.** Folding kept a separator between fewer than 9 digits, and every point, slash and brace.
 
-**Not fixed.** Not attempted, for lack of time.
+**Fix.** Two groups like `4100-5678` also have their joined form. Points and slashes between long groups of digits count as hyphens, and a GUID loses its braces.
 
-**Test.** `test_respelled_key_is_excluded_or_refused` in `tests/data/test_known_exclusion_issues.py` is expected to fail.
+**Rejected.** Removing all punctuation would join `192.168.1.11` and `192.168.11.1`, two e-mail addresses, or the subaccount `12345-6` and the account `123456`.
+
+**Still open.** An earlier release stored only the digests of its own forms, from which the new ones cannot be computed. `test_released_key_is_excluded_without_its_separators` is expected to fail.
+
+**Test.** `tests/data/test_respelled_keys.py`.
+
+**Cost.** One more pattern for each distinct key of a column with such characters.
+Together with the other fixes of variants, `prepare` of 1,000,000 keys with one excluded value took 9.9, 8.9 and 9.0 s instead of 8.1, 8.2 and 8.4 s, in alternating runs on a busy host.

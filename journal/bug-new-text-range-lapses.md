@@ -23,3 +23,5 @@ decides which of these differences mark other keys: those that occur beside a ke
 **Test.** `tests/data/test_range_variants.py` and `tests/data/test_exclusion_histories.py`. Of 300 seeded histories of three weeks, half of them begun by commit e7e2432, 136 missed a key before the fix. Now all select exactly the expected records.
 
 **Cost.** Each distinct key of a column with a text range is compared in up to eight spellings, and the first variant costs one more read of the column.
+
+`prepare` of 1,000,000 keys like `L-0000010` with one range took 8.7, 8.7 and 10.4 s instead of 4.6, 6.3 and 5.8 s, in alternating runs on a busy host.

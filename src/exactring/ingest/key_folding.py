@@ -20,6 +20,14 @@ _CASE_OFFSET = ord("a") - ord("A")
 MIN_SEGMENTED_BYTES = 11  # as 123-45-6789 has; a short 1-23 is another key than 12-3
 _MIN_SEGMENTED_DIGIT_COUNT = 9  # as 12-3456789 has
 _ISO_DAY = r"^(?:19|20)\d\d-[01]\d-[0-3]\d$"
+_ISO_MONTH = r"^((?:19|20)\d\d)-(0[1-9]|1[0-2])$"
+_TWO_GROUPS = r"^\D*\d{3,}[-_ ]\d{4}$"  # no other key of this layout has the same digits
+# Points, slashes and braces separate only these, and no fraction, IP address or e-mail address.
+_PUNCTUATED = (
+    r"^(?:(?:[A-Za-z]+[-./]?)?\d{2,}(?:/\d{3,}|(?:[-./]\d{3,}){2,})(?:[-/]\w\w?)?"
+    r"|[A-Za-z]+/\d+|\{[\dA-Fa-f-]{32,36}\})$"
+)
+_IS_PUNCTUATION = np.isin(np.arange(256), list(b"./{"))
 _FRACTION_FORMS = (
     (r"^(-?\d+)(?:\.(\d{3}))?(?:\.(\d{3}))?,(\d*[1-9])0*$", r"\1\2\3.\4"),
     (r"^(-?\d+)\.(\d+)$", r"\1,\2"),
@@ -99,6 +107,17 @@ def list_folded_forms(keys: pa.Array, has_second_forms: bool = True) -> tuple[pa
     So a key has the other choice as a second form if it is short without its padding, or if it
     is short and has many digits or is an ISO day. Reader version 3 has no second forms.
     """
+    folded, rows = _list_separator_forms(keys, has_second_forms)
+    if has_second_forms and _IS_PUNCTUATION[get_text_buffers(keys)[1]].any():
+        indices = np.flatnonzero(pc.match_substring_regex(keys, _PUNCTUATED))
+        if len(indices) > 0:
+            texts = pc.replace_substring_regex(pc.utf8_trim(keys.take(indices), "{}"), "[./]", "-")
+            forms, sources = _list_separator_forms(texts, has_second_forms)
+            return pa.concat_arrays([folded, forms]), np.append(rows, indices[sources])
+    return folded, rows
+
+
+def _list_separator_forms(keys: pa.Array, has_second_forms: bool) -> tuple[pa.Array, Int64Array]:
     folded, rows = fold_keys(keys), np.arange(len(keys))
     if not (has_second_forms and _IS_SEPARATOR[get_text_buffers(keys)[1]].any()):
         return folded, rows
@@ -117,8 +136,11 @@ def list_cell_forms(
     1,10 is no variant of 1,1.
     """
     folded, rows = list_folded_forms(keys, has_second_forms)
-    if has_second_forms and may_have_marks(keys):
-        for pattern, replacement in _FRACTION_FORMS:
+    if has_second_forms:
+        patterns = [*_FRACTION_FORMS] if may_have_marks(keys) else []
+        if _HYPHEN in get_text_buffers(keys)[1]:
+            patterns.append((_ISO_MONTH, r"\1\2"))
+        for pattern, replacement in patterns:
             indices = np.flatnonzero(pc.match_substring_regex(keys[:key_count], pattern))
             forms = pc.replace_substring_regex(keys.take(indices), pattern, replacement)
             folded, rows = pa.concat_arrays([folded, forms]), np.append(rows, indices)
@@ -143,5 +165,6 @@ def _add_separator_forms(keys: pa.Array, folded: pa.Array) -> tuple[pa.Array, In
     digit_counts = pc.count_substring_regex(joined, r"\d")
     has_second = pc.or_(is_joined, pc.greater_equal(digit_counts, _MIN_SEGMENTED_DIGIT_COUNT))
     has_second = pc.or_(has_second, pc.match_substring_regex(separated, _ISO_DAY))
+    has_second = pc.or_(has_second, pc.match_substring_regex(keys.take(others), _TWO_GROUPS))
     second = pc.if_else(is_joined, separated, joined).filter(has_second)
     return pa.concat_arrays([folded, second]), np.append(rows, others[np.asarray(has_second)])

@@ -23,6 +23,7 @@ from exactring.datasets.stored_exclusions import StoredExclusion
 from exactring.datasets.stored_notation import CellReading
 from exactring.ingest.exclusions.carried_exclusions import (
     StoredMatcher,
+    convert_valid_cells,
     hash_column_keys,
     match_valid_cells,
 )
@@ -30,6 +31,7 @@ from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.key_folding import list_cell_forms, list_flag_forms, list_folded_forms
 from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
+from exactring.ingest.tables.values.dates import parse_dates
 from exactring.ingest.tables.values.keys import CellKeys, encode_keys, encode_named_keys
 from exactring.ingest.tables.values.numbers import match_pattern
 from exactring.ingest.tables.values.text import (
@@ -40,6 +42,7 @@ from exactring.job.arrays import Int32Array, Int64Array
 
 MAX_LISTED_COUNT = 5
 _FRACTION = r"^-?\d+[.,]\d+$"
+_NUMERIC_DATE = r"^(?:\d{4}[-./]\d\d[-./]\d\d|\d\d?[-./]\d\d?[-./]\d{4})(?:$|[ T])"
 _GROUPED = r"^-?[1-9]\d{0,2},\d{3}$"
 _GROUPED_READING = CellReading(shape="grouped")  # 1,500 is folded as it is written
 _FLAG_WORDS = frozenset({*"01tfyn", "true", "false", "yes", "no"})
@@ -140,9 +143,10 @@ class VariantMatcher:
         folded, sources = list_cell_forms(spellings, self._index.has_second_forms, len(keys))
         if self._index.has_second_forms:
             flags, flag_rows = self._list_flag_forms(column, folded)
+            dates, date_rows = _list_packed_dates(column, encoded)
             folded, sources = (
-                pa.concat_arrays([folded, flags]),
-                np.append(sources, sources[flag_rows]),
+                pa.concat_arrays([folded, flags, dates]),
+                np.concatenate([sources, sources[flag_rows], date_rows]),
             )
         owners = np.append(np.arange(len(keys)), respelled)[sources]
         groups = self._index.find_groups(folded)
@@ -301,6 +305,22 @@ def _encode_variant_keys(column: Column) -> CellKeys:
     is_converted = is_grouped & convert_to_mask(pc.not_equal(cells, encoded.texts))
     texts = pc.if_else(is_converted, cells, encoded.texts)
     return CellKeys(texts, pc.if_else(is_converted, None, encoded.numbers), encoded.codes)
+
+
+def _list_packed_dates(column: Column, encoded: CellKeys) -> tuple[pa.Array, Int64Array]:
+    """Return the forms 20200315 and 202003 of each date, and the index in encoded of each."""
+    is_date = convert_to_mask(encoded.texts.is_valid())
+    if column.notation.get_kind(column.name) != "date":
+        is_date = match_pattern(encoded.texts, _NUMERIC_DATE)
+    if len(rows := np.flatnonzero(is_date[encoded.codes])) == 0:
+        return build_text_array([]), rows
+    dates = convert_valid_cells(column.take_rows(rows), lambda part: pa.array(parse_dates(part)))
+    seconds = np.full(len(is_date), np.nan)
+    seconds[encoded.codes[rows]] = dates.cast(pa.float64()).to_numpy(zero_copy_only=False)
+    indices = np.flatnonzero(np.isfinite(seconds))
+    days = pa.array(seconds[indices].astype("datetime64[s]").astype("datetime64[D]"))
+    forms = pc.replace_substring(days.cast(pa.large_string()), "-", "")
+    return pa.concat_arrays([forms, pc.utf8_slice_codeunits(forms, 0, 6)]), np.tile(indices, 2)
 
 
 def _has_only_flags(column: Column) -> bool:
