@@ -20,10 +20,11 @@ from tests.support.waiting import wait_until
 pytestmark = pytest.mark.slow
 
 IMPORTS = """
-import asyncio, concurrent.futures.thread, time
+import asyncio, concurrent.futures.thread, signal, time
 from exactring.cluster.control.commit import saves
 from exactring.cluster.coordinator import access, candidate, http_api, server, storage
-from exactring.cluster.coordinator import worker_connection
+from exactring.cluster.coordinator import liveness, worker_connection
+liveness.MIN_STALL_TIMEOUT_S, liveness.BLOCKED_LOOP_TIMEOUT_FACTOR = 5, 0
 """
 # Each stands for a flipped bit in a class, and comes with the expected exit code.
 DEFECTS = {
@@ -34,7 +35,23 @@ DEFECTS = {
     ),
     "status": ("http_api.HttpApi._add_write_problem = None", 1),
     "workers": ("worker_connection.decode_worker_message = None", 1),
-    "accept": ("asyncio.SelectorEventLoop._accept_connection = None", 1),
+    "accept": ("asyncio.SelectorEventLoop._accept_connection = None", -signal.SIGALRM),
+    "accept_task": (
+        "asyncio.SelectorEventLoop._accept_connection2 = lambda *items: asyncio.sleep(3600, items)",
+        -signal.SIGALRM,
+    ),
+    "reset": (
+        "access.web.RequestHandler.data_received = lambda self, _: self.transport.abort()",
+        -signal.SIGALRM,
+    ),
+    "middleware": ("access._is_own_host = None", -signal.SIGALRM),
+    "blocked_loop": ("server._wait_for_stop = lambda *_: time.sleep(3600)", -signal.SIGALRM),
+    "busy_loop": ("server._wait_for_stop = lambda *_: sum(range(1 << 60))", -signal.SIGALRM),
+    "ignored_signal": (
+        "server._wait_for_stop = lambda *_: ("
+        "signal.signal(signal.SIGALRM, signal.SIG_IGN), time.sleep(3600))",
+        -signal.SIGKILL,
+    ),
     "names": ("del access.check_peer_user", 1),
     "threads": ("concurrent.futures.thread._WorkItem.run = None", 1),
     "exit": (
@@ -67,23 +84,15 @@ def test_a_coordinator_with_a_lasting_defect_exits(tmp_path, name):
         assert process.returncode == exit_code
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="no process observes it")
-def test_a_coordinator_whose_event_loop_has_stopped_exits(tmp_path):
-    defect = "candidate.Candidate._poll = lambda _: time.sleep(3600)"
-    command = sys.executable, "-c", f"{IMPORTS}{defect}\nimport exactring.__main__", "coordinator"
-    options = "--run-dir", tmp_path / "run", "--listen", "127.0.0.1:0", "--failure-timeout", "1"
-    job = write_job_file(tmp_path / "job.toml")
-    assert subprocess.call([*command, job, *options], timeout=10) != 0
-
-
-def test_train_replaces_a_coordinator_with_a_lasting_defect(tmp_path, monkeypatch):
+@pytest.mark.parametrize("name", ["workers", "blocked_loop"])
+def test_train_replaces_a_coordinator_with_a_lasting_defect(tmp_path, monkeypatch, name):
     marker = tmp_path / "damaged"
     (tmp_path / "sitecustomize.py").write_text(
         f"{IMPORTS}import os\n"
         "def open_backend(settings, real=server._open_backend):\n"
         f"    if not os.path.exists({str(marker)!r}):\n"
         f"        os.mkdir({str(marker)!r})\n"
-        f"        {DEFECTS['workers'][0]}\n"
+        f"        {DEFECTS[name][0]}\n"
         "    return real(settings)\n"
         "server._open_backend = open_backend\n"
     )

@@ -158,8 +158,16 @@ class InjectedRun:
             if self._process.poll() is not None:
                 self._raise_final_outcome()
             if time.monotonic() > deadline_s:
+                self._log_coordinator_stacks()
                 raise RunEndedError("stalled")
             time.sleep(POLL_INTERVAL_S)
+
+    def _log_coordinator_stacks(self):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            for process in self._read_cluster_file()["processes"]:
+                if process.get("machine") is None:
+                    os.kill(process["pid"], signal.SIGALRM)
+                    time.sleep(1)
 
     def _raise_final_outcome(self):
         if self._process.returncode:

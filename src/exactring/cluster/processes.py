@@ -1,6 +1,7 @@
 """Forked child processes that are restarted when they die, and that die with their parent."""
 
 import ctypes
+import errno
 import logging
 import os
 import resource
@@ -18,6 +19,7 @@ FAILURE_EXIT_CODE = 1
 INTERVAL_REPLAY_EXIT_CODE = 5  # of a worker whose coordinator assigns intervals instead
 UNRELEASED_EXIT_CODE = 6  # of a worker after SIGTERM, if no leader has finished its handover
 HANDED_OVER_EXIT_CODE = 7  # and if one has
+BLOCKED_LOOP_TIMEOUT_FACTOR = 6  # failure timeouts, after which a worker or coordinator restarts
 STABLE_UPTIME_S = 1.0  # a child that lived this long is not in a crash loop
 MIN_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 10.0
@@ -177,6 +179,14 @@ def raise_open_file_limit() -> None:
     """Allow a socket per worker: the usual soft limit is 1,024."""
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def lacks_descriptors() -> bool:
+    try:
+        os.close(os.eventfd(0))
+    except OSError as error:
+        return error.errno in (errno.EMFILE, errno.ENFILE)
+    return False
 
 
 def _fork(child: Child) -> int:

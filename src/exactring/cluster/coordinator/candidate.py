@@ -79,7 +79,6 @@ class Candidate:
         return None if self.leader_url else self._write_problem
 
     async def run(self) -> NoReturn:
-        asyncio.get_running_loop().set_exception_handler(self.internal_errors.handle_loop_error)
         logging.root.addHandler(handler := DamagedCodeHandler())
         try:
             while True:

@@ -3,11 +3,9 @@
 A new term rebuilds the leader's state, but only a new process repairs a flipped bit in a module.
 """
 
-import asyncio
 import logging
 import os
 from collections import Counter
-from typing import Any
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -15,7 +13,6 @@ from aiohttp.typedefs import Handler
 from exactring.errors import ExactringError
 
 MAX_CONSECUTIVE_ERROR_COUNT = 10
-_CALLBACK_SOURCE = "a callback of the event loop"
 
 
 class DamagedProcessError(ExactringError):
@@ -43,7 +40,6 @@ class InternalErrors:
 
         async def handle_request(request: web.Request) -> web.StreamResponse:
             source = f"the route {request.path}"
-            del self.counts[_CALLBACK_SOURCE]  # requests still arrive
             try:
                 response = await handle(request)
             except Exception as error:
@@ -53,12 +49,6 @@ class InternalErrors:
             return response
 
         return handle_request
-
-    def handle_loop_error(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-        """Errors in parsing a client's bytes have no "handle" in context."""
-        if "handle" in context and not isinstance(context.get("exception"), OSError):
-            self.counts[_CALLBACK_SOURCE] += 1
-        loop.default_exception_handler(context)
 
     def check_counts(self) -> None:
         for source, count in self.counts.items():

@@ -19,6 +19,7 @@ from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.http_api import HttpApi
 from exactring.cluster.coordinator.job_guard import JobGuard, find_directory_problem
+from exactring.cluster.coordinator.liveness import monitor_liveness
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.disk.preprocessing_files import read_unhashed_files
 from exactring.cluster.disk.resolved_job import store_job_inputs
@@ -144,6 +145,7 @@ async def _serve_requests(
         # asyncio takes backlog both as the queue's length and as the accepts per iteration.
         await web.SockSite(runner, listener, ssl_context=tls, backlog=ACCEPT_BATCH_SIZE).start()
         listener.listen(socket.SOMAXCONN)
+        stack.enter_context(monitor_liveness(settings, listener))
         tasks = [election, asyncio.create_task(_wait_for_stop(candidate, stop_signals))]
         tasks.append(asyncio.create_task(_wait_for_end(settings, candidate, storage, stop_signals)))
         if settings.store_url is not None:

@@ -21,6 +21,7 @@ from exactring.cluster.coordinator.http_api import (
     STOP_WAIT_S,
     parse_step,
 )
+from exactring.cluster.coordinator.liveness import monitor_liveness
 from exactring.cluster.coordinator.server import SHUTDOWN_TIMEOUT_S, open_coordinator
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.disk.history import HistoryStore
@@ -84,6 +85,7 @@ class _Server:
             await runner.setup()
             stack.push_async_callback(runner.cleanup)
             await web.SockSite(runner, listener, ssl_context=tls, backlog=socket.SOMAXCONN).start()
+            stack.enter_context(monitor_liveness(self._settings, listener))
             return await self._wait_for_end(stop_signals)
 
     async def _wait_for_end(self, stop_signals: list[int]) -> Status:

@@ -6,13 +6,13 @@ The worker only measures. The leader compares the workers and decides
 
 import asyncio
 import contextlib
-import errno
 import os
 import random
 import threading
 import time
 from typing import NoReturn
 
+from exactring.cluster.processes import lacks_descriptors
 from exactring.cluster.protocol import Activity, Heartbeat, TimeUsage
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.training_thread import TrainingThread
@@ -83,7 +83,7 @@ class HealthMeter:
             blocked_s=now_s - self._unblocked_at_s,
             step_s=loop.recent_step_s if loop else 0.0,
             missing_frames=tuple(frames[:_MAX_REPORTED_FRAMES]),
-            lacks_descriptors=_lacks_descriptors(),
+            lacks_descriptors=lacks_descriptors(),
             lacks_pages=prefetcher is not None and prefetcher.is_waiting_for_store,
             store_problem=prefetcher.store_problem if prefetcher else None,
             usage=self._measure_usage(executor, duration_s),
@@ -146,11 +146,3 @@ def _read_stolen_time_s() -> float | None:
     except OSError:
         return None
     return tick_count / os.sysconf("SC_CLK_TCK") / _PROCESSOR_COUNT
-
-
-def _lacks_descriptors() -> bool:
-    try:
-        os.close(os.eventfd(0))
-    except OSError as error:
-        return error.errno in (errno.EMFILE, errno.ENFILE)
-    return False

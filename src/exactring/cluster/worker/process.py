@@ -14,7 +14,11 @@ from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.inactive_runs import enter_directory
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
 from exactring.cluster.network.credentials import load_tls_contexts
-from exactring.cluster.processes import HANDED_OVER_EXIT_CODE, UNRELEASED_EXIT_CODE
+from exactring.cluster.processes import (
+    BLOCKED_LOOP_TIMEOUT_FACTOR,
+    HANDED_OVER_EXIT_CODE,
+    UNRELEASED_EXIT_CODE,
+)
 from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.allocator import configure_allocator
@@ -44,8 +48,8 @@ from exactring.locks import compute_directory_id
 
 BLOCKED_RESTART_TIMEOUT_FACTOR = 60  # failure timeouts; only a new process ends a deadlock
 LISTING_CHECK_INTERVAL = 0.4  # failure timeouts
-LOOP_ALARM_INTERVAL = 2  # failure timeouts
 MAX_LOOP_ALARM_COUNT = 3  # in a row. A suspension of any length causes only one.
+LOOP_ALARM_INTERVAL = BLOCKED_LOOP_TIMEOUT_FACTOR / MAX_LOOP_ALARM_COUNT  # failure timeouts
 
 _logger = logging.getLogger(__name__)
 
