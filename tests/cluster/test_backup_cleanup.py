@@ -1,10 +1,15 @@
 """What a leader deletes of the interrupted backups of its predecessors, before it has room."""
 
+import os
 import shutil
+import time
 
 import pytest
 
+from exactring.cluster.backup.store import MANIFEST_TIMEOUT_S, BackupStore
+from exactring.cluster.backup.upload_owner import UploadOwner
 from exactring.cluster.run_reader import open_run
+from exactring.errors import ExactringError
 from tests.support.backups import flip_bit, train_job, write_revision
 
 pytestmark = pytest.mark.slow
@@ -32,16 +37,7 @@ def list_shards(directory, step):
     return list(directory.glob(f"backup/checkpoints/step-{step:09d}/*.shard"))
 
 
-@pytest.mark.parametrize(
-    "run_name",
-    [
-        "run",
-        pytest.param(
-            "other",
-            marks=pytest.mark.xfail(strict=True, reason="its writer may only be paused"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("run_name", ["run", "other"])
 def test_the_upload_of_an_exited_coordinator_is_deleted(train_until, tmp_path, run_name):
     train_until(10, "backup.before_manifest")
     assert list_shards(tmp_path, 10)
@@ -74,3 +70,56 @@ def test_a_failed_upload_keeps_the_same_step_of_an_earlier_leader(train_until, t
     for path, content in manifests.items():  # the earlier leader's delayed request
         path.write_bytes(content)
     assert open_run(tmp_path / "backup").read_status().backup_step == 10
+
+
+@pytest.fixture
+def write_delayed_manifest(train_until, tmp_path):
+    """Leave step 10 without its manifest, and return a function that writes it."""
+    train_until(10)
+    [path] = tmp_path.glob("backup/manifests/step-*10-*")
+    content = path.read_bytes()
+    path.unlink()
+    return lambda: path.write_bytes(content)
+
+
+def expire_ledger(directory):
+    [path] = directory.glob("backup/ledgers/step-*010-*")
+    os.utime(path, (0, time.time() - MANIFEST_TIMEOUT_S - 1))
+
+
+def test_an_upload_with_an_old_ledger_is_deleted(train_until, write_delayed_manifest, tmp_path):
+    expire_ledger(tmp_path)
+    train_job(tmp_path / "job.toml", tmp_path / "run", "--until-step", 20)
+    train_until(20, "backup.write_shard")
+    assert not list(tmp_path.glob("backup/*/step-000000010*"))
+    write_delayed_manifest()
+    assert open_run(tmp_path / "backup").read_status().backup_step == 5
+    train_until(20)
+    assert list_shards(tmp_path, 5) and list_shards(tmp_path, 20)
+
+
+def test_a_manifest_that_precedes_the_cancellation_keeps_its_upload(
+    write_delayed_manifest, tmp_path
+):
+    expire_ledger(tmp_path)
+    store = BackupStore(tmp_path / "backup")
+    cancel_uploads = store.checkpoints.cancel_uploads
+    store.checkpoints.cancel_uploads = lambda step: (write_delayed_manifest(), cancel_uploads(step))
+    store.delete_abandoned_uploads(20, (), (), UploadOwner(tmp_path))
+    assert store.read_history().record.step == 10
+
+
+def test_a_cancelled_upload_gets_no_manifest_and_is_repeated(train_until, tmp_path):
+    train_until(10)
+    store, cancelled_shards = BackupStore(tmp_path / "backup"), list_shards(tmp_path, 10)
+    history = store.read_history()
+    for path in tmp_path.glob("backup/manifests/step-*10-*"):
+        path.unlink()
+    store.checkpoints.cancel_uploads(10)
+    with pytest.raises(ExactringError, match="cancelled"):
+        store.write_manifest(history, history.record.archives)
+    assert store.read_history().record.step == 5
+    train_until(10)
+    for path in cancelled_shards:
+        path.unlink()
+    assert store.read_history().record.step == 10

@@ -252,7 +252,6 @@ def test_the_leader_notices_any_altered_entry_in_its_memory(backup, monkeypatch,
     assert not asyncio.run(check.check_entries(history, generator.randint(0, step))) and reasons
 
 
-@pytest.mark.xfail(strict=True, raises=PreconditionError, reason="only 404 counts as a deletion")
 def test_a_reader_skips_an_old_manifest_whose_deletion_is_reported_as_412(backup, monkeypatch):
     expected, read_file = BackupStore(backup).read_history(), backup_shards.read_regular_file
     oldest_path, _, *_ = sorted((backup / "manifests").iterdir())

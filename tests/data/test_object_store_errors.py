@@ -13,6 +13,7 @@ import pytest
 from exactring import api
 from exactring.audit.verify import verify_bundle
 from exactring.checkpoint.model_file import MODEL_FILE_NAME, ModelFile
+from exactring.cluster.backup.shards import read_file
 from exactring.errors import ExactringError, InputError
 from exactring.job.layout import Layout
 from exactring.object_store import StoreUnavailableError, operations, parse_path
@@ -123,6 +124,17 @@ def test_a_listing_without_its_result_is_not_an_empty_directory(server):
     fail_requests(server, lambda request: request.kind == "LIST", (200, "InternalError"), 1)
     server.write_object("listed/a", b"1")
     assert [path.name for path in parse_path(f"{URL}/listed").iterdir()] == ["a"]
+
+
+def test_a_backup_reader_tolerates_a_deletion_and_a_replacement_after_its_listing(server):
+    for name in "ab":
+        server.write_object(f"changing/{name}", b"old")
+    deleted, replaced = parse_path(f"{URL}/changing").iterdir()
+    deleted.unlink()
+    replaced.write_bytes(b"longer")
+    with pytest.raises(FileNotFoundError):
+        deleted.read_bytes()
+    assert (read_file(deleted), read_file(replaced)) == (b"", b"longer")
 
 
 def test_a_file_of_terabytes_has_at_most_10_000_parts_and_is_streamed(server, tmp_path):

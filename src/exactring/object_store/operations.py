@@ -18,6 +18,7 @@ from exactring.object_store.client import (
     RequestLimits,
     RequestRefusedError,
     StoreUnavailableError,
+    build_missing_error,
     get_transfer_errors,
     open_client,
 )
@@ -122,6 +123,15 @@ def list_objects(
 
 def read_range(version: ObjectVersion, offset: int, byte_count: int) -> bytes:
     """Return exactly byte_count bytes of version. Raises PreconditionError if it was replaced."""
+    try:
+        return _request_range(version, offset, byte_count)
+    except PreconditionError as error:
+        if read_version(version.name) is None:  # SeaweedFS answers 412 for a deleted object too
+            raise build_missing_error(str(version.name)) from error
+        raise
+
+
+def _request_range(version: ObjectVersion, offset: int, byte_count: int) -> bytes:
     name, byte_range = version.name, f"{offset}-{offset + byte_count - 1}"
     options = {"IfMatch": f'"{version.etag}"'} if version.etag else {}
     with open_client(str(name)) as client:

@@ -20,12 +20,15 @@ from exactring.decoding import DECODE_ERRORS
 from exactring.errors import ExactringError
 from exactring.files import create_directory, write_durably
 from exactring.object_store import S3Path
+from exactring.object_store.client import PreconditionError
 
 MARKER_NAME = "backup.json"
 CHECKPOINTS_NAME = "checkpoints"
 MANIFESTS_NAME = "manifests"
 MANIFEST_NAME = re.compile(r"step-(\d{9,})-(\d{6,})\.json")
+CANCELLATION_SUFFIX = ".cancelled"  # after an upload id
 MAX_SHARD_FILE_BYTES = 64 << 20  # a writer ends a shard with the chunk that exceeds 16 MiB
+_MAX_REPLACEMENT_COUNT = 3  # of one object while it is read
 _READ_THREAD_COUNT = 8
 _READ_WINDOW_CHUNK_COUNT = 64  # at most 32 MiB of chunk states are in memory
 
@@ -69,6 +72,10 @@ def list_files(directory: Path, pattern: str = "[!.]*") -> dict[str, Path]:
 def read_file(path: Path, max_byte_count: int = MAX_DOCUMENT_BYTES) -> bytes:
     """Return no bytes unless path is a regular file of at most max_byte_count bytes."""
     try:
+        for _ in range(_MAX_REPLACEMENT_COUNT):
+            with suppress(PreconditionError):
+                return read_regular_file(path, max_byte_count)
+            path = path.parent / path.name  # not pinned to the version that a leader has replaced
         return read_regular_file(path, max_byte_count)
     except (FileNotFoundError, NotADirectoryError, InvalidFileError):
         return b""
@@ -99,6 +106,21 @@ class ShardStore:
         files = list_files(directory)
         check = functools.partial(_check_chunks, checkpoint, files)
         return self.content_checks.run_check(directory, checkpoint, files.values(), check)
+
+    def cancel_uploads(self, step: int) -> None:
+        """Make has_valid_upload return False for the present uploads of step. Readers ignore it."""
+        directory = self.get_step_directory(step)
+        names = set(map(_get_cancellation_name, list_files(directory, "*.shard")))
+        for name in names.difference(list_files(directory)):
+            write_file(directory / name, b"")
+
+    def has_valid_upload(self, checkpoint: CheckpointId) -> bool:
+        """Return whether checkpoint is intact, and no leader is about to delete its shards."""
+        files = list_files(self.get_step_directory(checkpoint.step))
+        index = _find_index(checkpoint, files)
+        if index is None or any(_get_cancellation_name(s.name) in files for s in index.shards):
+            return False
+        return self.has_intact_chunks(checkpoint)
 
     def read_chunks(
         self, step: int, expected: Iterable[tuple[int, bytes]]
@@ -134,6 +156,10 @@ def find_missing_shards(shards: Iterable[Shard], files: dict[str, Path]) -> list
         for shard in shards
         if shard.name not in files or not _has_size(files[shard.name], shard.byte_count)
     ]
+
+
+def _get_cancellation_name(shard_name: str) -> str:
+    return shard_name.partition("-")[0] + CANCELLATION_SUFFIX
 
 
 def _has_size(path: Path, byte_count: int) -> bool:

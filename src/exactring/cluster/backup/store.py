@@ -7,6 +7,7 @@ import hashlib
 import logging
 import re
 import shutil
+import time
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -15,6 +16,7 @@ from typing import Annotated
 import msgspec
 
 from exactring.cluster.backup.shards import (
+    CANCELLATION_SUFFIX,
     CHECKPOINTS_NAME,
     MANIFEST_NAME,
     MANIFESTS_NAME,
@@ -35,7 +37,7 @@ from exactring.cluster.record import (
     list_revision_files,
 )
 from exactring.decoding import DECODE_ERRORS
-from exactring.errors import InputError, MismatchError
+from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.job.revision import find_revision_problem
 from exactring.job.spec import Job, hash_job, hash_job_settings
 from exactring.ledger.entry import LedgerEntry, decode_entries, encode_entries, find_broken_link
@@ -43,6 +45,7 @@ from exactring.object_store import S3Path
 
 BACKUP_FORMAT_VERSION = 1
 RETAINED_MANIFEST_COUNT = 2  # a reader may still be loading the older one
+MANIFEST_TIMEOUT_S = 300.0  # after its ledger. A later manifest may find its shards deleted.
 PREPROCESSING_NAME = "preprocessing"  # a copy of that of the coordinator's directory
 _LEDGERS_NAME, _EVENTS_NAME = "ledgers", "events"
 _STEP_NAME = re.compile(r"step-(\d{9,})\b.*")
@@ -262,6 +265,8 @@ class BackupStore:
         ):
             entries = history.entries[: record.step + 1]
             write_file(self._get_ledger_path(record), encode_entries(entries))
+        if not self.checkpoints.has_valid_upload(record.checkpoints[-1]):
+            raise ExactringError(f"the upload of step {record.step} was cancelled or is damaged")
         # A reader skips a damaged manifest, so the one before it must have an edit too.
         is_edit = newest and _describe_revision(newest.record) != _describe_revision(record)
         for offset in (1, 2) if is_edit else (1,):
@@ -271,6 +276,7 @@ class BackupStore:
     def delete_old_steps(self, head_step: int, retained_steps: Collection[int]) -> None:
         """Delete what precedes the newest manifests up to head_step, except retained_steps."""
         steps = {step for step, _, _ in self._list_manifests() if step <= head_step}
+        steps &= dict(self._list_steps(CHECKPOINTS_NAME)).keys()  # see MANIFEST_TIMEOUT_S
         first_step = min(sorted(steps)[-RETAINED_MANIFEST_COUNT:], default=0)
         for name in (MANIFESTS_NAME, _LEDGERS_NAME, CHECKPOINTS_NAME):
             for step, path in self._list_steps(name):
@@ -292,16 +298,41 @@ class BackupStore:
         named_steps = {step for step, _, _ in self._list_manifests()}
         newest_step, manifests = max(named_steps, default=0), list(self.read_manifests())
         retained_steps = {*retained_steps, *(c.step for m in manifests for c in m.record.archives)}
-        for step, path in self._list_steps(CHECKPOINTS_NAME):
+        pending_steps = []
+        for step, _ in self._list_steps(CHECKPOINTS_NAME):
             if step >= head_step or step in named_steps or step in retained_steps:
                 continue
             if step < newest_step or not self._may_get_manifest(step, failed_steps, owner):
-                _delete_path(path)
-                self._checks.discard_result(path)
+                self._delete_upload(step)
+            else:
+                pending_steps.append(step)
         if len(named_steps) > RETAINED_MANIFEST_COUNT and newest_step <= head_step:
             newest = next(self.read_manifests(newest_step), None)
             if newest and self.is_intact(newest):
                 self.delete_old_steps(newest_step, retained_steps)
+        for step in pending_steps:
+            # A writer looks for the cancellation after its ledger and after its manifest. So it
+            # either sees that and confirms nothing, or the listings below show its file.
+            self.checkpoints.cancel_uploads(step)
+            if not self._has_recent_ledger(step) and all(
+                step != named_step for named_step, _, _ in self._list_manifests()
+            ):
+                self._delete_upload(step)
+
+    def _has_recent_ledger(self, step: int) -> bool:
+        ages_s = (time.time() - path.stat().st_mtime_ns / 1e9 for path in self._list_ledgers(step))
+        return any(abs(age_s) < MANIFEST_TIMEOUT_S for age_s in ages_s)
+
+    def _list_ledgers(self, step: int) -> list[Path]:
+        return [path for named_step, path in self._list_steps(_LEDGERS_NAME) if named_step == step]
+
+    def _delete_upload(self, step: int) -> None:
+        """The cancellations are deleted after the shards."""
+        directory = self.checkpoints.get_step_directory(step)
+        files = [p for p in list_files(directory).values() if p.suffix != CANCELLATION_SUFFIX]
+        for path in (*files, *self._list_ledgers(step), directory):
+            _delete_path(path)
+            self._checks.discard_result(path)
 
     def _may_get_manifest(
         self, step: int, failed_steps: Collection[int], owner: UploadOwner

@@ -95,7 +95,7 @@ class BackupWriter:
         _check_head(history, newest.record if newest else None)
         is_named = newest is not None and newest.record.checkpoints[-1] == head
         may_exist = is_named or self._leader.is_done or head == self._uploaded_head
-        if not (may_exist and await self._has_checkpoint(head)):
+        if not (may_exist and await self._has_checkpoint(head, is_head=True)):
             self._uploaded_steps.add(head.step)
             byte_count = await self._upload_checkpoint(history, head)
             self._uploaded_head = head
@@ -108,6 +108,8 @@ class BackupWriter:
         is_written = await self._write_metadata(
             history, [item for item in archives.values() if item.step <= record.step]
         )
+        if not await self._has_checkpoint(head, is_head=True):
+            raise ExactringError(f"the upload of step {head.step} was cancelled or is damaged")
         self._has_finished_attempt, self._uploaded_steps, self._pending_steps = True, set(), set()
         await self._delete_steps(store.delete_old_steps, record.step, archives)
         old_archives = [item for item in record.archives if item in stored_archives]
@@ -210,10 +212,12 @@ class BackupWriter:
                     problems[archive] = str(error)
         return problems
 
-    async def _has_checkpoint(self, checkpoint: CheckpointId) -> bool:
+    async def _has_checkpoint(self, checkpoint: CheckpointId, is_head: bool = False) -> bool:
+        """No leader cancels the upload of an archive."""
         checkpoints = self._store.checkpoints
+        check = checkpoints.has_valid_upload if is_head else checkpoints.has_intact_chunks
         try:
-            return await _call_in_thread(lambda: checkpoints.has_intact_chunks(checkpoint))
+            return await _call_in_thread(lambda: check(checkpoint))
         except OSError:  # an unreadable shard is replaced
             return False
 
