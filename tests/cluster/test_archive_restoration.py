@@ -12,7 +12,7 @@ def test_restore_timeout_counts_from_the_last_progress_of_any_archive():
     job, copied_steps = build_job(), set()
     history = build_history(job, build_ledger(job), archive_steps=range(1, 6))
     history.manifests.update({item.manifest_hash: bytes(32) for item in history.record.archives})
-    listing = SimpleNamespace(list_chunks=lambda item, _: [0] * (item.step in copied_steps))
+    listing = SimpleNamespace(get_chunk_mask=lambda item, _: int(item.step in copied_steps))
     machines = {"a": SimpleNamespace(is_current=True, listing=listing)}
     context = SimpleNamespace(
         now_s=0.0,

@@ -1,5 +1,6 @@
 """Whether a leader should give way when some workers reach only other coordinators."""
 
+from exactring.cluster.chunk_listing import count_listed_chunks
 from exactring.cluster.control.commit.quorum import find_missing_writers
 from exactring.cluster.control.reporting import describe_state
 from exactring.cluster.control.term_state import TermState
@@ -17,7 +18,7 @@ def needs_absent_machines(term: TermState) -> bool:
     for checkpoint in record.checkpoints if state in FINAL_STATES else ():
         if checkpoint.step == record.step or checkpoint in record.archives:
             manifest = history.manifests.get(checkpoint.manifest_hash, b"")
-            chunks = set().union(*(m.listing.list_chunks(checkpoint, manifest) for m in machines))
-            if len(chunks) < term.context.layout.chunk_count:
+            chunk_count = count_listed_chunks((m.listing for m in machines), checkpoint, manifest)
+            if chunk_count < term.context.layout.chunk_count:
                 return True
     return False

@@ -1,5 +1,6 @@
 """Finding the archives that only a recomputation can bring back."""
 
+from exactring.cluster.chunk_listing import count_listed_chunks
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Roster
 from exactring.cluster.record import CheckpointId, History
@@ -65,10 +66,8 @@ class LostArchives:
 
     def _count_chunks(self, history: History, archive: CheckpointId) -> int:
         manifest = history.manifests.get(archive.manifest_hash, b"")
-        listings = (
-            m.listing.list_chunks(archive, manifest) for m in self._roster.machines.values()
-        )
-        return len(set().union(*listings))
+        listings = (machine.listing for machine in self._roster.machines.values())
+        return count_listed_chunks(listings, archive, manifest)
 
     def _is_lost(self, history: History, archive: CheckpointId) -> bool:
         context, manifest = self._context, history.manifests.get(archive.manifest_hash, b"")

@@ -124,6 +124,7 @@ class Repair:
         fetches: dict[Machine, list[tuple[int, protocol.Fetch]]] = {}
         chunk_counts: Counter[Machine] = Counter()
         is_partial, budget = False, CopyBudget(context, record.step, machines)
+        settled_inputs: set[object] = set()  # that need no copy; most archives have the same
         for checkpoint in reversed(checkpoints):
             if is_partial := max(chunk_counts.values(), default=0) >= ROUND_CHUNK_COUNT:
                 break
@@ -132,7 +133,17 @@ class Repair:
                 spare = spare._replace(receivers=spare.receivers - busy)
                 is_permanent = checkpoint not in (*record.recent_saves, *record.spare_saves)
                 take_space = partial(budget.take_space, is_permanent)
-                copies = self._plan_copies(checkpoint, manifest, spare, take_space)
+                listings = (machine.listing for machine in self._roster.machines.values())
+                inputs = (
+                    tuple(listing.get_chunk_mask(checkpoint, manifest) for listing in listings),
+                    (spare.copy_count, frozenset(spare.receivers), is_permanent),
+                    context.external_checkpoints.find_copy(checkpoint, context.now_s) is None,
+                )
+                copies = []
+                if inputs not in settled_inputs:
+                    copies = self._plan_copies(checkpoint, manifest, spare, take_space)
+                if not copies:
+                    settled_inputs.add(inputs)
                 if not (copies or busy or self._leaving_machines):
                     self._settled.add(checkpoint)
                 for machine, fetch in (item for item in copies if item[0] not in busy):

@@ -42,10 +42,15 @@ class SurplusCopies:
         tight = [m for m in machines if _get_free_bytes(m) < byte_count or self._is_full(m)]
         tight = sorted(filter(self._is_due, tight), key=_get_free_bytes)
         requests: defaultdict[Machine, list[protocol.SurplusCopy]] = defaultdict(list)
+        settled_masks: set[tuple[int, ...]] = set()  # without surplus; most archives have the same
         for archive in published.record.archives if tight else ():
             manifest = published.manifests.get(archive.manifest_hash)
             if manifest and archive not in published.record.spare_saves:
-                self._find_surplus(archive, manifest, machines, tight, requests)
+                masks = tuple(m.listing.get_chunk_mask(archive, manifest) for m in machines)
+                if masks not in settled_masks and not self._find_surplus(
+                    archive, manifest, machines, tight, requests
+                ):
+                    settled_masks.add(masks)
         self._asked_at_s.update(dict.fromkeys(requests or tight, context.now_s))
         workers = [machine.choose_worker() for machine in requests]
         for worker, copies in zip(workers, requests.values(), strict=True):
@@ -71,7 +76,9 @@ class SurplusCopies:
         machines: list[Machine],
         tight: list[Machine],
         requests: defaultdict[Machine, list[protocol.SurplusCopy]],
-    ) -> None:
+    ) -> bool:
+        """Add the surplus copies of archive to requests, and return whether there are any."""
+        request_count = sum(map(len, requests.values()))
         replica_count = self._context.run.options.count_replicas(len(machines), len(machines))
         domains = map_failure_domains({machine.id.name: machine.zone for machine in machines})
         holders: defaultdict[int, list[Machine]] = defaultdict(list)
@@ -88,6 +95,7 @@ class SurplusCopies:
                     ]
                     addresses = [other.choose_worker().address for other in holders[chunk]]
                     requests[machine].append(protocol.SurplusCopy(archive.step, chunk, addresses))
+        return sum(map(len, requests.values())) > request_count
 
 
 def _get_free_bytes(machine: Machine) -> float:
