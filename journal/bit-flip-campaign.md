@@ -25,10 +25,13 @@ it had written. About a quarter of those ended the process or its term, which is
 
 **Fix.** The coordinator exits with 1, and `train`, up to eight times, or systemd restarts it. The stalls fell from 5 in 400 trials to 4 in 1,000.
 
-**Open.** A process cannot detect all of its own damage. Counting every failed request would let a client end the coordinator. A complete fix is a
-second process that reads the status and kills the first; that was not built.
+A process cannot detect all of its own damage, so [a second process](bug-damaged-coordinator-hangs.md) now ends a coordinator whose port does not answer.
 
-**Tests.** `tests/cluster/test_damaged_coordinator.py`, where the stopped event loop is an expected failure.
+**With that process**, seeds 46 to 49 had 250 trials each: 805 harmless, 194 repaired and one stall, trial 218 of seed 47. Its status answered, and said for 60 s that the save waited for
+two voters. The stacks showed idle threads, and the event loop sending a message in response to a worker's. So the leader probably repeated a request to them; the flipped
+value is unknown. The next coordinator finished the job within a second. **Open:** the monitor cannot see that.
+
+**Tests.** `tests/cluster/test_damaged_coordinator.py`, where that stall is an expected failure.
 
 ## The earlier campaigns
 

@@ -12,3 +12,6 @@
 
 **Reruns.** The scripts for the ledger page and the manifests timed out in their set-up on an overloaded host. Both passed with longer timeouts, and with
 `--recompute-fraction 0` in the training that only prepares the case.
+
+The script for the manifests edits a backup's manifest, which has since got a checksum, so its archives were ignored. A copy that also removes `record_hash`
+resumed with 270 archives after 63 s, within the script's own timeouts.

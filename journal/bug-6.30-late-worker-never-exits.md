@@ -17,4 +17,8 @@ The question is which job a `worker` command was started for. It knows that only
 **Rejected.** A timeout would end the workers of a coordinator that is still queued. A mark that the last command did not exit with 0 is also left by a machine that crashed in the last job and
 is now started for the next. A final record on the worker's own disk precedes the last backup, which still needs the worker. A process that lingers at the coordinator's port would end the next job's early workers.
 
+**A second look** at the third case found nothing more to try. Cut the worker off at step k. In one history the others finish and exit; in the other they lose power at step k, and later need its vote and chunks.
+It has the same disk, and gets the same refusals, in both. A coordinator that waits for every lost machine never exits after a real loss. Workers have no address of the control store,
+and a finished backup is optional, and may be of an earlier run of the same job.
+
 **Tests.** In `tests/cli/test_real_cluster_liveness.py`, the two tests of a worker that missed the end. `test_worker_that_starts_after_the_end_exits` is the fourth case, like the script, and is expected to fail.

@@ -15,4 +15,8 @@ whose manifest was in flight. Now the shards' names decide, not the step.
 **Tests.** `tests/cluster/test_backup_cleanup.py`. The tester's script passed with `--after-manifest`, and in two of three runs without. In the third, the abandoned
 upload was deleted and one backup succeeded, and later ones failed with ENOSPC. Probably the ledgers filled the disk: it has room for 1,150 entries in all three.
 
-**Open.** The upload of another directory, of an earlier boot, or with a ledger stays until a later manifest exists (`xfail` case `other`).
+**Any other upload**, of another directory or boot, or with a ledger, may have a writer that is only paused. The leader first writes an empty `UPLOAD_ID.cancelled` beside its shards,
+and then deletes it unless it has a manifest, or a ledger less than 300 s old. A writer looks for that file after its ledger and after its manifest, so it confirms no step that is about to be deleted.
+A manifest that arrives even later is skipped by readers, and does not count as one of the two retained steps.
+
+**Cost.** Two more reads of the index for each backup. On a tight disk, a crash between the ledger and the manifest delays backups by 300 s.

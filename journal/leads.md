@@ -7,7 +7,7 @@ load than cores, so their durations are upper bounds. A link names the bug's own
 |---|---|
 | Healthy machines are evicted when two jobs share their cores | Not reproduced: two jobs of four machines each ran on four cores for 240 s without a quarantine. |
 | A long ledger looks like a stuck disk | Fixed for [voters](bug-6.17-long-ledger-election.md) and for [joiners](bug-new-ledger-copy-looks-like-stuck-disk.md). With 990,000 entries (1.1 GB), the coordinator's own write also timed out in one of two runs. That ended a term; the next one finished. |
-| 185 archives of 16,000 chunks block the leader's event loop | **Reproduced, and left:** `/healthz` took up to 3.9 s while the archives were copied. No machine or term was lost for it, with the default store; etcd's lease of 4 s was not tried. The attempt showed [another bug](bug-new-queued-archive-counts-as-lost.md). |
+| 185 archives of 16,000 chunks block the leader's event loop | [Fixed](bug-new-archives-block-event-loop.md): `/healthz` took up to 3.9 s while the archives were copied. No machine or term was lost for it, with the default store; etcd's lease of 4 s was not tried. The attempt showed [another bug](bug-new-queued-archive-counts-as-lost.md). |
 | The lease is not renewed while the ledger is read | [Fixed](bug-6.17-long-ledger-election.md) |
 | A coordinator needs 35 s to start | Reproduced, and left as a matter of speed: `--resume` took 16 and 27 s with those archives, and 51 and 80 s with that ledger. |
 | `--store sqlite://FILE` renames a foreign file | [Fixed](bug-new-sqlite-store-replaces-foreign-file.md) |

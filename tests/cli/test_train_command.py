@@ -69,7 +69,7 @@ def test_dead_processes_are_restarted_and_none_outlives_the_command(tmp_path, en
         step = wait_for_progress(url).saved_step
 
         descendants = [child.pid for child in psutil.Process(train.pid).children(recursive=True)]
-        assert len(descendants) == 5
+        assert len(descendants) == 6  # the launcher, the coordinator, its monitor, 3 workers
         train.kill()
         wait_until(lambda: not any(map(is_alive, descendants)))
     assert run_json_command("status", run)["saved_step"] >= step

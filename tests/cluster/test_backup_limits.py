@@ -14,5 +14,6 @@ def test_ledger_of_16000_tensors_is_read_back(tmp_path, monkeypatch):
     entry = link_entry(job, None, replace(build_ledger(job)[0], tensor_hashes=("0" * 8,) * 16_000))
     history = build_history(job, [entry])
     monkeypatch.setattr(store.checkpoints, "has_intact_chunks", lambda _: True)
+    monkeypatch.setattr(store.checkpoints, "has_valid_upload", lambda _: True)
     store.write_manifest(history, ())
     assert store.has_history(history, ())

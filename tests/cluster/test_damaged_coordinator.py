@@ -21,7 +21,7 @@ pytestmark = pytest.mark.slow
 
 IMPORTS = """
 import asyncio, concurrent.futures.thread, signal, time
-from exactring.cluster.control.commit import saves
+from exactring.cluster.control.commit import publisher, saves
 from exactring.cluster.coordinator import access, candidate, http_api, server, storage
 from exactring.cluster.coordinator import liveness, worker_connection
 liveness.MIN_STALL_TIMEOUT_S, liveness.BLOCKED_LOOP_TIMEOUT_FACTOR = 5, 0
@@ -82,6 +82,21 @@ def test_a_coordinator_with_a_lasting_defect_exits(tmp_path, name):
 
         wait_until(has_exited, 120, 0.1)
         assert process.returncode == exit_code
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="its port still answers")
+def test_a_coordinator_that_answers_but_never_publishes_exits(tmp_path):
+    code = f"{IMPORTS}publisher.Publisher._is_stored = lambda *_: False\nimport exactring.__main__"
+    job, directory = write_job_file(tmp_path / "job.toml"), tmp_path / "run"
+    command = sys.executable, "-c", code, "coordinator", job, "--run-dir", directory
+    options = "--listen", "127.0.0.1:0", "--failure-timeout", "1"
+    with ExitStack() as stack:
+        process = stack.enter_context(subprocess.Popen([*command, *options]))
+        stack.callback(process.kill)
+        url = wait_until(lambda: read_cluster_info(directory), COMMAND_TIMEOUT_S).url
+        for machine in "ab":
+            start_machine(stack, url, tmp_path / machine, "--threads", 1)
+        assert process.wait(20) != 0
 
 
 @pytest.mark.parametrize("name", ["workers", "blocked_loop"])
