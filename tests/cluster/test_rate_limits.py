@@ -4,7 +4,7 @@ from random import Random
 
 from exactring.cluster.coordinator.storage import BURST_EVENT_COUNT, EventLog
 from exactring.cluster.disk.run_directory import read_event_log
-from exactring.cluster.launch.logs import BURST_LINE_COUNT, RateLimitFilter
+from exactring.cluster.logs import BURST_LINE_COUNT, RateLimitFilter
 from exactring.cluster.rate_limit import RateLimiter
 
 

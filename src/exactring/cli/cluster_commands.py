@@ -145,7 +145,7 @@ def run_coordinator(
     from exactring.cluster.backup.shards import is_backup
     from exactring.cluster.coordinator import server
     from exactring.cluster.intervals.server import run_interval_coordinator
-    from exactring.cluster.launch.logs import configure_logging
+    from exactring.cluster.logs import configure_logging
     from exactring.saved_state.bundle import is_bundle
     from exactring.transient_errors import reclassify_disk_faults
 
@@ -252,8 +252,8 @@ def run_worker(
     exit_when_done: run_options.ExitWhenDoneOption = False,
 ) -> None:
     """Start and supervise one machine's workers."""
-    from exactring.cluster.launch.logs import configure_logging
     from exactring.cluster.launch.supervisor import run_supervisor
+    from exactring.cluster.logs import configure_logging
     from exactring.datasets.bundle_files import check_outside_bundles
 
     check_outside_bundles(data_directory.resolve().parent, f"--data-dir {data_directory}")

@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from exactring.cluster.launch.logs import configure_logging
+from exactring.cluster.logs import configure_logging
 from exactring.cluster.network.credentials import load_client_context
 from exactring.cluster.processes import FAILURE_EXIT_CODE, exit_with_parent
 from exactring.errors import InputError

@@ -32,7 +32,6 @@ from exactring.cluster.launch.local_cluster import (
     decode_settings,
     plan_machines,
 )
-from exactring.cluster.launch.logs import configure_logging
 from exactring.cluster.launch.paused_workers import PauseMonitor
 from exactring.cluster.launch.supervisor import (
     format_worker_name,
@@ -41,6 +40,7 @@ from exactring.cluster.launch.supervisor import (
     lock_data_directory,
     run_named_worker,
 )
+from exactring.cluster.logs import configure_logging
 from exactring.cluster.network.addresses import format_url, open_listener, split_url
 from exactring.cluster.processes import Child, ProcessGroup, exit_with_parent
 from exactring.cluster.settings import CoordinatorSettings, WorkerSettings

@@ -19,8 +19,8 @@ from exactring.cluster.handover.final_attempts import attempt_handover, finish_h
 from exactring.cluster.handover.peer_book import read_peers
 from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
 from exactring.cluster.launch.kernel_pages import copy_kernel_pages_at_fork
-from exactring.cluster.launch.logs import configure_logging
 from exactring.cluster.launch.paused_workers import PauseMonitor
+from exactring.cluster.logs import configure_logging
 from exactring.cluster.network.addresses import open_listener, split_url
 from exactring.cluster.network.credentials import (
     check_listen_host,
