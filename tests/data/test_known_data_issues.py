@@ -17,7 +17,7 @@ from tests.support.exclusions import (
     exclude_values,
     list_job_excluded,
 )
-from tests.support.tables import assert_batches_equal, format_csv
+from tests.support.tables import format_csv
 
 RELEASED = Dialect(reader_version=3)
 
@@ -37,14 +37,6 @@ def expect_failure(reason, raises=AssertionError):
 def test_job_on_a_released_dataset_compares_exactly(preparer, cells, selection, expected):
     select_rows(preparer, cells, keys=["id"], dialect=RELEASED)
     assert list_job_excluded(preparer.output, f'column = "id"\n{selection}') == expected
-
-
-@expect_failure("a model of an earlier release reads 2,0 as another category than 2")
-def test_released_model_applies_a_decimal_comma_to_categories(preparer):
-    select_rows(preparer, ["2", "3"] * 2, categorical=["id"], dialect=RELEASED)
-    source = preparer.write_file(format_table(["2,0", "3,0"] * 2, ";"))
-    actual = preparer.encode_inputs(source, dialect=Dialect(decimal_mark=","))
-    assert_batches_equal(actual, preparer.read_records())
 
 
 def test_parquet_copy_of_a_csv_file_does_not_double_the_records(preparer):

@@ -7,6 +7,9 @@ import pytest
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.data.test_exact_exclusions import format_table, select_rows
+from tests.support.tables import assert_batches_equal
+
+RELEASED = Dialect(reader_version=3)
 
 
 def encode_first_row(preparer, cell, other_age="21", separator=";", **options):
@@ -58,3 +61,21 @@ def test_zero_fraction_has_one_key_in_files_with_different_separators(preparer, 
     paths[1].write_text(paths[1].read_text().replace(";20;", ";30;"))
     result = preparer.prepare_inputs(paths, categorical=["id"])
     assert result.manifest.preprocessing.categorical_columns[0].cardinality == 4
+
+
+def test_released_model_applies_a_decimal_comma_to_categories(preparer):
+    select_rows(preparer, ["2", "3"] * 2, categorical=["id"], dialect=RELEASED)
+    source = preparer.write_file(format_table(["2,0", "3,0"] * 2, ";"))
+    actual = preparer.encode_inputs(source, dialect=Dialect(decimal_mark=","))
+    assert_batches_equal(actual, preparer.read_records())
+
+
+def test_released_model_keeps_known_comma_keys_and_lists_of_codes(preparer):
+    cells = ["2,0", "2", "1.1", "3"] * 2
+    select_rows(preparer, cells, categorical=["id"], dialect=RELEASED)
+    known, unknown = preparer.read_records().categories[:4, 0], encode_first_row(preparer, "B")
+    assert encode_first_row(preparer, "1,10", "21.5") == unknown
+    assert encode_first_row(preparer, "1,10") == unknown
+    source = preparer.write_file(format_table(["2,0", "2", "1,10", "3,0", "3"] * 2, ";"))
+    actual = preparer.encode_inputs(source, dialect=Dialect(decimal_mark=",")).categories[:5, 0]
+    assert actual.tolist() == [*known, known[3]]

@@ -45,10 +45,17 @@ from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Inputs, Warn, list_sources
 from exactring.ingest.tables.targets import parse_labels, parse_weights
 from exactring.ingest.tables.values.dates import STRPTIME_EARLIEST_YEAR
-from exactring.ingest.tables.values.key_shapes import UNAMBIGUOUS_SHAPES
+from exactring.ingest.tables.values.key_shapes import (
+    FRACTION_SHAPE,
+    UNAMBIGUOUS_SHAPES,
+    ZERO_FRACTION_SHAPE,
+    split_by_shape,
+)
 from exactring.ingest.tables.values.text import (
     DEFAULT_MISSING_VALUES,
     build_text_array,
+    canonicalize_keys,
+    convert_decimal_comma,
     parse_texts,
 )
 from exactring.ingest.training_profile import TrainingProfile
@@ -164,6 +171,8 @@ def get_reading_rules(
 
 def _fix_text_marks(notation: StoredNotation, preprocessing: Preprocessing) -> StoredNotation:
     """If training had no category of the shape of 2,5, only the number 2.5 can be a known one."""
+    if not notation.applies_mark_to_keys:  # its training recorded no shapes
+        return notation
     text_marks = dict(notation.text_marks or {})
     for name in (column.name for column in preprocessing.categorical_columns):
         if name not in (notation.column_decimal_marks or {}):
@@ -245,7 +254,10 @@ class InputEncoder:
 
         def encode_chunk(chunk: Chunk) -> EncodedRows:
             chunk.refuse_footer()
-            batch = encoder.encode_features(self._parser.parse_chunk(chunk))
+            features = self._parser.parse_chunk(chunk)
+            if not self._notation.applies_mark_to_keys:
+                features = self._convert_unknown_keys(features, chunk)
+            batch = encoder.encode_features(features)
             refuse_undecided_categories(
                 chunk, self._parser.categorical_names, rules, encoder.find_categories
             )
@@ -270,6 +282,21 @@ class InputEncoder:
         )
         yield from self._pool.map_items(encode_chunk, reader.read_chunks())
         training_check.report_findings(drift_check, warn)
+
+    def _convert_unknown_keys(self, features: Features, chunk: Chunk) -> Features:
+        """For a model whose training kept decimal commas, replace an unknown 2,0 by a known 2."""
+        keys, columns = features.keys, features.key_columns
+        if not (masks := split_by_shape(keys)).keys() & {ZERO_FRACTION_SHAPE, FRACTION_SHAPE}:
+            return features
+        numbers = canonicalize_keys(build_text_array(map(convert_decimal_comma, keys.to_pylist())))
+        is_candidate = self._encoder.find_categories(keys, columns) == OTHER_CATEGORY
+        is_candidate &= self._encoder.find_categories(numbers, columns) != OTHER_CATEGORY
+        is_converted = np.zeros(len(keys), np.bool_)
+        for shape in masks.keys() & {ZERO_FRACTION_SHAPE, FRACTION_SHAPE}:
+            for index in np.flatnonzero(masks[shape] & is_candidate):
+                name = self._parser.categorical_names[columns[index]]
+                is_converted[index] = chunk.notation.find_text_mark(name, shape) == ","
+        return features._replace(keys=pc.if_else(is_converted, numbers, keys))
 
 
 def read_vocabulary(path: Path, column: CategoricalColumn) -> pa.Array:
