@@ -158,7 +158,7 @@ These were added since d76b007. The changelog's upgrade steps have the earlier o
 
 | Use | Why it is refused | Can the refused use be correct? |
 |---|---|---|
-| `verify --expect CHAIN_HASH` of a bundle with an exclusion after its last step, even a finished one | That hash does not cover it | Yes: an honest bundle needs the job hash too |
+| `verify --expect CHAIN_HASH` of a bundle with an exclusion after its last step ([no longer](bug-new-finished-bundle-needs-job-hash.md) of a finished one) | That hash does not cover it | Yes: an honest bundle needs the job hash too |
 | `--preprocessing` of format 1 with excluded records; it used to warn | The values were not stored | Yes, if they were excluded by index or are passed again |
 | A range over a cell that only a global `--missing-value` makes missing, in a `--key` column that is no feature | It may be an identifier | Yes: `90..` on days past due with the code 999 was right |
 | Two files with the same values | The rows would count twice | Rarely |

@@ -37,7 +37,7 @@ load than cores, so their durations are upper bounds. A link names the bug's own
 | Malformed messages from the coordinator | A ring worker reconnects. That of a parallel replay is [fixed](bug-new-malformed-interval-reply.md). Well-formed messages with false content were not tried. |
 | A mount with `lost+found` | [Fixed](bug-new-replay-refuses-new-file-system.md) |
 | A backup without `backup.json` | [Fixed](bug-new-backup-without-marker.md) |
-| `predict` to a bind-mounted file | Reproduced, and left: it exits with 2 and names the cause. Such a file cannot be replaced atomically, so mount its directory. |
+| `predict` to a bind-mounted file | [Fixed](bug-new-bind-mounted-output.md) |
 | Two validators delete each other's checkpoint | Not tried: `best/` [has a lock](bug-new-second-train-replaces-best.md) now. |
 | `compile` trusts its marker | [Fixed](bug-new-compile-trusts-marker.md) |
 | `worker` accepts a `train` directory | [Fixed](bug-new-worker-blocks-train-directory.md) |

@@ -41,9 +41,7 @@ def test_chain_hash_covers_an_exclusion_after_the_last_step(tmp_path):
         verify_bundle(bundle, chain_hash)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=MismatchError, reason="plain bytes are not read as a UUID"
-)
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="plain bytes are not read as a UUID")
 def test_erasure_may_save_a_uuid_key_as_bytes(tmp_path):
     """Polars drops the logical type."""
     keys = pa.array([random.Random(seed).randbytes(16) for seed in range(ROW_COUNT)], pa.uuid())
