@@ -16,5 +16,5 @@ The independent test of this fix showed that joiners also ended the wait for a l
 
 **Cost.** One more generation change if machines join while there is no leader.
 
-**With `--replicas 2`,** a member that was absent for over T/2 left one copy of some chunks, and the new leader then started with the joiners too. It has already waited for that member, so it now
-starts with the former members: `test_joiners_pass_their_probation_if_a_late_member_leaves_one_replica`.
+**With `--replicas 2`,** a member that was absent for over T/2 left one copy of some chunks, and the new leader then started with the joiners too. So did a running leader after a crash.
+That rule is for a member that restarts. If a new machine is connected, the generation now starts with the remaining members: `test_joiners_pass_their_probation_if_a_late_member_leaves_one_replica`.

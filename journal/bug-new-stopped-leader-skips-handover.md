@@ -12,6 +12,6 @@ Machines that joined between `stop` and its save also counted as members, not as
 **Fix.** A leader that exits on a signal always waits for a handover that is under way. An idle leader could exit before the notices arrive, so it waits T/10 for them if there are
 replacements or non-voters. Machines that connect after `stop` do not raise `machine_count`.
 
-**Tests.** `test_leader_that_gets_sigterm_moves_the_votes_before_it_exits` and `test_leader_of_a_stopped_job_awaits_notices_that_follow_its_own_sigterm`.
+**Tests.** `test_leader_that_gets_sigterm_moves_the_votes_before_it_exits` and `test_leader_of_a_stopped_job_awaits_notices_that_follow_its_own_sigterm`; with real processes, `tests/cli/test_leaves_with_coordinator.py`.
 
 **Cost.** That wait of T/10.

@@ -9,8 +9,8 @@ from tests.simulation.worker import Worker
 from tests.simulation.world import run_for
 
 
-def check_probation(monkeypatch, world, crashed_count=0):
-    """Two machines join, and crashed_count members crash, while the coordinator restarts."""
+def check_probation(monkeypatch, world, crashed_count=0, restarts_coordinator=True):
+    """Two machines join, and crashed_count members crash, at the same time."""
     prepared_hosts = set()
     prepare_generation = Worker._prepare_generation
 
@@ -21,7 +21,8 @@ def check_probation(monkeypatch, world, crashed_count=0):
 
     run_until_step(world, 20)
     monkeypatch.setattr(Worker, "_prepare_generation", record_probation)
-    restart_coordinator(world)
+    if restarts_coordinator:
+        restart_coordinator(world)
     kill_machines(world, sorted(world.workers)[:crashed_count])
     joiners = {world.add_machine() for _ in range(2)}
     run_for(world, 10)
@@ -54,5 +55,9 @@ def test_joiners_do_not_end_the_wait_for_a_late_member(monkeypatch):
     check_probation(monkeypatch, world)
 
 
-def test_joiners_pass_their_probation_if_a_late_member_leaves_one_replica(monkeypatch):
-    check_probation(monkeypatch, create_world(7, step_count=2000, replicas=2), crashed_count=1)
+@pytest.mark.parametrize("restarts_coordinator", [False, True])
+def test_joiners_pass_their_probation_if_a_late_member_leaves_one_replica(
+    monkeypatch, restarts_coordinator
+):
+    world = create_world(7, step_count=2000, replicas=2)
+    check_probation(monkeypatch, world, 1, restarts_coordinator)

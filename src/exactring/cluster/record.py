@@ -129,7 +129,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     spare_saves: tuple[CheckpointId, ...] = ()
     pinned_saves: tuple[CheckpointId, ...] = ()  # readers are copying them
     lost_head: LostHead | None = None  # readers get no head until step has reached it
-    resumed_run_id: str | None = None  # set when a backup is resumed on outdated disks of its run
+    resumed_run_id: str | None = None  # set when a run resumes on outdated disks
     exported_step: Natural | None = None  # if it equals step, a bundle has all of the ended run
     stopped_at_unix_s: float | None = None  # set by `stop`; a coordinator started later resumes
     failure: Failure | None = None  # an overflow, which every rerun would repeat

@@ -477,7 +477,7 @@ class Recovery:
         return True
 
     def _resume_from_memory(self, usable: list[Machine], workers: list[Worker]) -> bool:
-        """Start at once with the admitted workers, if they suffice and have every chunk twice.
+        """Start at once with the admitted workers, if they suffice and have every chunk.
 
         The others then pass their probation beside that generation. Return False if they are
         needed now, or if state must come from disks. Disks are listed only if it may, since that
@@ -498,13 +498,18 @@ class Recovery:
         if copy_count == 0 or is_behind or self._expects_later_step(point, memories):
             self._refresh_listings()
             return False
-        if copy_count < MIN_HOLDER_COUNT and self._previous:  # a new leader has waited already
+        if copy_count < MIN_HOLDER_COUNT and not self._has_new_machines(workers, admitted):
             return False
         self.pause_reason = None
         if self._previous is None:
             self._admitted_workers = set(admitted)
         self._launch_generation(point, admitted, memories)
         return True
+
+    def _has_new_machines(self, workers: list[Worker], admitted: list[Worker]) -> bool:
+        """A member that restarts may restore its replicas at once, but these need a probation."""
+        known = (*admitted, *(self._previous.workers if self._previous else ()))
+        return not {w.hello.machine for w in known}.issuperset(w.hello.machine for w in workers)
 
     def _refresh_listings(self) -> None:
         if self._are_listings_outdated:
