@@ -8,6 +8,8 @@
 
 **Fix.** Two groups like `4100-5678` also have their joined form. Points and slashes between long groups of digits count as hyphens, and a GUID loses its braces.
 
+The independent test of this fix found a regression: a released exclusion of `41005678` gained the `4100-5678` beside it. A key that only a new form makes a variant now stays if its file has the released key.
+
 **Rejected.** Removing all punctuation would join `192.168.1.11` and `192.168.11.1`, two e-mail addresses, or the subaccount `12345-6` and the account `123456`.
 
 **Still open.** An earlier release stored only the digests of its own forms, from which the new ones cannot be computed. `test_released_key_is_excluded_without_its_separators` is expected to fail.

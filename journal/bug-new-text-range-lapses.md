@@ -17,8 +17,10 @@ decides which of these differences mark other keys: those that occur beside a ke
 | Store a digest of each selected key | It misses new keys in the range, and a range may exceed the limit of digests |
 | Decide for each file | The dataset hash would depend on the split into files |
 
+The independent test of this fix found that ranges of `LN/2020/4100` and `L4100-5678` still missed their joined keys. They now use the separator rules of values.
+
 **Limits.** An earlier release stored no decision, and a bundle has no keys. So after an upgrade, an input with `L12` and `l13` may be an unchanged file with two series or a partly respelled one.
-`l13` stays, with a warning. Text order also puts `L2` into `L10..L30`; a later `L002` is not in it, since it may have been `L02`.
+`l13` stays, with a warning. Text order also puts `L2` into `L10..L30`; a later `L002` is not in it, since it may have been `L02`. `L1000` is in `L100..L199`, and so is its variant `L01000`.
 
 **Test.** `tests/data/test_range_variants.py` and `tests/data/test_exclusion_histories.py`. Of 300 seeded histories of three weeks, half of them begun by commit e7e2432, 136 missed a key before the fix. Now all select exactly the expected records.
 

@@ -16,6 +16,7 @@ from tests.support.exclusions import exclude_values
     ("keys", "later_keys"),
     [
         (["123456789012", "223456789012"], ["1.23457E+11", "2.23457E+11"]),
+        (["20200315", "20200415"], ["3/15/20", "4/15/20"]),
     ],
 )
 def test_respelled_key_is_excluded_or_refused(preparer, keys, later_keys):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from exactring.ingest.options import Dialect
 from tests.data.test_exact_exclusions import select_rows
 from tests.support.exclusions import exclude_values
 
@@ -61,3 +62,14 @@ def test_packed_date_selects_its_later_spellings(preparer, role, keys, dates):
     select_rows(preparer, keys * 2, exclude_values("id", keys[0]), **{role: ["id"]})
     for _ in range(2):
         assert select_rows(preparer, [*dates * 2, ""], preprocessing=preparer.output) == [0, 2]
+
+
+@pytest.mark.parametrize(
+    ("key", "other_key"), [("41005678", "4100-5678"), ("a100", "A/100"), ("202001", "2020-01")]
+)
+def test_key_beside_a_released_exclusion_stays(preparer, key, other_key):
+    cells, options = [key, other_key, *"ABCD"], {"dialect": Dialect(reader_version=3)}
+    assert select_rows(preparer, cells, exclude_values("id", key), keys=["id"], **options) == [0]
+    assert select_rows(preparer, cells, preprocessing=(released := preparer.output)) == [0]
+    assert select_rows(preparer, cells[1:], preprocessing=preparer.output) == []
+    assert select_rows(preparer, cells[1:], preprocessing=released) == [0]

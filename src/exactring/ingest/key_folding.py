@@ -17,7 +17,7 @@ from exactring.kernels.jit import compile_kernel, inline_kernel
 _ZERO, _NINE, _LOWER_A, _LOWER_Z, _POINT, _COMMA = b"09az.,"
 _SPACE, _HYPHEN, _UNDERSCORE, _APOSTROPHE, _QUOTE, _EQUALS = b" -_'\"="
 _CASE_OFFSET = ord("a") - ord("A")
-MIN_SEGMENTED_BYTES = 11  # as 123-45-6789 has; a short 1-23 is another key than 12-3
+_MIN_SEGMENTED_BYTES = 11  # as 123-45-6789 has; a short 1-23 is another key than 12-3
 _MIN_SEGMENTED_DIGIT_COUNT = 9  # as 12-3456789 has
 _ISO_DAY = r"^(?:19|20)\d\d-[01]\d-[0-3]\d$"
 _ISO_MONTH = r"^((?:19|20)\d\d)-(0[1-9]|1[0-2])$"
@@ -80,7 +80,7 @@ def _fold_texts(
         new_offsets[row + 1] = size
 
 
-def fold_keys(keys: pa.Array, min_segmented_bytes: int = MIN_SEGMENTED_BYTES) -> pa.Array:
+def fold_keys(keys: pa.Array, min_segmented_bytes: int = _MIN_SEGMENTED_BYTES) -> pa.Array:
     """Return keys without case, padding zeros, separators and a spreadsheet's text guard.
 
     A flag like true or N becomes 1 or 0.
@@ -111,10 +111,25 @@ def list_folded_forms(keys: pa.Array, has_second_forms: bool = True) -> tuple[pa
     if has_second_forms and _IS_PUNCTUATION[get_text_buffers(keys)[1]].any():
         indices = np.flatnonzero(pc.match_substring_regex(keys, _PUNCTUATED))
         if len(indices) > 0:
-            texts = pc.replace_substring_regex(pc.utf8_trim(keys.take(indices), "{}"), "[./]", "-")
+            texts = convert_punctuation(keys.take(indices))
             forms, sources = _list_separator_forms(texts, has_second_forms)
             return pa.concat_arrays([folded, forms]), np.append(rows, indices[sources])
     return folded, rows
+
+
+def convert_punctuation(keys: pa.Array) -> pa.Array:
+    """Return keys with a hyphen for each point or slash that is a separator, and bare GUIDs."""
+    if not (is_punctuated := pc.match_substring_regex(keys, _PUNCTUATED)).true_count:
+        return keys
+    texts = pc.replace_substring_regex(pc.utf8_trim(keys, "{}"), "[./]", "-")
+    return pc.if_else(is_punctuated, texts, keys)
+
+
+def match_joinable_keys(keys: pa.Array) -> pa.Array:
+    """Return which keys are the same key without the separators between their digits."""
+    is_long = pc.greater_equal(pc.binary_length(keys), _MIN_SEGMENTED_BYTES)
+    pattern = rf"{_TWO_GROUPS}|(?:\d\D*){{{_MIN_SEGMENTED_DIGIT_COUNT}}}"
+    return pc.or_(is_long, pc.match_substring_regex(keys, pattern))
 
 
 def _list_separator_forms(keys: pa.Array, has_second_forms: bool) -> tuple[pa.Array, Int64Array]:
@@ -156,7 +171,7 @@ def list_flag_forms(folded: pa.Array) -> tuple[pa.Array, Int64Array]:
 def _add_separator_forms(keys: pa.Array, folded: pa.Array) -> tuple[pa.Array, Int64Array]:
     rows = np.arange(len(keys))
     separated, joined = fold_keys(keys, sys.maxsize), fold_keys(keys, 0)
-    is_short = pc.less(pc.binary_length(separated), MIN_SEGMENTED_BYTES)
+    is_short = pc.less(pc.binary_length(separated), _MIN_SEGMENTED_BYTES)
     others = np.flatnonzero(pc.and_(is_short, pc.not_equal(separated, joined)))
     if len(others) == 0:
         return folded, rows

@@ -28,7 +28,12 @@ from exactring.ingest.exclusions.carried_exclusions import (
     match_valid_cells,
 )
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
-from exactring.ingest.key_folding import list_cell_forms, list_flag_forms, list_folded_forms
+from exactring.ingest.key_folding import (
+    fold_keys,
+    list_cell_forms,
+    list_flag_forms,
+    list_folded_forms,
+)
 from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.tables.values.dates import parse_dates
@@ -130,6 +135,8 @@ class VariantMatcher:
         self.distinct_keys: set[str] = set()  # that were found beside one of keys
         self._search_result: pa.Array | None = None
         self._distinct_fractions: pa.Array | None = None
+        self._released_digests = digests.get("released", b"")
+        self._released_distinct_keys: pa.Array | None = None
         self._has_only_flags: bool | None = None
         self._lock = threading.Lock()
 
@@ -157,6 +164,7 @@ class VariantMatcher:
                 is_carried[is_carried] = ~self._keep_distinct_fractions(
                     column, items.filter(is_carried)
                 )
+            is_carried[is_carried] = ~self._keep_released_keys(column, keys.filter(is_carried))
         rows = np.union1d(np.flatnonzero(is_carried), owners[groups >= 0])  # of keys
         for items in (keys, texts):
             rows = rows[~self._match_digests(self._distinct, items.take(rows))]
@@ -225,13 +233,7 @@ class VariantMatcher:
         """Read the column of the whole input, at the first variant and only once."""
         with self._lock:
             if self._search_result is None:
-                keys, files = [], read_keys(column, _encode_variant_keys)
-                for _, parts in itertools.groupby(files, operator.itemgetter(0)):
-                    search = VariantSearch(self._index)
-                    for _, encoded in parts:
-                        search.add_cells(encoded)
-                    keys += search.list_variants(is_distinct=True)
-                self._search_result = build_text_array(keys)
+                self._search_result = _list_distinct_keys(column, self._index)
             return self._search_result
 
     def _keep_distinct_fractions(self, column: Column, keys: pa.Array) -> Mask:
@@ -244,6 +246,30 @@ class VariantMatcher:
             is_distinct = convert_to_mask(pc.is_in(keys, self._distinct_fractions))
             self.distinct_keys.update(keys.filter(is_distinct).to_pylist())
         return is_distinct
+
+    def _keep_released_keys(self, column: Column, keys: pa.Array) -> Mask:
+        """Like _keep_distinct_fractions, for the other forms that reader version 3 lacked."""
+        if not self._released_digests or len(self._remove_released_variants(keys)) == 0:
+            return np.zeros(len(keys), np.bool_)
+        with self._lock:
+            if self._released_distinct_keys is None:
+                self._released_distinct_keys = self._search_beside_released_keys(column)
+            is_distinct = convert_to_mask(pc.is_in(keys, self._released_distinct_keys))
+            self.distinct_keys.update(keys.filter(is_distinct).to_pylist())
+        return is_distinct
+
+    def _remove_released_variants(self, keys: pa.Array) -> pa.Array:
+        if len(keys) == 0:
+            return keys
+        return keys.filter(~self._match_digests(self._carried, fold_keys(keys)))
+
+    def _search_beside_released_keys(self, column: Column) -> pa.Array:
+        matcher, parts = _build_matcher(self.name, self._released_digests), [build_text_array([])]
+        for _, encoded in read_keys(column):
+            texts = encoded.texts.drop_null()
+            parts.append(texts.filter(self._match_digests(matcher, texts)))
+        index = FoldedIndex(pc.unique(pa.concat_arrays(parts)), has_second_forms=True)
+        return self._remove_released_variants(_list_distinct_keys(column, index))
 
     def _search_fractions(self, column: Column) -> Iterator[str]:
         """Yield each fraction whose file has all the carried keys that it is a variant of.
@@ -281,6 +307,17 @@ class VariantMatcher:
                 self._has_only_flags = _has_only_flags(column)
         is_match &= bool(self._has_only_flags)
         return forms.filter(is_match), rows[is_match]
+
+
+def _list_distinct_keys(column: Column, index: FoldedIndex) -> pa.Array:
+    """Return the variants that share an input file with their key of index."""
+    keys, files = [], read_keys(column, _encode_variant_keys)
+    for _, parts in itertools.groupby(files, operator.itemgetter(0)):
+        search = VariantSearch(index)
+        for _, encoded in parts:
+            search.add_cells(encoded)
+        keys += search.list_variants(is_distinct=True)
+    return build_text_array(keys)
 
 
 def _encode_variant_keys(column: Column) -> CellKeys:

@@ -21,7 +21,7 @@ from exactring.ingest.exclusions.carried_exclusions import (
     digest_tokens,
     is_text_range,
 )
-from exactring.ingest.key_folding import MIN_SEGMENTED_BYTES
+from exactring.ingest.key_folding import convert_punctuation, match_joinable_keys
 from exactring.ingest.key_variants import MAX_LISTED_COUNT, format_key_list, read_keys
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.tables.values.keys import CellKeys
@@ -37,6 +37,7 @@ from exactring.job.arrays import Int64Array
 # A difference is a sum of these bits. It is 0 for a key in the range as written.
 _CASE, _MORE_ZEROS, _FEWER_ZEROS, _SEPARATORS = 1, 2, 4, 8
 _DIFFERENCE_COUNT, _OUTSIDE = 16, -1
+_SPLIT_DIGITS = r"\d[-_ ,./]\d"
 _FIRST_NUMBER = r"(?s)^(?P<prefix>[^\d.]*)(?P<digits>\d+)(?P<suffix>.*)$"
 
 
@@ -145,6 +146,10 @@ class RangeVariantMatcher:
             is_present = np.zeros(_DIFFERENCE_COUNT, np.bool_)
             for _, encoded in read_keys(column, _encode_text_keys):
                 differences = self.find_differences(encoded.texts)
+                if pc.match_substring_regex(self._ends, _SPLIT_DIGITS).false_count == 0:
+                    # L41005678 is in L4100-5678..L4149-5678, but has another spelling.
+                    is_split = pc.match_substring_regex(encoded.texts, _SPLIT_DIGITS)
+                    differences = differences[convert_to_mask(is_split) | (differences != 0)]
                 is_present[differences[differences >= 0]] = True
             self._is_distinct, self._is_decided = is_present & is_present[0], True
 
@@ -173,8 +178,12 @@ def _iterate_spellings(
     keys: pa.Array, ends: pa.Array
 ) -> Iterator[tuple[pa.Array, pa.Array, Int64Array]]:
     """Yield keys and ends in each common spelling, with the difference of each key."""
-    joins_digits = pc.min(pc.binary_length(ends)).as_py() >= MIN_SEGMENTED_BYTES
-    joined_keys, joined_ends = (_remove_separators(texts, joins_digits) for texts in (keys, ends))
+    joins_digits = match_joinable_keys(convert_punctuation(ends)).false_count == 0
+    is_joined = pa.scalar(joins_digits)
+    if not (joins_digits or pc.match_substring_regex(ends, _SPLIT_DIGITS).true_count):
+        is_joined = match_joinable_keys(convert_punctuation(keys))
+    joined_keys = _remove_separators(keys, is_joined)
+    joined_ends = _remove_separators(ends, pa.scalar(joins_digits))
     spellings = [(keys, ends, 0)]
     if not (joined_keys.equals(keys) and joined_ends.equals(ends)):
         spellings.append((joined_keys, joined_ends, _SEPARATORS))
@@ -186,13 +195,14 @@ def _iterate_spellings(
             yield convert_case(padded), convert_case(bounds), bit + padding_bits + _CASE
 
 
-def _remove_separators(texts: pa.Array, joins_digits: bool) -> pa.Array:
-    """Without joins_digits, 1-23 stays another key than 12-3."""
-    texts = remove_text_guards(texts)
+def _remove_separators(texts: pa.Array, is_joined: pa.Array | pa.Scalar) -> pa.Array:
+    """Where is_joined is false, 1-23 stays another key than 12-3."""
+    texts = marked = convert_punctuation(remove_text_guards(texts))
     if not pc.match_substring_regex(texts, "[-_ ,]").true_count:
         return texts
-    for _ in range(0 if joins_digits else 2):  # in 1-2-3, the matches overlap
-        texts = pc.replace_substring_regex(texts, r"(\d)[-_ ,](\d)", "\\1\t\\2")
+    for _ in range(2):  # in 1-2-3, the matches overlap
+        marked = pc.replace_substring_regex(marked, r"(\d)[-_ ,](\d)", "\\1\t\\2")
+    texts = pc.if_else(is_joined, texts, marked)
     return pc.replace_substring_regex(texts, r"([^-_ ,])[-_ ,]+", r"\1")
 
 
