@@ -9,11 +9,12 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from exactring.datasets.stored_notation import CellReading
 from exactring.ingest.exclusions.carried_exclusions import match_valid_cells
 from exactring.ingest.tables.arrow_types import has_text_type
-from exactring.ingest.tables.chunk import Column, Mask, convert_to_numpy
+from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask, convert_to_numpy
 from exactring.ingest.tables.values.key_decisions import ROUNDED_SHAPES
 from exactring.ingest.tables.values.key_shapes import AMBIGUOUS_PATTERNS, split_by_shape
 from exactring.ingest.tables.values.notation import FixedNotation, Notation, NumberFormat
@@ -21,6 +22,9 @@ from exactring.ingest.tables.values.numbers import match_pattern, refuse_ambiguo
 from exactring.ingest.tables.values.text import encode_texts
 
 _LONG_INTEGER_PATTERNS = {"2^24": r"^[-+]?(?:\d[ ,']?){8}", "2^53": r"^[-+]?\d+(?:\D?\d{3}){5}$"}
+_LONG_INTEGER_PATTERNS["10^7"] = _LONG_INTEGER_PATTERNS["2^24"]
+_EXPONENT_TEXT = r"^\s*-?[1-9][.,]\d{2,}[eE]\+0*(?P<exponent>[7-9]|1[0-5])\s*$"
+_SPREADSHEET_TEXT = r"^\s*-?[1-9](?:[.,]\d{1,5})?E\+1[1-5]\s*$"
 _ROUNDED_TEXT = r"^-?\d(?:[.,]\d+)?[eE]\+1[6-9]$"  # a 64-bit key, as the text of a float
 
 
@@ -97,7 +101,8 @@ class ReadingMatcher:
         if not self.is_range:
             # An earlier release did not store whether an excluded key is long.
             is_unknown = self.has_key_digests and not (stored or is_amount)
-            shapes = [item.shape for item in readings] + [ROUNDED_SHAPES["float64"]] * is_unknown
+            shapes = [item.shape for item in readings]
+            shapes += [ROUNDED_SHAPES["float64"], ROUNDED_SHAPES["rounded number"]] * is_unknown
             refuse_rounded_keys(column, shapes)
         is_match = self.match_cells(column).copy()
         if is_match.any():
@@ -157,5 +162,21 @@ def _find_rounded_cells(column: Column) -> dict[str, Mask]:
         is_rounded = (values > 2 << np.finfo(values.dtype).nmant) & np.isfinite(values)
         return {values.dtype.name: is_rounded} if is_rounded.any() else {}
     texts, codes = encode_texts(column)
-    is_rounded = match_pattern(texts, _ROUNDED_TEXT)
-    return {"float64": is_rounded[codes]} if is_rounded.any() else {}
+    masks = {"float64": match_pattern(texts, _ROUNDED_TEXT)[codes]}
+    if has_text_type(column.cells) and column.notation.get_feature_kind(column.name) != "number":
+        masks["rounded number"] = _find_short_mantissas(column.cells)
+    return {shape: mask for shape, mask in masks.items() if mask.any()}
+
+
+def _find_short_mantissas(cells: pa.Array) -> Mask:
+    """Return the cells like 1.23457e+11 whose integer has more digits than any cell shows.
+
+    An exact writer omits only trailing zeros, so its other cells have the full precision.
+    """
+    if not match_pattern(cells, r"[eE]\+").any():
+        return np.zeros(len(cells), np.bool_)
+    mantissas = pc.struct_field(pc.extract_regex(cells, r"^\s*-?(?P<digits>[\d.,]+)"), "digits")
+    precision = pc.max(pc.count_substring_regex(mantissas, r"\d"))
+    exponents = pc.struct_field(pc.extract_regex(cells, _EXPONENT_TEXT), "exponent")
+    is_short = convert_to_mask(pc.greater_equal(exponents.cast(pa.int64()), precision))
+    return is_short | match_pattern(cells, _SPREADSHEET_TEXT)

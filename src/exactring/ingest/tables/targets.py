@@ -13,7 +13,7 @@ from exactring.job.arrays import MAX_SAMPLE_WEIGHT, UNIT_SAMPLE_WEIGHT, Bytes, I
 
 _BINARY_LABELS = {"0": 0, "1": 1, "false": 0, "true": 1, "no": 0, "yes": 1, "n": 0, "y": 1}
 _BINARY_LABELS |= {"f": 0, "t": 1}
-_MISSING, _NOT_BINARY, _DIFFERS_IN_CASE, _TOTAL, _UNKNOWN = range(2, 7)
+_MISSING, _NOT_BINARY, _DIFFERS_IN_CASE, _TOTAL, _UNKNOWN, _RESPELLED = range(2, 8)
 _NOT_A_RECORD = (
     "If the line is a second header, pass --header-rows 2; if it is a total or otherwise "
     "not a record, remove it"
@@ -32,10 +32,21 @@ def parse_labels(
     if "1000" in texts and not positive_labels and _has_only_fixed_point_labels(column):
         texts = ["1" if text == "1000" else text for text in texts]
     classes = [_classify_label(text, positive_labels, negative_labels) for text in texts]
+    if positive_labels and column.notation.reader_version > 3:
+        folded_labels = set(map(_fold_label, positive_labels))
+        for index, text in enumerate(texts):
+            is_new_negative = classes[index] == 0 and text not in (negative_labels or ())
+            if is_new_negative and _fold_label(text) in folded_labels:
+                classes[index] = _RESPELLED
     labels: Bytes = np.array(classes, np.uint8)[codes]
     if max(classes, default=0) > 1:
         _refuse_labels(column, labels, positive_labels)
     return labels, texts
+
+
+def _fold_label(text: str) -> str:
+    """Return text as a writer of integers spells it: 3 for 03, and 1 for true."""
+    return {"false": "0", "true": "1"}.get(text) or re.sub(r"^\+?0*(\d+)$", r"\1", text)
 
 
 def _has_only_fixed_point_labels(column: Column) -> bool:
@@ -61,6 +72,11 @@ def _refuse_labels(column: Column, labels: Bytes, positive_labels: Sequence[str]
         labels == _DIFFERS_IN_CASE,
         f"which differs only in letter case from one of the positive labels {list(positive_labels)}"
         "; pass it with --positive-label too, or correct it",
+    )
+    column.refuse_rows(
+        labels == _RESPELLED,
+        f"which is another spelling of one of the positive labels {list(positive_labels)}; pass "
+        "it with --positive-label too, or correct it",
     )
     column.refuse_rows(labels == _TOTAL, "so the line is a total and not a record; remove it")
     column.refuse_rows(

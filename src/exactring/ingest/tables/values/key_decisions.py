@@ -7,7 +7,7 @@ import msgspec
 from exactring.datasets.stored_notation import CellReading, ShapeMarks, StoredNotation
 
 # The shape of the floats that may be rounded integers, and that of those integers.
-ROUNDED_SHAPES = {"float32": "2^24", "float64": "2^53"}
+ROUNDED_SHAPES = {"float32": "2^24", "float64": "2^53", "rounded number": "10^7"}
 
 
 class ReadingSet:
