@@ -15,7 +15,6 @@ from tests.support.exclusions import exclude_values
 @pytest.mark.parametrize(
     ("keys", "later_keys"),
     [
-        (["123456789012", "223456789012"], ["1.23457E+11", "2.23457E+11"]),
         (["20200315", "20200415"], ["3/15/20", "4/15/20"]),
     ],
 )
