@@ -171,3 +171,24 @@ These were added since d76b007. The changelog's upgrade steps have the earlier o
 | `worker --data-dir` on a directory of `train`; API lists of other than strings or numbers | They damaged the directory, or raised a built-in error | No |
 | A new leader waits after a voter's directory was copied, moved or given another owner: for all of fewer than five voters, and with two and no store, for the operator | It may be a restore | Yes |
 | `stop` and SIGTERM exit with 5 if the backup of an ended job cannot be read | It may be damaged | Yes, during an outage |
+
+## Changes from c14f776 to 8067c55
+
+An independent review of the diffs, which ran no test. It also compared every fault, simulation and model check file with removed lines against e7e2432.
+Those that the table omits are as strict.
+
+| Test or promise | Verdict |
+|---|---|
+| `simulation/test_handover.py`, a crashed machine never returns | **Weaker** than at e7e2432: 27 to 29 s, not under 5 s. Real workers are tested to exit with 5 after 25 to 30 s |
+| `simulation/world.py`, `faults.py` | Narrower than at c14f776, but **weaker** than at e7e2432: a stop may save below `min_workers`; the loss of one of two first voters needs `accepts_unknown_saves` |
+| `simulation/test_correlated_faults.py` | The original cases are **weaker**: fewer than 7 voters per zone after slow ones; 5 copies, not 6. New cases check both rules exactly |
+| `faults/test_crashes.py` | The readers run throughout again. It still expects a refusal of the old job file, with which e7e2432 went on |
+| `faults/test_failpoints.py`, `test_gray_failures.py` | The original cases run only with `scale` |
+| `model_check/model.py` | It now skips the check of a zone's loss after a transfer between zones. No configuration of e7e2432 has transfers |
+| The xfail for a deleted run | **Weaker**: the older step is still resumed, under a new `run_id`. The known issue became a sentence in `operations.md` |
+| The xfail for concurrent senders | **Weaker**: one vote each within a timeout, not at once |
+| The xfail for a category like `1.234` | **Weaker**: the new test expects other rows to decide it, and a refusal if none does. **Its known issue was removed, but still holds** |
+| The xfail for many archives | Replaced by a limit of 1 s of CPU time, which tests the symptom |
+| `init --trials 0` reads no record | **Weaker** than the released manual, and so is its test: with large sample weights it trains on up to 16 MiB, and may refuse |
+| An undecided category like `2.000` in a semicolon file | A **new refusal**, with an upgrade step |
+| `verify --expect CHAIN_HASH` | It accepts an exclusion past the last step again, and prints that it is not verified |
