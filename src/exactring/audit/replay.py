@@ -107,6 +107,8 @@ def conclude_replay(
     """Judge a replay that has ended with status, and store the result in run_directory."""
     if status.state == "failed" and status.exit_code != MismatchError.exit_code:
         raise build_error(status.exit_code, status.reason or "the replay failed")
+    if status.saved_step is None and status.state != "failed":
+        status = _add_published_step(run, run_directory, status)
     bundle, head = run.replayed_bundle, run.expected_ledger[-1]
     assert bundle is not None
     expected = {checkpoint.step: checkpoint for checkpoint in bundle.checkpoints}
@@ -177,6 +179,19 @@ def _find_kept_result(run_directory: Path, result: ReplayResult) -> ReplayResult
     if stored_step is None or result.verdict == "mismatch":
         return None
     return stored if result.saved_step is None or result.saved_step < stored_step else None
+
+
+def _add_published_step(run: RunSettings, run_directory: Path, status: Status) -> Status:
+    """Without voters the newest step is unknown, but every published one has matched."""
+    try:
+        record = DirectoryReader(run_directory).read_history(until_step=0).record
+    except (InputError, UnavailableError):
+        return status
+    entries = run.expected_ledger[record.step : record.step + 1]
+    if record.settings_hash != run.hash_settings() or record.failure or not entries:
+        return status
+    hashes = {"weights_hash": entries[0].weights_hash, "chain_hash": record.chain_hash}
+    return replace(status, saved_step=record.step, **hashes)
 
 
 def _list_saved_checkpoints(run: RunSettings, run_directory: Path) -> list[CheckpointId]:

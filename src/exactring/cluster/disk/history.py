@@ -115,13 +115,16 @@ class HistoryStore:
         """Return the disk id. An empty or damaged history gets a new one: it has no vote."""
         create_directory(self._lock_path.parent)
         with wait_for_lock(self._lock_path):
-            self._disk_id = None
+            self._disk_id = settings_hash = None
             try:
                 state = self._read_state()
+                settings_hash = state.record.settings_hash if state.record else state.settings_hash
                 for blob in filter(None, (state.job, state.ledger)):
                     self._check_blob(blob)
             except DamagedHistoryError:
-                state = self._create_empty_history()
+                # Chunks stay bound to their job, or the next job would delete them as its own.
+                has_chunks = any(self.checkpoints.directory.glob("step-*/*.chunks"))
+                state = self._create_empty_history(settings_hash if has_chunks else None)
         self._disk_id = state.disk_id
         return state.disk_id
 
@@ -400,11 +403,12 @@ class HistoryStore:
                 self._delete_unused_files(state)
                 self.delete_checkpoints(history.record.retention)
 
-    def _create_empty_history(self) -> _State:
+    def _create_empty_history(self, settings_hash: str | None = None) -> _State:
         if self._directory.exists():
             self._directory.rename(f"{self._directory}.damaged-{secrets.token_hex(4)}")
         create_directory(self._directory)
-        self._write_state(state := _State(disk_id=secrets.token_hex(16)))
+        state = _State(disk_id=secrets.token_hex(16), settings_hash=settings_hash)
+        self._write_state(state)
         return state
 
     def _check_blob(self, blob: Blob) -> None:

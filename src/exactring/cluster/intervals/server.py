@@ -237,7 +237,7 @@ class _Server:
                 manifest := self._bundle_store.read_manifest(step, item.manifest_hash)
             ):
                 return manifest
-        raise web.HTTPNotFound(text=f"the bundle has no intact checkpoint manifest of step {step}")
+        raise self._build_read_error(f"the bundle has no intact checkpoint manifest of step {step}")
 
     def _read_chunks(self, step: int, first_index: int) -> list[bytes]:
         keys = list(enumerate(split_hashes(self._read_manifest(step))))
@@ -245,10 +245,18 @@ class _Server:
         states = list(self._bundle_store.read_chunks(step, keys))
         if None in states:
             index = first_index + states.index(None)
-            raise web.HTTPNotFound(
-                text=f"the checkpoint of step {step} has no intact chunk {index}"
+            raise self._build_read_error(
+                f"the checkpoint of step {step} has no intact chunk {index}"
             )
         return [state for state in states if state]
+
+    def _build_read_error(self, message: str) -> web.HTTPError:
+        """The bundle was verified at the start, so without its directory, its mount is down."""
+        directory = self._intervals.checkpoint_directory
+        with suppress(OSError):
+            if directory.is_dir():
+                return web.HTTPNotFound(text=message)
+        return web.HTTPServiceUnavailable(text=f"cannot read {directory}")
 
     async def _get_status(self, _: web.Request) -> web.Response:
         body = msgspec.json.encode(await self._read_status())
