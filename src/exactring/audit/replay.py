@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
@@ -190,6 +191,9 @@ def _add_published_step(run: RunSettings, run_directory: Path, status: Status) -
     entries = run.expected_ledger[record.step : record.step + 1]
     if record.settings_hash != run.hash_settings() or record.failure or not entries:
         return status
+    with suppress(InputError, MismatchError):
+        if (read_replay_result(run_directory)[0].saved_step or 0) >= record.step:
+            return status  # an earlier command has recomputed and reported those steps
     hashes = {"weights_hash": entries[0].weights_hash, "chain_hash": record.chain_hash}
     return replace(status, saved_step=record.step, **hashes)
 
