@@ -203,3 +203,12 @@ def test_only_a_network_file_system_has_one_id_on_two_hosts():
     hosts = [(device, mounts.format(device), f"boot-{device}") for device in (3, 4)]
     assert len({compute_file_system_id(*host) for host in hosts}) == 1
     assert len({compute_file_system_id(9, *host[1:]) for host in hosts}) == 2
+
+
+@pytest.mark.parametrize(("save_count", "expected_count"), [(8 * 1500, 3), (8 * 10_000, 6)])
+def test_spare_copies_reserve_room_for_at_most_2000_later_archives(save_count, expected_count):
+    world = create_world(8, 400_000, archive_interval=20)
+    set_free_space(world, save_count)
+    share_file_system(world)
+    run_until_step(world, 90)
+    assert count_fewest_copies(world, 20) == expected_count

@@ -30,6 +30,8 @@ COPY_DURATION_SHARE = 0.25  # of the interval; copies that take longer shorten i
 MAX_RECEIVED_BYTES_PER_THREAD_S = 2_000_000
 # Spare copies leave room for this many saves: two more rolling ones and an archive.
 RESERVED_SAVE_COUNT = 3
+# Room for archives beyond these is freed when it is needed, by deleting surplus copies.
+MAX_RESERVED_ARCHIVE_COUNT = 2000
 SUCCESSOR_COPY_COUNT = 2  # it needs one, but a machine may get more than the mean
 # Below room for this many, the spare saves are released. That takes effect after one more save.
 MIN_FREE_SAVE_COUNT = 2
@@ -93,12 +95,13 @@ class SpareSaves:
         return SpareCopies(1, candidates) if candidates else NO_COPIES
 
     def plan_archive_copies(self, machines: list[Machine], record: CommitRecord) -> SpareCopies:
-        """Those copies are permanent, so all later archives must fit as well."""
+        """Those copies are permanent, so later archives must fit as well."""
         run, count = self._context.run, self.count_copies(len(machines))
         # The machines of `train` share one disk, which these copies would only fill.
         if count == 0 or (run.expected_machines and len(machines) <= MAX_SMALL_CLUSTER_SIZE):
             return NO_COPIES
         later_count = (run.job.steps - record.step) // self._context.archives.interval + 1
+        later_count = min(later_count, MAX_RESERVED_ARCHIVE_COUNT)
         receivers = self._list_machines_with_space(
             machines, 1 + RESERVED_SAVE_COUNT + later_count, (1 + len(record.archives)) * count
         )
