@@ -10,8 +10,8 @@ from pathlib import Path
 import msgspec
 
 from exactring.checkpoint.store import CheckpointStore
+from exactring.cluster.checksummed_json import decode_value, encode_value
 from exactring.cluster.record import CheckpointId
-from exactring.cluster.store.values import decode_value, encode_value
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.files import create_directory, write_durably

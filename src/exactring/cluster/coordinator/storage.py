@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from exactring import failpoints
+from exactring.cluster.checksummed_json import decode_value, encode_value
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.disk.blobs import is_media_error
 from exactring.cluster.disk.history import HistoryStore
@@ -37,7 +38,6 @@ from exactring.cluster.store.election import (
     RECORD_KEY,
     ControlStore,
 )
-from exactring.cluster.store.values import decode_value, encode_value
 from exactring.decoding import DECODE_ERRORS
 from exactring.files import open_output, sync_directory, sync_file
 from exactring.job.spec import hash_job

@@ -1,4 +1,4 @@
-"""The values of the control store: JSON objects whose last member is a checksum."""
+"""JSON objects whose last member is a checksum, such as the values of the control store."""
 
 import re
 import zlib
