@@ -3,14 +3,18 @@
 import os
 import shutil
 import time
+from contextlib import ExitStack
 
 import pytest
 
+from exactring.cluster.backup.shards import list_files, read_file, write_file
 from exactring.cluster.backup.store import MANIFEST_TIMEOUT_S, BackupStore
 from exactring.cluster.backup.upload_owner import UploadOwner
 from exactring.cluster.run_reader import open_run
 from exactring.errors import ExactringError
+from exactring.object_store import parse_path
 from tests.support.backups import flip_bit, train_job, write_revision
+from tests.support.s3_server import BUCKET, S3Server, requires_s3
 
 pytestmark = pytest.mark.slow
 
@@ -123,3 +127,42 @@ def test_a_cancelled_upload_gets_no_manifest_and_is_repeated(train_until, tmp_pa
     for path in cancelled_shards:
         path.unlink()
     assert store.read_history().record.step == 10
+
+
+USER_FILE_NAMES = (
+    "checkpoints/step-000000005/notes.txt",
+    "checkpoints/step-000000005/plots/loss.png",
+    "checkpoints/step-000000005-copy/0-0.shard",
+    "checkpoints/step-000000005.tar",
+    "checkpoints/step-000000007/notes.txt",
+    "checkpoints/step-000000015/plots/loss.png",
+    "ledgers/step-000000005.csv",
+    "ledgers/step-000000007-notes.jsonl",
+    "manifests/step-000000005-000001.json.bak",
+)
+
+
+@pytest.mark.parametrize("is_s3", [False, pytest.param(True, marks=requires_s3)])
+def test_a_cleanup_deletes_only_the_files_of_the_backup(tmp_path, monkeypatch, is_s3):
+    job, backup = write_revision(tmp_path / "job.toml"), tmp_path / "backup"
+    with ExitStack() as stack:
+        if is_s3:
+            stack.enter_context(S3Server(tmp_path / "s3")).configure_clients(monkeypatch)
+            backup = parse_path(f"s3://{BUCKET}/backup")
+        for step in (5, 10, 15):
+            status = train_job(job, tmp_path / "run", "--backup", backup, "--until-step", step)
+            assert (status["backup_step"], status["backup_error"]) == (step, None)
+            for name in USER_FILE_NAMES if step == 5 else ():
+                write_file(backup / name, b"kept")
+        assert [name for name in USER_FILE_NAMES if read_file(backup / name) != b"kept"] == []
+        assert set(list_files(backup / "checkpoints/step-000000005", "*")) == {"notes.txt", "plots"}
+        assert BackupStore(backup).read_history().record.step == 15
+
+
+def test_a_step_with_only_foreign_files_is_not_a_retained_step(train_until, tmp_path):
+    train_until(10)
+    shutil.rmtree(tmp_path / "backup/checkpoints/step-000000010")
+    write_file(tmp_path / "backup/checkpoints/step-000000010/notes.txt", b"kept")
+    train_job(tmp_path / "job.toml", tmp_path / "run", "--until-step", 15)
+    train_until(15)
+    assert list_shards(tmp_path, 5) and list_shards(tmp_path, 15)

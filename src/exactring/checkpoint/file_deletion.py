@@ -8,6 +8,11 @@ from pathlib import Path
 from exactring.files import TEMPORARY_SUFFIX
 
 
+def compile_file_pattern(name_pattern: str) -> re.Pattern[str]:
+    """Return a pattern for the names that match name_pattern, and their unfinished replacements."""
+    return re.compile(rf"({name_pattern})|\.({name_pattern}).*{re.escape(TEMPORARY_SUFFIX)}")
+
+
 def delete_matching_files(
     directory: Path, name_pattern: str, kept_names: Container[str] = ()
 ) -> None:
@@ -15,7 +20,7 @@ def delete_matching_files(
 
     It follows no symbolic link at directory. A file that cannot be deleted stays.
     """
-    pattern = re.compile(rf"({name_pattern})|\.({name_pattern}).*{re.escape(TEMPORARY_SUFFIX)}")
+    pattern = compile_file_pattern(name_pattern)
     with suppress(OSError):
         for path in () if directory.is_symlink() else directory.iterdir():
             if pattern.fullmatch(path.name) and path.name not in kept_names:

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from exactring.background import ThreadExecutor, start_daemon_call
+from exactring.checkpoint.file_deletion import compile_file_pattern
 from exactring.checkpoint.manifest import hash_chunk_state, hash_manifest, split_hashes
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.backup.content_checks import ContentChecks
@@ -28,6 +29,7 @@ MANIFESTS_NAME = "manifests"
 MANIFEST_NAME = re.compile(r"step-(\d{9,})-(\d{6,})\.json")
 CANCELLATION_SUFFIX = ".cancelled"  # after an upload id
 MAX_SHARD_FILE_BYTES = 64 << 20  # a writer ends a shard with the chunk that exceeds 16 MiB
+_STEP_FILE_NAME = compile_file_pattern(r"[0-9a-f-]+\.(shard|cancelled)|[0-9a-f]{64}\.index")
 _MAX_REPLACEMENT_COUNT = 3  # of one object while it is read
 _READ_THREAD_COUNT = 8
 _READ_WINDOW_CHUNK_COUNT = 64  # at most 32 MiB of chunk states are in memory
@@ -90,6 +92,30 @@ class ShardStore:
     def get_step_directory(self, step: int) -> Path:
         return self.directory / f"step-{step:09d}"
 
+    def list_step_files(self, step: int, pattern: str = "[!.]*") -> dict[str, Path]:
+        """Return the files of step by name, without those that the user has added."""
+        files = list_files(self.get_step_directory(step), pattern)
+        return {name: path for name, path in files.items() if _STEP_FILE_NAME.fullmatch(name)}
+
+    def delete_step(self, step: int, ledger_paths: Iterable[Path] = ()) -> None:
+        """Delete the shards and indexes of step, then ledger_paths, then the cancellations.
+
+        The user's own files in the step's directory stay, and so does that directory.
+        """
+        directory = self.get_step_directory(step)
+        files = {} if directory.is_symlink() else self.list_step_files(step, "*")
+        paths = *files.values(), *ledger_paths
+        for path in sorted(paths, key=lambda item: item.suffix == CANCELLATION_SUFFIX):
+            self.delete_file(path)
+        self.content_checks.discard_result(directory)
+        if not isinstance(directory, S3Path):
+            with suppress(OSError):
+                directory.rmdir()
+
+    def delete_file(self, path: Path) -> None:
+        path.unlink(missing_ok=True)
+        self.content_checks.discard_result(path)
+
     def write_index(self, step: int, index: ShardIndex) -> None:
         path = self.get_step_directory(step) / f"{hash_manifest(index.manifest)}.index"
         write_file(path, msgspec.msgpack.encode(index))
@@ -103,7 +129,7 @@ class ShardStore:
     def has_intact_chunks(self, checkpoint: CheckpointId) -> bool:
         """Return whether every chunk matches the manifest. A failed read raises instead."""
         directory = self.get_step_directory(checkpoint.step)
-        files = list_files(directory)
+        files = self.list_step_files(checkpoint.step)
         check = functools.partial(_check_chunks, checkpoint, files)
         return self.content_checks.run_check(directory, checkpoint, files.values(), check)
 

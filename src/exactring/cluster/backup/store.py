@@ -4,9 +4,9 @@ So no writer can replace a newer manifest, not even a leader that was deposed me
 """
 
 import hashlib
+import itertools
 import logging
 import re
-import shutil
 import time
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
@@ -16,7 +16,6 @@ from typing import Annotated
 import msgspec
 
 from exactring.cluster.backup.shards import (
-    CANCELLATION_SUFFIX,
     CHECKPOINTS_NAME,
     MANIFEST_NAME,
     MANIFESTS_NAME,
@@ -41,14 +40,17 @@ from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.job.revision import find_revision_problem
 from exactring.job.spec import Job, hash_job, hash_job_settings
 from exactring.ledger.entry import LedgerEntry, decode_entries, encode_entries, find_broken_link
-from exactring.object_store import S3Path
 
 BACKUP_FORMAT_VERSION = 1
 RETAINED_MANIFEST_COUNT = 2  # a reader may still be loading the older one
 MANIFEST_TIMEOUT_S = 300.0  # after its ledger. A later manifest may find its shards deleted.
 PREPROCESSING_NAME = "preprocessing"  # a copy of that of the coordinator's directory
 _LEDGERS_NAME, _EVENTS_NAME = "ledgers", "events"
-_STEP_NAME = re.compile(r"step-(\d{9,})\b.*")
+_STEP_NAMES = {  # by directory name; any other name is of the user's own file
+    CHECKPOINTS_NAME: re.compile(r"step-(\d{9,})"),
+    _LEDGERS_NAME: re.compile(r"step-(\d{9,})-[0-9a-f]{64}\.jsonl"),
+    MANIFESTS_NAME: MANIFEST_NAME,
+}
 _HASH_NAME = re.compile(r"[0-9a-f]{64}")
 _MAX_ENTRY_BYTES = 1 << 20  # as in a bundle; an entry has 11 bytes for each tensor
 _MAX_EVENT_LOG_BYTES = _MAX_LINEAGE_BYTES = 4 << 30
@@ -276,13 +278,16 @@ class BackupStore:
     def delete_old_steps(self, head_step: int, retained_steps: Collection[int]) -> None:
         """Delete what precedes the newest manifests up to head_step, except retained_steps."""
         steps = {step for step, _, _ in self._list_manifests() if step <= head_step}
-        steps &= dict(self._list_steps(CHECKPOINTS_NAME)).keys()  # see MANIFEST_TIMEOUT_S
-        first_step = min(sorted(steps)[-RETAINED_MANIFEST_COUNT:], default=0)
-        for name in (MANIFESTS_NAME, _LEDGERS_NAME, CHECKPOINTS_NAME):
-            for step, path in self._list_steps(name):
-                if step < first_step and not (name == CHECKPOINTS_NAME and step in retained_steps):
-                    _delete_path(path)
-                    self._checks.discard_result(path)
+        # A manifest may lack its shards: see MANIFEST_TIMEOUT_S.
+        uploaded_steps = filter(self.checkpoints.list_step_files, sorted(steps, reverse=True))
+        first_step = min(itertools.islice(uploaded_steps, RETAINED_MANIFEST_COUNT), default=0)
+        for step, path in (*self._list_steps(MANIFESTS_NAME), *self._list_steps(_LEDGERS_NAME)):
+            if step < first_step:
+                self.checkpoints.delete_file(path)
+        for step, _ in self._list_steps(CHECKPOINTS_NAME):
+            if step < first_step and step not in retained_steps:
+                with suppress(OSError):  # a worker of another user may own the directory
+                    self.checkpoints.delete_step(step)
 
     def delete_abandoned_uploads(
         self,
@@ -327,12 +332,7 @@ class BackupStore:
         return [path for named_step, path in self._list_steps(_LEDGERS_NAME) if named_step == step]
 
     def _delete_upload(self, step: int) -> None:
-        """The cancellations are deleted after the shards."""
-        directory = self.checkpoints.get_step_directory(step)
-        files = [p for p in list_files(directory).values() if p.suffix != CANCELLATION_SUFFIX]
-        for path in (*files, *self._list_ledgers(step), directory):
-            _delete_path(path)
-            self._checks.discard_result(path)
+        self.checkpoints.delete_step(step, self._list_ledgers(step))
 
     def _may_get_manifest(
         self, step: int, failed_steps: Collection[int], owner: UploadOwner
@@ -374,7 +374,8 @@ class BackupStore:
 
     def _list_steps(self, directory_name: str) -> list[tuple[int, Path]]:
         files = list_files(self.directory / directory_name)
-        matches = ((_STEP_NAME.fullmatch(name), path) for name, path in files.items())
+        pattern = _STEP_NAMES[directory_name]
+        matches = ((pattern.fullmatch(name), path) for name, path in files.items())
         return sorted((int(match[1]), path) for match, path in matches if match)
 
     def _read_marker(self) -> _Marker | None:
@@ -458,13 +459,3 @@ def _adopt_revision(intact: BackupManifest, newest: BackupManifest) -> BackupMan
 def _hash_file(path: Path) -> str:
     with path.open("rb") as file:
         return hashlib.file_digest(file, "sha256").hexdigest()
-
-
-def _delete_path(path: Path) -> None:
-    if not path.is_dir():
-        path.unlink(missing_ok=True)
-    elif isinstance(path, S3Path):
-        for child in path.iterdir():
-            child.unlink()
-    else:
-        shutil.rmtree(path, ignore_errors=True)
