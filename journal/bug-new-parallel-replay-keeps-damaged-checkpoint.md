@@ -1,7 +1,13 @@
-# A parallel replay does not repair a checkpoint of its directory
+# A parallel replay did not repair a checkpoint of its directory
 
-**Open**; no fix was tried. **Found by** the independent test of the operator's tools: after one flipped bit, `replay` says `complete`, and `report --replay` exits with 4.
+**Found by** the independent test of the operator's tools: after one flipped bit, `replay` said `complete`, and `report --replay` exited with 4 every time.
 
-**Cause.** `open_progress` does not check the stored states of matched intervals.
+**Cause.** Nothing checked the stored states of matched intervals.
 
-**Expected failure.** `test_a_parallel_replay_repairs_its_checkpoints`.
+**Fix.** A replay on one host hashes them at its start, and runs each interval with a damaged one again. The interval stays matched meanwhile, so `saved_step` does not move back.
+
+**Rejected.** A copy from the bundle is faster, but the state at an `--until-step` between two checkpoints is in no bundle.
+
+**Cost.** Each resumed `replay` reads its stored checkpoints once.
+
+**Test.** `test_a_parallel_replay_repairs_its_checkpoints`.

@@ -1,15 +1,20 @@
 """A replay whose workers, bundle or checkpoints are gone."""
 
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
-from exactring.audit.replay import RESULT_NAME, replay_bundle
+from exactring import files
+from exactring.audit.replay import RESULT_NAME, read_replay_result, replay_bundle
 from exactring.cluster.intervals.server import _Server
 from exactring.cluster.status import Status
+from exactring.errors import InputError
 from tests.support.backups import flip_bit
-from tests.support.commands import run_command, write_job_file
+from tests.support.commands import list_events, run_command, write_job_file
 
 
 @pytest.fixture(scope="module")
@@ -41,11 +46,49 @@ def test_an_absent_bundle_is_an_outage(tmp_path, name, error):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a matched interval is not checked")
-def test_a_parallel_replay_repairs_its_checkpoints(bundle, tmp_path):
+@pytest.mark.parametrize(
+    ("pattern", "is_deleted", "first_stop", "second_stop", "repaired_starts"),
+    [
+        ("step-000000004/*.chunks", False, 8, None, [0]),
+        ("step-000000006/*.chunks", False, 6, 6, [4]),
+        ("step-000000006/*.manifest", False, 6, 6, [4]),
+        ("step-*/*", True, 8, 8, [0, 4]),
+    ],
+)
+def test_a_parallel_replay_repairs_its_checkpoints(
+    bundle, tmp_path, pattern, is_deleted, first_stop, second_stop, repaired_starts
+):
     directory, options = tmp_path / "audit", {"parallel_interval_count": 2, "thread_count": 1}
-    replay_bundle(bundle, directory, until_step=8, **options)
-    for path in directory.rglob("step-000000004/*.chunks"):
-        flip_bit(path)
-    replay_bundle(bundle, directory, **options)
-    run_command("report", bundle, "--replay", directory, "--output", tmp_path / "report.html")
+    replay_bundle(bundle, directory, until_step=first_stop, **options)
+    for path in list(directory.rglob(pattern)):
+        path.unlink() if is_deleted else flip_bit(path)
+    for _ in range(2):  # the second replay has nothing to repair
+        replay_bundle(bundle, directory, until_step=second_stop, **options)
+        run_command("report", bundle, "--replay", directory, "--output", tmp_path / "report.html")
+    starts = [e["start_step"] for e in list_events(directory / "coordinator", "interval_matched")]
+    assert sorted(start for start in starts if start < first_stop) == sorted(
+        [0, 4, *repaired_starts]
+    )
+
+
+@pytest.mark.slow
+def test_a_crash_leaves_no_result_with_a_bad_signature(bundle, tmp_path, monkeypatch):
+    key_path, directory = tmp_path / "key.pem", tmp_path / "audit"
+    encoding = Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()
+    key_path.write_bytes(Ed25519PrivateKey.generate().private_bytes(*encoding))
+    sync_file, signers = files.sync_file, []
+
+    def read_signer_and_sync(file):
+        """Each sync precedes a rename, so it sees a state that a crash may leave."""
+        with suppress(InputError):
+            signers.append(read_replay_result(directory)[1])
+        sync_file(file)
+
+    monkeypatch.setattr(files, "sync_file", read_signer_and_sync)
+    for until_step, path in ((4, key_path), (6, key_path), (8, None)):
+        replay_bundle(
+            bundle, directory, until_step=until_step, signing_key_path=path, thread_count=1
+        )
+        result, signer = read_replay_result(directory)
+        assert (result.saved_step, signer is None) == (until_step, path is None)
+    assert None not in signers

@@ -18,7 +18,6 @@ from exactring.audit.signatures import (
     encode_public_key,
     get_signature_path,
     load_signing_key,
-    sign_file,
 )
 from exactring.cluster.client import UnavailableError
 from exactring.cluster.launch.launcher import run_local_cluster
@@ -31,7 +30,7 @@ from exactring.datasets.bundle_files import check_outside_bundles
 from exactring.datasets.regular_files import read_regular_file
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError, build_error
-from exactring.files import write_durably
+from exactring.files import sync_directory, write_durably
 from exactring.ledger.comparison import describe_differing_moments
 
 RESULT_NAME = "replay-result.json"
@@ -145,11 +144,20 @@ def conclude_replay(
     if (kept := _find_kept_result(run_directory, result)) is not None:
         note = f"; {RESULT_NAME} keeps the earlier verdict {kept.verdict!r}"
         return result if kept.verdict == verdict else replace(result, message=message + note)
-    get_signature_path(run_directory / RESULT_NAME).unlink(missing_ok=True)  # of an earlier result
-    write_durably(run_directory / RESULT_NAME, msgspec.json.encode(result))
-    if signing_key is not None:
-        sign_file(run_directory / RESULT_NAME, signing_key)
+    _write_result(run_directory / RESULT_NAME, msgspec.json.encode(result), signing_key)
     return result
+
+
+def _write_result(path: Path, content: bytes, signing_key: SigningKey | None) -> None:
+    """A crash may leave no result, but none whose signature is missing or of another result."""
+    signature_path = get_signature_path(path)
+    if signing_key is not None or signature_path.exists():
+        for earlier_path in (path, signature_path):
+            earlier_path.unlink(missing_ok=True)
+            sync_directory(path.parent)
+    if signing_key is not None:
+        write_durably(signature_path, signing_key.sign(content))
+    write_durably(path, content)
 
 
 def read_replay_result(run_directory: Path) -> tuple[ReplayResult, str | None]:

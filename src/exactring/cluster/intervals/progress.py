@@ -1,6 +1,7 @@
 """What an interval replay has established so far, and its files in the coordinator's directory."""
 
 import secrets
+from collections.abc import Container
 from pathlib import Path
 
 import msgspec
@@ -11,7 +12,7 @@ from exactring.checkpoint.chunk_file import ChunkState
 from exactring.checkpoint.manifest import hash_manifest, split_hashes
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.run_directory import INTERVALS_FILE
+from exactring.cluster.disk.run_directory import INTERVALS_FILE, list_machine_directories
 from exactring.cluster.intervals.messages import Mismatch, Snapshot, Task
 from exactring.cluster.record import CheckpointId, CommitRecord, History, hash_content
 from exactring.cluster.settings import RunSettings
@@ -80,14 +81,17 @@ class Progress(Struct, forbid_unknown_fields=True):
                 break
         return head
 
-    def list_open_intervals(self, until_step: int) -> list[Interval]:
-        """Return the intervals that still can change the verdict."""
+    def list_open_intervals(
+        self, until_step: int, damaged: Container[CheckpointId | None] = ()
+    ) -> list[Interval]:
+        """Return the intervals that still can change the verdict, or whose state is in damaged."""
         intervals = []
         for interval in self.intervals:
             mismatch = interval.confirmed_mismatch
             if interval.start_step >= until_step or (mismatch and mismatch.step <= until_step):
                 break
-            if interval.matched_step < min(interval.end.step, until_step):
+            needs_repair = interval.saved in damaged and interval.matched_step <= until_step
+            if needs_repair or interval.matched_step < min(interval.end.step, until_step):
                 intervals.append(interval)
         return intervals
 
@@ -121,6 +125,12 @@ def _decode_progress(content: bytes) -> Progress:
     if stored.checksum not in (None, hash_json(progress)):
         raise msgspec.DecodeError("its checksum does not match")
     return progress
+
+
+def _is_intact(checkpoint: CheckpointId, store: CheckpointStore) -> bool:
+    manifest = store.read_manifest(checkpoint.step, checkpoint.manifest_hash)
+    keys = enumerate(split_hashes(manifest or b""))
+    return manifest is not None and all(store.read_chunks(checkpoint.step, keys))
 
 
 class ProgressStore:
@@ -157,6 +167,18 @@ class ProgressStore:
         self._copy_warm_start()
         self.store_progress(stored)
         return stored
+
+    def find_damaged_checkpoints(self, progress: Progress) -> set[CheckpointId]:
+        """Return the last states that a replay on one host keeps, and that are not intact."""
+        assert self._run.intervals is not None
+        if not self._run.intervals.is_one_host:
+            return set()
+        stores = [
+            CheckpointStore(HistoryStore(path).checkpoints.directory, is_read_only=True)
+            for path in list_machine_directories(self._path.parent.parent)
+        ]
+        saved = filter(None, (interval.saved for interval in progress.intervals))
+        return {item for item in saved if not any(_is_intact(item, store) for store in stores)}
 
     def store_progress(self, progress: Progress) -> None:
         if (content := _encode_progress(progress)) != self._stored_content:

@@ -1,9 +1,10 @@
 """Which machine recomputes which interval. It has no sockets, clocks or disks."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
+from exactring.checkpoint.manifest import hash_manifest
 from exactring.cluster.coordinator.done_delivery import ACKNOWLEDGEMENT_TIMEOUT_FACTOR
 from exactring.cluster.intervals import sizing
 from exactring.cluster.intervals.messages import (
@@ -14,6 +15,7 @@ from exactring.cluster.intervals.messages import (
     TaskReport,
 )
 from exactring.cluster.intervals.progress import MAX_ATTEMPT_COUNT, Interval, Progress
+from exactring.cluster.record import CheckpointId
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import State
 from exactring.errors import ExactringError, InputError, MismatchError
@@ -50,7 +52,14 @@ class Machine:
 
 
 class Scheduler:
-    def __init__(self, run: RunSettings, progress: Progress, log_event: LogEvent) -> None:
+    def __init__(
+        self,
+        run: RunSettings,
+        progress: Progress,
+        log_event: LogEvent,
+        damaged: Iterable[CheckpointId] = (),
+    ) -> None:
+        """The intervals whose last state is in damaged run again, but stay matched meanwhile."""
         assert run.intervals is not None and run.options.until_step is not None
         self._run, self._settings, self._until_step = run, run.intervals, run.options.until_step
         self.progress, self._log_event = progress, log_event
@@ -65,6 +74,10 @@ class Scheduler:
         self._interval_bytes = sizing.estimate_interval_bytes(run.job)
         self._useful_thread_count = sizing.count_useful_threads(run.job)
         self._efficient_thread_count = sizing.count_efficient_threads(run.job)
+        self._damaged = set(damaged)
+        for interval in progress.intervals:
+            snapshots = interval.snapshots.items()
+            interval.snapshots = {key: item for key, item in snapshots if item not in self._damaged}
         self._open_tasks = self._list_open_tasks()
 
     @property
@@ -177,7 +190,7 @@ class Scheduler:
         return max(MIN_POLL_INTERVAL_S, POLL_INTERVAL_PER_MACHINE_S * len(self.machines))
 
     def _list_open_tasks(self) -> dict[Task, Interval]:
-        intervals = self.progress.list_open_intervals(self._until_step)
+        intervals = self.progress.list_open_intervals(self._until_step, self._damaged)
         return {self.progress.build_task(item, self._until_step): item for item in intervals}
 
     def _list_running_tasks(self) -> set[Task]:
@@ -211,6 +224,7 @@ class Scheduler:
             self._leading_steps[task], self._advanced_at_s[task] = report.step, self._now_s
         if snapshot and task.start_step < snapshot.step <= task.stop_step:
             interval.record_snapshot(machine.disk_id, snapshot)
+            self._damaged.discard(CheckpointId(snapshot.step, hash_manifest(snapshot.manifest)))
         if report.mismatch:
             interval.record_mismatch(machine.disk_id, report.mismatch)
         if not (snapshot or report.mismatch):
@@ -219,7 +233,7 @@ class Scheduler:
         if len(interval.mismatches) > task.attempt:
             reason = interval.mismatches[-1].message
             self._log_task_event("check_failed", machine, task, reason=reason)
-        elif interval.matched_step >= task.stop_step:
+        elif task not in self._open_tasks:
             self._log_task_event("interval_matched", machine, task)
 
     def _assign_tasks(self, machine: Machine) -> None:

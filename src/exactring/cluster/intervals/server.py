@@ -63,7 +63,9 @@ class _Server:
         self._event_log, self._job_hash = event_log, hash_job(run.job)
         self._bundle_store = CheckpointStore(run.intervals.checkpoint_directory, is_read_only=True)
         self._store = ProgressStore(run, settings.run_directory)
-        self._scheduler = Scheduler(run, self._store.open_progress(), event_log.append)
+        progress = self._store.open_progress()
+        damaged = self._store.find_damaged_checkpoints(progress)
+        self._scheduler = Scheduler(run, progress, event_log.append, damaged)
         self._lock = asyncio.Lock()  # readers see no progress before it is stored
         self._step_counts: deque[tuple[float, int]] = deque()  # times and computed steps
         self._scheduler.advance_clock(time.monotonic())
