@@ -1,21 +1,26 @@
-# Other rows decided a category like `1.234`
+# Other rows decided a category like `1.234` (partly open)
 
-**Found by.** The review of the fixes to categories.
+**Found by.** The review of the fixes to categories, and the review of changed tests.
 
-**Symptom.** After training on `2` and `2000`, the category `2.000` of a semicolon file was 2000 beside a row with `21,5`, and silently 2 without that row.
+**Symptom.** After training on `2` and `2000`, the category `2.000` was 2000 beside a row with `21,5`, and silently 2 without that row.
 
-**Cause.** `notation.json` has a mark only for the shapes that training saw. If no number showed a mark either, a category assumed a point, where a numeric cell is refused.
+**Cause.** `notation.json` has a mark only for the shapes that training saw. Without a fraction in the new file, a category assumed the mark of the training files' numbers, or a point.
 
-**Fix.** Scoring and `prepare --preprocessing` refuse such a cell if nothing decides its mark and its two readings have different embedding rows. A new code with two unknown readings is scored.
+**Fix.** Scoring and `prepare --preprocessing` accept an assumed mark unless the other mark gives another known category; then they refuse the cell, unless its own column shows the assumed mark.
+So a key of the vocabulary has one score in every batch that is accepted. A file that shows its mark is never refused.
 
-**What stays, and why.** A mark that the new file or the training files show still decides, as it does for numbers. The cell `2.000` is 2000 in an export with decimal commas,
-and 2 in one with three decimals. Each must score like its clean table, and only their other cells tell them apart.
+**What failed.** The first fix checked only files whose separator is no comma, and only if training had shown no mark. It also [refused known fractions](bug-new-float-category-refused.md).
+
+**What stays, and why.** An unknown key whose other reading is known: 2000, written as `2.000`, if the model knows only 2. Beside `21,5` it is unknown, which is right. Alone it scores as 2.
+That one-row file has the same bytes as an export of the known key 2 with three decimals, and the two need different answers.
 
 | Rejected | Why |
 |---|---|
 | Always the mark of training | It misreads every export with the other mark |
-| Whichever reading is a known category | An unknown 2000 scores as 2, in a file that shows decimal commas |
+| Always the reading that is a known category | An unknown 2000 scores as 2 even in a file that shows decimal commas |
+| Refuse the row that is alone | It refuses every export of fractional categories that has no other fraction |
+| Refuse the file that shows the other mark | It removes the right answer, and keeps the wrong one |
 
-**Test.** `tests/data/test_undecided_categories.py`. It replaces an expected failure that required one category for both exports.
+**Test.** `test_known_category_scores_alike_in_every_batch_or_is_refused` in `tests/data/test_undecided_categories.py`. The test after it is expected to fail.
 
-**Cost.** Such a file needs `--decimal-mark`. Its column is encoded twice more (not timed).
+**Cost.** A file without fractions needs `--decimal-mark` if it has a new key like `1,000` and 1 is known. Such a column is encoded twice more (not timed).

@@ -6,7 +6,7 @@
 
 **Cause.** Its vocabulary may have keys with commas, so none was converted.
 
-**Fix.** Scoring converts `2,0` or `2,5` if the file has decimal commas, the cell is unknown as written, and the number is known. `2.000` stays 2, which training may have stored for it. `prepare --preprocessing` keeps the earlier reading.
+**Fix.** Scoring converts `2,0` or `2,5` if the file has decimal commas, the cell is unknown as written, and the number is known. `2.000` [followed](bug-new-released-model-grouped-category.md). `prepare --preprocessing` keeps the earlier reading.
 
 **Test.** `test_released_model_applies_a_decimal_comma_to_categories`.
 

@@ -2,8 +2,10 @@
 
 import itertools
 
+import pyarrow as pa
 import pytest
 
+from exactring.datasets.manifest import OTHER_CATEGORY
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.data.test_exact_exclusions import format_table, select_rows
@@ -30,12 +32,87 @@ def test_row_without_a_mark_has_its_category_of_every_file_or_is_refused(prepare
             for mark, category in zip(".,", expected, strict=True):
                 dialect = Dialect(decimal_mark=mark)
                 assert encode_first_row(preparer, cell, dialect=dialect) == category
-            assert encode_first_row(preparer, cell, separator=",") == expected[0]
-            if known:
-                with pytest.raises(InputError, match="could be decimal or group thousands"):
-                    encode_first_row(preparer, cell)
-            else:
-                assert [encode_first_row(preparer, cell)] * 2 == expected
+            for separator in ",;\t":
+                if readings[1] in known:
+                    with pytest.raises(InputError, match="could be decimal or group thousands"):
+                        encode_first_row(preparer, cell, separator=separator)
+                else:
+                    assert encode_first_row(preparer, cell, separator=separator) == expected[0]
+
+
+def encode_cells(preparer, cells, ages, separator):
+    """Return the categories of cells, each of which has one of ages."""
+    rows = [f'"{cell}"{separator}"{age}"\n' for cell, age in zip(cells, ages, strict=True)]
+    source = preparer.write_file(f"id{separator}age\n{''.join(rows)}")
+    return preparer.encode_inputs(source, with_labels=False).categories[:, 0].tolist()
+
+
+def prepare_keys(preparer, keys, training_mark, **options):
+    """Return the category of each of keys, which are typed, so that training has no shape."""
+    ages = [f"2{index}{training_mark}5" if training_mark else "21" for index in range(len(keys))]
+    table = pa.table({"id": keys * 2, "age": ages * 2, "default": [0, 1] * len(keys)})
+    preparer.prepare_inputs(table, categorical=["id"], **options)
+    return preparer.read_records().categories[: len(keys), 0].tolist()
+
+
+@pytest.mark.parametrize("training_mark", [None, ".", ","])
+@pytest.mark.parametrize("keys", [[1.125, 7], [1125, 7], [1.125, 1125], [2, 2000], [2000, 7]])
+def test_known_category_scores_alike_in_every_batch_or_is_refused(preparer, keys, training_mark):
+    categories = prepare_keys(preparer, keys, training_mark)
+    for (key, category), mark, separator in itertools.product(
+        zip(keys, categories, strict=True), ".,", ",;\t"
+    ):
+        is_grouped = key > 999 and mark == ","
+        cell = str(key) if key > 999 else f"{key:.3f}".replace(".", mark)
+        cell = f"{key:,}".replace(",", ".") if is_grouped else cell
+        assert encode_cells(preparer, [cell] * 2, ["20", f"21{mark}5"], separator) == [category] * 2
+        try:
+            assert encode_cells(preparer, [cell], ["20"], separator) == [category]
+        except InputError as error:
+            assert "could be decimal or group thousands" in str(error)
+            assert mark != (training_mark or ".") or keys in ([1.125, 1125], [2, 2000])
+
+
+@pytest.mark.xfail(strict=True, reason="alone, the row has the bytes of the known key 2")
+def test_unknown_category_whose_other_reading_is_known_scores_alike_in_every_batch(preparer):
+    prepare_keys(preparer, [2, 7], None)
+    expected = encode_cells(preparer, ["2.000", "7"], ["20", "21,5"], ";")[:1]
+    assert encode_cells(preparer, ["2.000"], ["20"], ";") == expected
+
+
+@pytest.mark.parametrize("separator", ",;\t|")
+@pytest.mark.parametrize("pattern", ["{:g}", "{:.3f}"])
+@pytest.mark.parametrize("keys", [[1.125, 2.25, 2.0], [0.5, 1.125, 1125.0]])
+def test_float_categories_need_no_mark_in_any_export(preparer, separator, pattern, keys):
+    expected = prepare_keys(preparer, keys, None)
+    cells = list(map(pattern.format, keys))
+    assert encode_cells(preparer, cells, ["21"] * 3, separator) == expected
+    select_rows(preparer, cells * 2, separator=separator, preprocessing=preparer.output)
+    assert preparer.read_records().categories[:3, 0].tolist() == expected
+
+
+@pytest.mark.parametrize("training_mark", [None, "."])
+def test_released_model_reads_grouped_categories_with_decimal_commas(preparer, training_mark):
+    keys, cells = [2, 2000, 1234, 2500, 1234567], ["2", "2.000", "1.234", "2.500", "1.234.567"]
+    expected = prepare_keys(preparer, keys, training_mark, dialect=RELEASED)
+    assert encode_cells(preparer, cells, ["21,5"] * 5, ";") == expected
+    for age, separator in itertools.product(["21.5", "21"], ",;"):  # as the release read them
+        actual = encode_cells(preparer, cells, [age] * 5, separator)
+        assert actual == [expected[0]] * 2 + [OTHER_CATEGORY] * 3
+
+
+def test_released_model_keeps_the_categories_of_its_training_file(preparer):
+    cells = ["2.000", "2000", "1.234", "1234", "3.000", "2.500", "2500"] * 2
+    source = preparer.write_file(format_table(cells, ";", rate=["1,5", "2,5"] * 7))
+    preparer.prepare_inputs(source, categorical=["id"], dialect=RELEASED)
+    assert_batches_equal(preparer.encode_inputs(source), preparer.read_records())
+
+
+@pytest.mark.xfail(strict=True, reason="training stored one key for 2.000 and 2")
+def test_released_training_with_decimal_commas_keeps_2000_apart_from_2(preparer):
+    source = preparer.write_file(format_table(["2.000", "2"] * 2, ";", rate=["1,5", "2,5"] * 2))
+    preparer.prepare_inputs(source, categorical=["id"], dialect=RELEASED)
+    assert len(set(preparer.encode_inputs(source).categories[:, 0])) == 2
 
 
 def test_shape_of_training_needs_no_mark(preparer):

@@ -37,6 +37,7 @@ from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.key_hashes import hash_keys
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.parallel import OrderedPool
+from exactring.ingest.released_categories import apply_decimal_commas
 from exactring.ingest.single_row import SingleRowParser
 from exactring.ingest.tables.chunk import Chunk, Column
 from exactring.ingest.tables.lines import split_lines
@@ -45,17 +46,10 @@ from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.sources import Inputs, Warn, list_sources
 from exactring.ingest.tables.targets import parse_labels, parse_weights
 from exactring.ingest.tables.values.dates import STRPTIME_EARLIEST_YEAR
-from exactring.ingest.tables.values.key_shapes import (
-    FRACTION_SHAPE,
-    UNAMBIGUOUS_SHAPES,
-    ZERO_FRACTION_SHAPE,
-    split_by_shape,
-)
+from exactring.ingest.tables.values.key_shapes import UNAMBIGUOUS_SHAPES
 from exactring.ingest.tables.values.text import (
     DEFAULT_MISSING_VALUES,
     build_text_array,
-    canonicalize_keys,
-    convert_decimal_comma,
     parse_texts,
 )
 from exactring.ingest.training_profile import TrainingProfile
@@ -255,12 +249,13 @@ class InputEncoder:
         def encode_chunk(chunk: Chunk) -> EncodedRows:
             chunk.refuse_footer()
             features = self._parser.parse_chunk(chunk)
+            categorical = self._parser.categorical_names
+            refuse_undecided_categories(chunk, categorical, rules, encoder.find_categories)
             if not self._notation.applies_mark_to_keys:
-                features = self._convert_unknown_keys(features, chunk)
+                features = apply_decimal_commas(
+                    features, chunk, categorical, rules, self._notation, encoder.find_categories
+                )
             batch = encoder.encode_features(features)
-            refuse_undecided_categories(
-                chunk, self._parser.categorical_names, rules, encoder.find_categories
-            )
             training_check.add_rows(chunk.first_index, batch)
             for name in label:
                 column = chunk.get_column(name, rules)
@@ -282,21 +277,6 @@ class InputEncoder:
         )
         yield from self._pool.map_items(encode_chunk, reader.read_chunks())
         training_check.report_findings(drift_check, warn)
-
-    def _convert_unknown_keys(self, features: Features, chunk: Chunk) -> Features:
-        """For a model whose training kept decimal commas, replace an unknown 2,0 by a known 2."""
-        keys, columns = features.keys, features.key_columns
-        if not (masks := split_by_shape(keys)).keys() & {ZERO_FRACTION_SHAPE, FRACTION_SHAPE}:
-            return features
-        numbers = canonicalize_keys(build_text_array(map(convert_decimal_comma, keys.to_pylist())))
-        is_candidate = self._encoder.find_categories(keys, columns) == OTHER_CATEGORY
-        is_candidate &= self._encoder.find_categories(numbers, columns) != OTHER_CATEGORY
-        is_converted = np.zeros(len(keys), np.bool_)
-        for shape in masks.keys() & {ZERO_FRACTION_SHAPE, FRACTION_SHAPE}:
-            for index in np.flatnonzero(masks[shape] & is_candidate):
-                name = self._parser.categorical_names[columns[index]]
-                is_converted[index] = chunk.notation.find_text_mark(name, shape) == ","
-        return features._replace(keys=pc.if_else(is_converted, numbers, keys))
 
 
 def read_vocabulary(path: Path, column: CategoricalColumn) -> pa.Array:

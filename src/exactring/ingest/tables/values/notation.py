@@ -117,8 +117,12 @@ class Notation:
         return False
 
     def list_undecided_shapes(self, name: str) -> list[str]:
-        """Return the shapes like 1.234 for which find_text_mark has had to assume a mark."""
+        """Return the shapes like 1.234 whose mark in find_text_mark no option or number shows."""
         return []
+
+    def find_column_mark(self, name: str) -> str | None:
+        """Return the decimal mark that the cells of this column show, also if they are keys."""
+        return None
 
     def is_mark_inherited(self, name: str, shape: str) -> bool:
         """Return whether only the other numbers of an earlier input give such keys their mark."""
@@ -441,6 +445,8 @@ class FileNotation(Notation):
             or self._find_file_mark(name)
             or self._assume_text_mark(name, shape)
         )
+        if shape in AMBIGUOUS_PATTERNS and not self._is_text_mark_shown(name, shape):
+            self._undecided_shapes.add((name, shape))
         if self.compares_chunks and self.get_feature_kind(name) in (None, "text"):
             reading = CellReading(shape=shape, decimal_mark=mark)
             finder.key_decisions.texts.add_readings(name, [reading])
@@ -457,10 +463,25 @@ class FileNotation(Notation):
     def list_undecided_shapes(self, name: str) -> list[str]:
         return [shape for shape in AMBIGUOUS_PATTERNS if (name, shape) in self._undecided_shapes]
 
+    def find_column_mark(self, name: str) -> str | None:
+        mark: str | None = _get_only(self._finder.collect_evidence("number", (name,)) - {None})
+        return mark
+
+    def _is_text_mark_shown(self, name: str, shape: str) -> bool:
+        """Return False if only the numbers of training, or nothing, give such keys a mark."""
+        finder, names = self._finder, self._finder.names["number"]
+        return bool(
+            finder.dialect.decimal_mark
+            or name in finder.column_marks
+            or name in finder.stored_column_marks
+            or shape in (finder.stored.text_marks or {}).get(name, {})
+            or self._find_evidence("number", names)
+            or _get_only(finder.collect_evidence("number", names) - {None})
+            or finder.find_first_mark(name, shape)
+        )
+
     def _assume_text_mark(self, name: str, shape: str) -> str:
         """Return the mark of categories if neither an option nor a number shows one."""
-        if self._may_group_with_points:
-            self._undecided_shapes.add((name, shape))
         has_comma = shape == ZERO_FRACTION_SHAPE and (
             self._may_group_with_points or self._finder.has_zero_fraction(name)
         )

@@ -39,7 +39,7 @@ _CLOCK = (
 )
 _NEEDS_REWRITING = rf"[^ -~]|^(?:(?i:true|false)|-0|-?\d+\.0+|{_FRACTION}|{_SCIENTIFIC}|{_CLOCK})$"
 # The numbers whose key depends on a decimal comma, like 2,5 and 2.000.
-_COMMA_NUMBER = r"-?(?:(?:0|[1-9]\d*),\d+|\d+,0+|[1-9]\d{0,2}(?:\.\d{3})+(?:,\d+)?)"
+COMMA_NUMBER = r"-?(?:(?:0|[1-9]\d*),\d+|\d+,0+|[1-9]\d{0,2}(?:\.\d{3})+(?:,\d+)?)"
 THOUSANDS_OR_INTEGER = re.compile(r"-?[1-9]\d{0,2}\.000", re.ASCII)
 _MAX_SECONDS = 10**12  # databases write an infinite date as one far beyond the year 9999
 
@@ -82,7 +82,7 @@ def canonicalize_keys(keys: pa.Array) -> pa.Array:
 
 def convert_decimal_comma(text: str) -> str:
     """Return a number of a file with decimal commas as 2.5 or 2000, and any other text as it is."""
-    is_number = re.fullmatch(_COMMA_NUMBER, text, re.ASCII)
+    is_number = re.fullmatch(COMMA_NUMBER, text, re.ASCII)
     return text.replace(".", "").replace(",", ".") if is_number else text
 
 
@@ -193,7 +193,7 @@ def _apply_decimal_mark(column: Column, values: pa.Array) -> pa.Array:
     if not may_have_marks(values):
         return values
     texts = pc.utf8_trim(values, SPACES)
-    is_number = pc.match_substring_regex(texts, f"^{_COMMA_NUMBER}$")
+    is_number = pc.match_substring_regex(texts, f"^{COMMA_NUMBER}$")
     if not is_number.true_count:
         return values
     if len(column.stacked_names) > 1:  # the caller then reads each alone
