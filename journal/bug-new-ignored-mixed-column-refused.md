@@ -1,11 +1,14 @@
-# A data frame is refused for an ignored column (open)
+# A data frame was refused for an ignored column
 
 **Found by.** The independent test of the clients and connectors.
 
-**Symptom.** `api.prepare` and `Model.predict` refuse a frame whose unused column has integers and strings. Commit e7e2432 does the same.
+**Symptom.** `api.prepare` and `Model.predict` refused a frame whose unused column has integers and strings. Commit e7e2432 does the same.
 
-**Cause.** `sources._convert_to_table` converts all columns before any is selected.
+**Cause.** All columns were converted to Arrow before any was selected.
 
-**Not fixed.** Not attempted, for lack of time.
+**Fix.** If that fails, each column is tried alone. One that Arrow refuses is an error only when it is read, and the message names it.
+Reading such a column as text was rejected: pandas has already turned `007` into 7 in some rows, and the float 1.234 would be grouped beside `12,5`.
 
-**Test.** `test_ignored_column_may_mix_types` in `tests/data/test_known_data_frame_issues.py` is expected to fail.
+**Test.** `test_only_a_column_that_is_read_needs_one_type` in `tests/data/test_data_frames.py`.
+
+**Cost.** Such a frame is converted three times (not timed).

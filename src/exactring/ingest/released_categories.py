@@ -74,11 +74,11 @@ def _replace_keys(features: Features, index: int, keys: pa.Array, codes: Int32Ar
     """Return features in which row i of the categorical column index has keys[codes[i]]."""
     all_codes = features.codes.copy()
     all_codes[index] = len(features.keys) + codes
-    used, all_codes = np.unique(all_codes, return_inverse=True)
+    used, new_codes = np.unique(all_codes, return_inverse=True)
     key_columns = np.append(features.key_columns, np.full(len(keys), index, np.int32))
     return features._replace(
-        codes=all_codes.reshape(features.codes.shape).astype(np.int32),
+        codes=new_codes.reshape(features.codes.shape).astype(np.int32),
         keys=pa.concat_arrays([features.keys, keys]).take(used),
         key_columns=key_columns[used],
-        key_counts=np.bincount(all_codes.reshape(-1)).astype(np.int32),
+        key_counts=np.bincount(new_codes.reshape(-1)).astype(np.int32),
     )

@@ -11,8 +11,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from exactring.errors import InputError
+from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.arrow_types import apply_logical_type, has_text_type
 from exactring.ingest.tables.chunk import Chunk
+from exactring.ingest.tables.data_frames import RangeIndex, find_range_index, list_index_names
 from exactring.ingest.tables.request import ReadRequest, Selection
 from exactring.ingest.tables.sources import Source
 from exactring.ingest.tables.typed_summaries import describe_last_rows
@@ -28,8 +30,15 @@ _READ_BUFFER_BYTES = 1 << 16  # without one, Arrow reads a row group's columns w
 
 _LOGICAL_TYPES = "UUID", "INTERVAL"
 
+
+class _Columns(NamedTuple):
+    selection: Selection
+    stored_positions: list[int]  # of the selected columns without range_index, which is the last
+    range_index: RangeIndex | None
+
+
 # Each with the Parquet types, by column index, that apply_logical_type converts.
-_Table = tuple[Selection, pa.Table, dict[int, str | None]]
+_Table = tuple[_Columns, pa.Table, dict[int, str | None]]
 
 
 class _Part(NamedTuple):
@@ -73,7 +82,10 @@ def _build_chunk(
     ends_file: bool,
 ) -> Chunk:
     with _translate_errors(source_name):
-        selection, table, logical_types = load_table()
+        (selection, _, range_index), table, logical_types = load_table()
+    if range_index is not None:
+        index_cells = range_index.build_cells(first_row - 1, table.num_rows)
+        table = table.append_column(range_index.name, index_cells)
     fields, table = table.schema, table.rename_columns(list(selection.positions))
     for index, logical_type in logical_types.items():
         cells = apply_logical_type(table.column(index), logical_type)
@@ -125,8 +137,8 @@ def _read_parquet(
         header = schema.names
         if metadata.num_rows == 0:
             return
-        selection = request.select_columns(source, header, _list_index_names(schema))
-        names = [header[position] for position in selection.positions.values()]
+        columns = _select_columns(source, request, schema, metadata.num_rows)
+        names = [header[position] for position in columns.stored_positions]
         logical_types = _list_logical_types(pa.schema(map(schema.field, names)), file.schema)
         groups = list(map(metadata.row_group, range(metadata.num_row_groups)))
         row_bytes = sum(group.total_byte_size for group in groups) / metadata.num_rows
@@ -139,10 +151,10 @@ def _read_parquet(
             with _open_stream(source) as own_stream:
                 own_file = _open_parquet(own_stream, is_remote, metadata)
                 table = own_file.read_row_group(index, names, use_threads=False)
-            return selection, table.select(names), logical_types
+            return columns, table.select(names), logical_types
 
         def wrap_batch(batch: pa.RecordBatch) -> _Table:
-            return selection, pa.Table.from_batches([batch.select(names)]), logical_types
+            return columns, pa.Table.from_batches([batch.select(names)]), logical_types
 
         def count_rows(count: int, load_table: Callable[[], _Table]) -> _Part:
             nonlocal first_row
@@ -175,26 +187,40 @@ def _slice_table(source: Source, request: ReadRequest, first_row: int) -> Iterat
     assert table is not None
     if table.num_rows == 0:
         return
-    selection = request.select_columns(source, table.schema.names, _list_index_names(table.schema))
-    table = table.select(list(selection.positions.values()))
+    columns = _select_columns(source, request, table.schema, table.num_rows)
+    table = table.select(columns.stored_positions)
+    for name in filter(source.column_errors.__contains__, table.column_names):
+        raise InputError(
+            f"{source.name}: the values of column {name!r} have no common type: "
+            f"{source.column_errors[name]}; convert them to strings, or ignore the column"
+        )
     byte_count = table.get_total_buffer_size()
     if byte_count > CHUNK_BYTES:  # that of a slice is its whole table's; nbytes is exact but slow
         byte_count = table.nbytes
     row_count = _choose_row_count(table.num_columns, byte_count / table.num_rows)
 
     def slice_rows(start: int) -> _Table:
-        return selection, table.slice(start, row_count), _list_logical_types(table.schema, ())
+        length = min(row_count, table.num_rows - start)  # a table without columns has no end
+        return columns, table.slice(start, length), _list_logical_types(table.schema, ())
 
     for start in range(first_row, table.num_rows, row_count):
         yield _Part(row_count, functools.partial(slice_rows, start))
 
 
-def _list_index_names(schema: pa.Schema) -> list[str]:
-    """Return the columns that pandas or Dask wrote from the index of a data frame."""
-    try:
-        return [name for name in schema.pandas_metadata["index_columns"] if isinstance(name, str)]
-    except (TypeError, KeyError, ValueError):  # no such metadata
-        return []
+def _select_columns(
+    source: Source, request: ReadRequest, schema: pa.Schema, row_count: int
+) -> _Columns:
+    """A RangeIndex is a column only if request names it, and no other column has its name."""
+    header, index_names = schema.names, list_index_names(schema)
+    if range_index := find_range_index(schema, row_count):
+        named = {*map(normalize_name, request.required_columns), *request.optional_columns}
+        named -= {*map(normalize_name, (*header, *source.partition_values))}
+        if normalize_name(range_index.name) in named:
+            header, index_names = [*header, range_index.name], [*index_names, range_index.name]
+    selection = request.select_columns(source, header, index_names)
+    positions = [position for position in selection.positions.values() if position < len(schema)]
+    is_index_read = len(positions) < len(selection.positions)
+    return _Columns(selection, positions, range_index if is_index_read else None)
 
 
 def _list_logical_types(schema: pa.Schema, parquet_columns: Iterable[Any]) -> dict[int, str | None]:

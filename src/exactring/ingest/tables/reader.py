@@ -155,10 +155,11 @@ class TableReader:
 
     def has_column(self, name: str) -> bool:
         """Return whether any source has the column with this normalized name."""
+        request = replace(self._request, optional_columns=frozenset([name]))
         return any(
             name in load_chunk().spellings
             for source in self._sources
-            for load_chunk in itertools.islice(_split_source(source, self._request, False), 1)
+            for load_chunk in itertools.islice(_split_source(source, request, False), 1)
         )
 
     def _iterate_loaders(

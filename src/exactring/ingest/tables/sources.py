@@ -13,6 +13,7 @@ import pyarrow as pa
 
 from exactring.errors import InputError
 from exactring.ingest.tables.commit_logs import CommitLogs
+from exactring.ingest.tables.data_frames import CONVERSION_ERRORS, convert_to_table
 from exactring.ingest.tables.table_formats import check_table_formats
 from exactring.object_store import S3Path, parse_path
 
@@ -37,6 +38,8 @@ class Source:
     # The version of the file when it was listed: a pinned object, or a local file's identity.
     version: S3Path | tuple[int, int, int] | None = None
     original_name: str | None = None  # of a renamed file; its suffix names the compression
+    # By column of table, why its values could not be converted. Reading it is an error.
+    column_errors: dict[str, str] = field(default_factory=dict)
 
     @property
     def suffix(self) -> str:
@@ -68,7 +71,7 @@ def list_sources(inputs: Inputs, warn: Warn) -> list[Source]:
             except OSError as error:
                 raise InputError(f"cannot read input: {error}") from error
         else:
-            sources.append(Source(f"table {number}", "table", _convert_to_table(item, number)))
+            sources.append(_build_table_source(item, number))
     if not sources and (not is_sequence or inputs):
         raise InputError("none of the input files was committed by its writer")
     paths = [source.path.resolve() for source in sources if source.table is None]
@@ -96,11 +99,12 @@ def is_table_file(source: Source) -> bool:
     return source.format == "parquet" or bool(_CSV_NAME.fullmatch(source.path.name))
 
 
-def _convert_to_table(item: object, number: int) -> pa.Table:
+def _build_table_source(item: object, number: int) -> Source:
     try:
-        return item if isinstance(item, pa.Table) else pa.table(item)
-    except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
+        table, column_errors = convert_to_table(item)
+    except CONVERSION_ERRORS as error:
         raise InputError(f"input {number} is neither a path nor a table: {error}") from error
+    return Source(f"table {number}", "table", table, column_errors=column_errors)
 
 
 def _list_files(path: Path, warn: Warn, accepts_any_file: bool = False) -> list[Source]:
