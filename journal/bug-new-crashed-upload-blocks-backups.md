@@ -20,3 +20,14 @@ and then deletes it unless it has a manifest, or a ledger less than 300 s old. A
 A manifest that arrives even later is skipped by readers, and does not count as one of the two retained steps.
 
 **Cost.** Two more reads of the index for each backup. On a tight disk, a crash between the ledger and the manifest delays backups by 300 s.
+
+**The last step** was missed, which the next independent test of the operator's tools found: the cleanup ended before the head, and a finished job's head never advances.
+The same held for a new archive. These steps are uploaded again, so a late index would replace the new one. If such a step has no index, the leader now deletes:
+
+| Upload | Why it gets no index |
+|---|---|
+| Smaller than the state, after its cancellation was written | Its writer lists the step after the last shard, and then sees the cancellation. |
+| Of an exited process, and smaller than the state or in a directory | Only a request to an object store outlives its process. |
+
+A complete upload without an index of any other leader stays, since that leader may be paused just before the index.
+The test is `test_an_interrupted_upload_of_the_last_step_is_deleted`.

@@ -7,7 +7,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from exactring.cluster.backup.shards import list_files, read_file, write_file
+from exactring.cluster.backup.shards import ShardStore, list_files, read_file, write_file
 from exactring.cluster.backup.store import MANIFEST_TIMEOUT_S, BackupStore
 from exactring.cluster.backup.upload_owner import UploadOwner
 from exactring.cluster.run_reader import open_run
@@ -166,3 +166,31 @@ def test_a_step_with_only_foreign_files_is_not_a_retained_step(train_until, tmp_
     train_job(tmp_path / "job.toml", tmp_path / "run", "--until-step", 15)
     train_until(15)
     assert list_shards(tmp_path, 5) and list_shards(tmp_path, 15)
+
+
+@pytest.mark.parametrize(
+    ("run_name", "is_partial", "is_deleted"),
+    [("run", False, True), ("run", True, True), ("other", True, True), ("other", False, False)],
+)
+def test_an_interrupted_upload_of_the_last_step_is_deleted(
+    train_until, tmp_path, run_name, is_partial, is_deleted
+):
+    """A complete upload of another directory may still get its index."""
+    train_job(tmp_path / "job.toml", tmp_path / "run", "--until-step", 10)
+    train_job(tmp_path / "job.toml", tmp_path / "other", "--until-step", 10)
+    train_until(10, "backup.before_manifest")
+    next(tmp_path.glob("backup/checkpoints/step-000000010/*.index")).unlink()
+    shards = list_shards(tmp_path, 10)
+    if is_partial:
+        shards[0] = shards[0].rename(shards[0].with_name(f".{shards[0].name}.0123abcd.tmp"))
+    train_until(10, run_name=run_name)
+    assert {path.exists() for path in shards} == {not is_deleted}
+    assert open_run(tmp_path / "backup").read_status().backup_step == 10
+
+
+def test_an_upload_that_completes_before_its_cancellation_is_kept(tmp_path):
+    store = ShardStore(tmp_path)
+    paths = [store.get_step_directory(5) / f"ab-{index}.shard" for index in range(2)]
+    write_file(paths[0], b"1234")
+    store.delete_unindexed_uploads(5, 8, lambda _: bool(write_file(paths[1], b"5678")))
+    assert all(path.exists() for path in paths)

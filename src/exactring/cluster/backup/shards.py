@@ -4,7 +4,7 @@ import fnmatch
 import functools
 import itertools
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -140,11 +140,44 @@ class ShardStore:
         for name in names.difference(list_files(directory)):
             write_file(directory / name, b"")
 
+    def delete_unindexed_uploads(
+        self, step: int, state_byte_count: int, has_exited: Callable[[str], bool]
+    ) -> None:
+        """Delete the uploads of step that can get no index, unless step has one.
+
+        A late index would replace that of the step's next upload. has_exited returns whether the
+        leader of an upload id has exited.
+        """
+        is_local = not isinstance(self.directory, S3Path)  # so no request outlives its process
+        cancelled_ids: set[str] = set()
+        for _ in range(2):
+            for upload_id, paths in self._list_unindexed_uploads(step).items():
+                sizes = (path.stat().st_size for path in paths if path.suffix == ".shard")
+                is_partial = sum(sizes) < state_byte_count
+                if has_exited(upload_id):
+                    is_abandoned = is_partial or is_local
+                else:
+                    # Its writer lists the step after the last shard, and so sees the cancellation.
+                    is_abandoned = is_partial and upload_id in cancelled_ids
+                    if is_partial and not is_abandoned:
+                        write_file(paths[0].parent / (upload_id + CANCELLATION_SUFFIX), b"")
+                        cancelled_ids.add(upload_id)
+                for path in paths if is_abandoned else ():
+                    self.delete_file(path)
+
+    def _list_unindexed_uploads(self, step: int) -> dict[str, list[Path]]:
+        """Return the shards by upload id, unfinished ones too; none if step has an index."""
+        paths = self.list_step_files(step, "*").values()
+        uploads: dict[str, list[Path]] = {}
+        for path in (path for path in paths if ".shard" in path.suffixes):
+            uploads.setdefault(path.name.lstrip(".").partition("-")[0], []).append(path)
+        return {} if any(path.suffix == ".index" for path in paths) else uploads
+
     def has_valid_upload(self, checkpoint: CheckpointId) -> bool:
         """Return whether checkpoint is intact, and no leader is about to delete its shards."""
         files = list_files(self.get_step_directory(checkpoint.step))
         index = _find_index(checkpoint, files)
-        if index is None or any(_get_cancellation_name(s.name) in files for s in index.shards):
+        if index is None or is_cancelled(index.shards, files):
             return False
         return self.has_intact_chunks(checkpoint)
 
@@ -182,6 +215,10 @@ def find_missing_shards(shards: Iterable[Shard], files: dict[str, Path]) -> list
         for shard in shards
         if shard.name not in files or not _has_size(files[shard.name], shard.byte_count)
     ]
+
+
+def is_cancelled(shards: Iterable[Shard], files: dict[str, Path]) -> bool:
+    return any(_get_cancellation_name(shard.name) in files for shard in shards)
 
 
 def _get_cancellation_name(shard_name: str) -> str:

@@ -324,6 +324,22 @@ class BackupStore:
             ):
                 self._delete_upload(step)
 
+    def delete_interrupted_uploads(
+        self,
+        head_step: int,
+        retained_steps: Collection[int],
+        state_byte_count: int,
+        owner: UploadOwner,
+    ) -> None:
+        """Make room to repeat an upload from head_step on, or of a new one of retained_steps."""
+        stored_steps = {c.step for m in self.read_manifests() for c in m.record.archives}
+        new_steps = set(retained_steps) - stored_steps
+        for step, _ in self._list_steps(CHECKPOINTS_NAME):
+            if step >= head_step or step in new_steps:
+                self.checkpoints.delete_unindexed_uploads(
+                    step, state_byte_count, owner.is_from_exited_process
+                )
+
     def _has_recent_ledger(self, step: int) -> bool:
         ages_s = (time.time() - path.stat().st_mtime_ns / 1e9 for path in self._list_ledgers(step))
         return any(abs(age_s) < MANIFEST_TIMEOUT_S for age_s in ages_s)

@@ -11,7 +11,12 @@ from typing import TypeVar
 from exactring import failpoints
 from exactring.background import start_daemon_call
 from exactring.cluster import protocol
-from exactring.cluster.backup.shards import ShardIndex, find_missing_shards, list_files
+from exactring.cluster.backup.shards import (
+    ShardIndex,
+    find_missing_shards,
+    is_cancelled,
+    list_files,
+)
 from exactring.cluster.backup.store import BackupStore
 from exactring.cluster.backup.upload_owner import UploadOwner
 from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoint
@@ -24,6 +29,7 @@ from exactring.cluster.disk.preprocessing_files import PREPROCESSING_DIRECTORY, 
 from exactring.cluster.record import CheckpointId, CommitRecord, History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.errors import ExactringError
+from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.object_store import RequestRefusedError, StoreUnavailableError
 
 OPERATION_TIMEOUT_S = 300.0  # a network file system can block a call for good
@@ -142,11 +148,17 @@ class BackupWriter:
         )
 
     async def _delete_abandoned_uploads(self) -> None:
-        record = self._get_history().record
+        history = self._get_history()
+        record = history.record
         archive_steps = [item.step for item in record.archives]
         failed_steps = self._uploaded_steps - self._pending_steps
         delete = partial(
             self._store.delete_abandoned_uploads, failed_steps=failed_steps, owner=self._owner
+        )
+        await self._delete_steps(delete, record.step, archive_steps)
+        byte_count = STATE_BYTES_PER_VALUE * Layout(history.job).parameter_count
+        delete = partial(
+            self._store.delete_interrupted_uploads, state_byte_count=byte_count, owner=self._owner
         )
         await self._delete_steps(delete, record.step, archive_steps)
 
@@ -242,10 +254,10 @@ class BackupWriter:
         try:
             await upload.upload_chunks()
             shards = list(upload.shards.values())
-            missing = await _call_in_thread(
-                lambda: find_missing_shards(shards, list_files(directory))
-            )
-            if missing:
+            files = await _call_in_thread(lambda: list_files(directory))
+            if is_cancelled(shards, files):
+                raise ExactringError(f"another leader has cancelled the upload of step {step}")
+            if missing := await _call_in_thread(lambda: find_missing_shards(shards, files)):
                 raise ExactringError(
                     f"{directory} lacks {len(missing)} shards that workers wrote; all machines "
                     "must reach the same directory or object store"
