@@ -115,6 +115,36 @@ def test_one_damaged_manifest_drops_no_edit(tmp_path):
         flip_bit(path)
 
 
+def write_damaged_later_step(job, directory):
+    """Return options for a backup with a damaged step 8; directory/run resumes its step 2."""
+    options = "--failure-timeout", 2, "--backup", directory / "backup", "--until-step"
+    for until_step in (2, 8):
+        train_job(job, directory / "lost", *options, until_step)
+    flip_bit(max(directory.glob("backup/checkpoints/*/*.shard")), -1)
+    train_job(directory / "backup", directory / "run", "--until-step", 3)
+    return options
+
+
+@pytest.mark.parametrize("is_edit_damaged", [False, True])
+def test_a_damaged_step_from_before_an_edit_drops_no_value(original, tmp_path, is_edit_damaged):
+    job, backup = write_customer_job(original / f"{tmp_path.name}.toml", "C7"), tmp_path / "backup"
+    options = write_damaged_later_step(job, tmp_path)
+    train_job(write_customer_job(job, "C7", "C100"), tmp_path / "run", *options, 4)
+    if is_edit_damaged:
+        flip_bit(max(backup.glob("checkpoints/step-000000004/*.shard")), -1)
+    else:
+        train_job(write_customer_job(job, "C7"), tmp_path / "old", *options, 9, exit_code=5)
+    assert count_next_exclusions(tmp_path, backup, "next") == 20
+
+
+def test_a_damaged_step_from_before_an_edit_admits_no_earlier_job(tmp_path):
+    job = write_revision(tmp_path / "job.toml")
+    options = write_damaged_later_step(job, tmp_path)
+    train_job(write_revision(job, 30), tmp_path / "run", *options, 4)
+    arguments = "train", write_revision(job), "--run-dir", tmp_path / "old", *options, 9
+    assert "was removed" in run_command(*arguments, exit_code=2).stderr
+
+
 def test_a_skipped_step_drops_no_excluded_value_without_a_record(original, tmp_path):
     backup, job = tmp_path / "backup", original / "edited.toml"
     options = "--backup", backup, "--until-step"

@@ -3,6 +3,7 @@
 So no writer can replace a newer manifest, not even a leader that was deposed meanwhile.
 """
 
+import functools
 import hashlib
 import itertools
 import logging
@@ -108,12 +109,11 @@ class BackupStore:
             if (may_be_outdated and hash_job(job) in manifest.record.job_hashes) or (
                 reason := find_revision_problem(manifest.job, job, manifest.record.step)
             ) is None:
-                newest = manifest
-            elif hash_job_settings(manifest.job) != marker.settings_hash or self.is_intact(
-                manifest
-            ):
+                newest = newest or manifest
+            elif (
+                newest is None and hash_job_settings(manifest.job) != marker.settings_hash
+            ) or self._is_newest_intact(manifest, manifests):
                 problem = reason
-            if newest or problem:
                 break
         # A marker alone binds nothing: the job that wrote it may have been refused afterwards.
         if names - {MARKER_NAME} and newest is None and stored_marker not in (None, marker):
@@ -164,14 +164,15 @@ class BackupStore:
         # A leader that writes meanwhile deletes the steps that are being read.
         while listing != (listing := self._list_manifests()):
             manifests = list(self.read_manifests())
-            for manifest in manifests:
+            for index, manifest in enumerate(manifests):
                 record = manifest.record
                 if not (entries := self._read_ledger(record)):
                     _logger.warning("the backup of step %d has a damaged ledger", record.step)
                 elif not self.checkpoints.has_intact_chunks(record.checkpoints[-1]):
                     _logger.warning("the backup of step %d has a damaged shard", record.step)
                 elif history := self._build_history(
-                    _adopt_revision(manifest, manifests[0]), entries
+                    functools.reduce(self._adopt_revision, manifests[:index][::-1], manifest),
+                    entries,
                 ):
                     return history
         if listing:
@@ -210,7 +211,8 @@ class BackupStore:
 
         The backup must have the lineage of record. claim_directory compares the excluded records.
         """
-        for manifest in self.read_manifests():
+        manifests = list(self.read_manifests())
+        for manifest in manifests:
             stored, problem = manifest.record, None
             if column := self._find_missing_column(stored, record):
                 problem = _describe_missing_value(column)
@@ -222,9 +224,7 @@ class BackupStore:
                     f"its step {stored.step} has other exclusions, and remains the newest until "
                     "the run reaches that step"
                 )
-            if problem is None:
-                return
-            if self.is_intact(manifest):
+            if problem and self._is_newest_intact(manifest, manifests):
                 raise self._build_refusal(problem)
 
     def find_missing_preprocessing(self, record: CommitRecord, job: Job) -> str | None:
@@ -339,6 +339,24 @@ class BackupStore:
                 self.checkpoints.delete_unindexed_uploads(
                     step, state_byte_count, owner.is_from_exited_process
                 )
+
+    def _is_newest_intact(self, manifest: BackupManifest, manifests: list[BackupManifest]) -> bool:
+        """A damaged one of a later step may have been written before manifest's edit."""
+        return next(filter(self.is_intact, manifests), None) is manifest
+
+    def _adopt_revision(self, intact: BackupManifest, skipped: BackupManifest) -> BackupManifest:
+        """Return intact with the revision of skipped if that keeps all of intact's exclusions."""
+        record, other = intact.record, skipped.record
+        if (
+            (skipped.job == intact.job and other.file_hashes == record.file_hashes)
+            or find_revision_problem(intact.job, skipped.job, record.step)
+            or (record.lineage_hash and not other.lineage_hash)  # an earlier release wrote it
+            or self._find_missing_column(record, other)
+        ):
+            return intact
+        names = "step", "data_cursor", "chain_hash", "recent_saves", "archives"
+        fields = {name: getattr(record, name) for name in names}
+        return BackupManifest(msgspec.structs.replace(other, failure=None, **fields), skipped.job)
 
     def _has_recent_ledger(self, step: int) -> bool:
         ages_s = (time.time() - path.stat().st_mtime_ns / 1e9 for path in self._list_ledgers(step))
@@ -457,19 +475,6 @@ def _build_record(record: CommitRecord, archives: Collection[CheckpointId]) -> C
 
 def _hash_record(record: CommitRecord) -> str:
     return hashlib.sha256(msgspec.json.encode(describe_content(record))).hexdigest()
-
-
-def _adopt_revision(intact: BackupManifest, newest: BackupManifest) -> BackupManifest:
-    """Return intact with the revision of newest, so that skipping a step drops no exclusion."""
-    record = intact.record
-    is_same = newest.job == intact.job and newest.record.file_hashes == record.file_hashes
-    if is_same or find_revision_problem(intact.job, newest.job, record.step):
-        return intact
-    names = "step", "data_cursor", "chain_hash", "recent_saves", "archives"
-    fields = {name: getattr(record, name) for name in names}
-    return BackupManifest(
-        msgspec.structs.replace(newest.record, failure=None, **fields), newest.job
-    )
 
 
 def _hash_file(path: Path) -> str:
