@@ -29,12 +29,15 @@ from tests.support.waiting import wait_until
 
 # A coordinator that alters the entry of step 3 in its memory on SIGUSR1.
 ALTERING_COORDINATOR = """
-import gc, signal, msgspec
+import signal, msgspec
 from exactring.cli.main import main
 from exactring.cluster.control.leader import Leader
 
+leaders = []  # gc.get_objects would break the tuples that other threads are building
+Leader.__init__ = lambda self, *items, f=Leader.__init__: leaders.append(self) or f(self, *items)
+
 def alter_entry(*_):
-    [leader] = (item for item in gc.get_objects() if isinstance(item, Leader))
+    [leader] = leaders
     msgspec.structs.force_setattr(leader.published.entries[3], "weights_hash", "0" * 64)
     print("altered", flush=True)
 

@@ -267,7 +267,7 @@ def _check_chunks(checkpoint: CheckpointId, files: dict[str, Path]) -> bool:
     for start in range(0, len(index.shards), _READ_THREAD_COUNT):
         shards = index.shards[start : start + _READ_THREAD_COUNT]
         calls = [start_daemon_call(functools.partial(hash_shard, s), "backup") for s in shards]
-        actual.update(*(call.result() for call in calls))
+        actual.update(key for call in calls for key in call.result())
     return actual == set(enumerate(split_hashes(index.manifest)))
 
 
