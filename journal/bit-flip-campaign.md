@@ -29,9 +29,9 @@ A process cannot detect all of its own damage, so [a second process](bug-damaged
 
 **With that process**, seeds 46 to 49 had 250 trials each: 805 harmless, 194 repaired and one stall, trial 218 of seed 47. Its status answered, and said for 60 s that the save waited for
 two voters. The stacks showed idle threads, and the event loop sending a message in response to a worker's. So the leader probably repeated a request to them; the flipped
-value is unknown. The next coordinator finished the job within a second. **Open:** the monitor cannot see that.
+value is unknown. The next coordinator finished the job within a second. The monitor cannot see that, so [the leader checks its own progress](bug-new-ignored-proposal-stalls.md).
 
-**Tests.** `tests/cluster/test_damaged_coordinator.py`, where that stall is an expected failure.
+**Tests.** `tests/cluster/test_damaged_coordinator.py`.
 
 ## The earlier campaigns
 

@@ -84,7 +84,6 @@ def test_a_coordinator_with_a_lasting_defect_exits(tmp_path, name):
         assert process.returncode == exit_code
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="its port still answers")
 def test_a_coordinator_that_answers_but_never_publishes_exits(tmp_path):
     code = f"{IMPORTS}publisher.Publisher._is_stored = lambda *_: False\nimport exactring.__main__"
     job, directory = write_job_file(tmp_path / "job.toml"), tmp_path / "run"
@@ -96,7 +95,7 @@ def test_a_coordinator_that_answers_but_never_publishes_exits(tmp_path):
         url = wait_until(lambda: read_cluster_info(directory), COMMAND_TIMEOUT_S).url
         for machine in "ab":
             start_machine(stack, url, tmp_path / machine, "--threads", 1)
-        assert process.wait(20) != 0
+        assert process.wait(120) == 1  # ten terms of three failure timeouts each
 
 
 @pytest.mark.parametrize("name", ["workers", "blocked_loop"])

@@ -9,7 +9,9 @@ from msgspec.structs import force_setattr, replace
 
 from exactring.cluster import protocol
 from exactring.cluster.control import events
+from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.leader import Leader
+from exactring.cluster.control.roster import Roster
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.generation import WorkerGeneration
@@ -152,3 +154,32 @@ def test_no_event_makes_a_new_leader_hash_the_whole_ledger(world, monkeypatch):
     restart_coordinator(world, is_store_lost=True)
     run_until_step(world, 130)
     assert max(hash_counts) < 20 < 100 < sum(hash_counts)
+
+
+@pytest.mark.parametrize("name", ["epoch", "chain_hash"])
+def test_proposal_that_every_voter_ignores_ends_the_term(world, monkeypatch, name):
+    propose_record = Publisher._propose_record
+
+    def propose_damaged_record(publisher, *arguments):
+        monkeypatch.setattr(Publisher, "_propose_record", propose_record)
+        propose_record(publisher, *arguments)
+        change_field(publisher._proposal.record, name)
+
+    monkeypatch.setattr(Publisher, "_propose_record", propose_damaged_record)
+    run_until_step(world, 60)
+    assert count_events(world, "resigned") == 1
+    assert world.published.entries[:60] == world.ledger[:60]
+
+
+def test_one_voter_that_ignores_proposals_does_not_end_the_term(world, monkeypatch):
+    request = Roster.request
+
+    def request_with_wrong_leader_id(roster, machine, message, entries=()):
+        if isinstance(message, protocol.Commit) and machine.id.name == min(world.disks):
+            message = replace(message, leader_id="other")
+        request(roster, machine, message, entries)
+
+    monkeypatch.setattr(Roster, "request", request_with_wrong_leader_id)
+    run_until_step(world, 200)
+    assert count_events(world, "slow_voters_replaced") > 0
+    assert count_events(world, "resigned") == 0

@@ -76,6 +76,8 @@ class Machine:
     state: MachineState | None = None
     is_stale: bool = True  # state may have changed since it was reported
     pending_request_worker: Worker | None = None  # the worker that owes an answer
+    is_write_requested: bool = False  # the last request stores or publishes a record
+    ignored_write_count: int = 0  # consecutive ones, whose answers showed no change and no defect
     listing: ChunkListing = field(default_factory=ChunkListing)
     copied_order: tuple[int, int] = (0, 0)  # of a record that it has copied since it sent state
     is_detached: bool = False  # it is leaving, and only its disk still matters
@@ -110,6 +112,10 @@ def is_copying_ledger(context: Context, machine: Machine) -> bool:
         return False
     step = machine.state.record.step if machine.state and machine.state.record else 0
     return machine.copied_order == (0, 0) and step + LONG_LEDGER_STEP_COUNT < context.head_step
+
+
+def _list_orders(state: MachineState) -> list[tuple[int, int] | None]:
+    return [record.order if record else None for record in (state.record, state.published)]
 
 
 def count_computing_workers(machine: Machine) -> int:
@@ -230,6 +236,7 @@ class Roster:
         self, machine: Machine, request: MachineRequest, entries: Sequence[LedgerEntry] = ()
     ) -> None:
         machine.pending_request_worker = machine.choose_worker()
+        machine.is_write_requested = isinstance(request, protocol.Commit | protocol.MarkPublished)
         if isinstance(request, protocol.Probe):
             machine.is_stale = False
             machine.listing.start_probe()
@@ -239,6 +246,10 @@ class Roster:
     def receive_state(self, machine: Machine, state: MachineState) -> None:
         """Take state as the answer to machine's pending request."""
         had_promised = self.has_promised(machine)
+        if machine.state is None or _list_orders(state) != _list_orders(machine.state):
+            machine.ignored_write_count = 0
+        elif machine.is_write_requested and not state.defect:
+            machine.ignored_write_count += 1
         if state.listing is not None:
             machine.listing.finish_probe(state.listing)
         machine.pending_request_worker, machine.state, machine.copied_order = None, state, (0, 0)

@@ -11,6 +11,7 @@ from exactring.checkpoint.manifest import hash_manifest
 from exactring.cluster import protocol
 from exactring.cluster.control.commit.discovery import Head
 from exactring.cluster.control.commit.file_transfer import build_store_request
+from exactring.cluster.control.commit.proposal_stall import ProposalStall
 from exactring.cluster.control.commit.quorum import (
     count_required_members,
     find_missing_writers,
@@ -56,6 +57,7 @@ class Publisher:
         self._proposal: History | None = None
         self._known_usable: list[Machine] = []  # the roster's list when known_machines was updated
         self._slow_voters = SlowVoters(context)
+        self._stall = ProposalStall(context)
         self._pins = PinnedSaves(head.history.record if head.history else None, context.now_s)
         self._frees_checkpoints = True  # the published record brought a new save
         self._memberships = head.memberships
@@ -207,6 +209,8 @@ class Publisher:
             self.check_record()
             self.recording, self._proposal = history, None
             self._context.actions.append(Record(history, self._context.revision_files))
+        elif self._proposal and not self.missing_machines:
+            self._stall.check_progress(history.record, recipients)
 
     def _list_current_members(self) -> Membership:
         if self._proposal:
@@ -263,6 +267,7 @@ class Publisher:
         check_entry(latest.entries, record.step)
         self._proposal, self._is_dirty = replace(latest, record=record), False
         self._slow_voters.start_timer()
+        self._stall.reset_timer()
 
     def _update_machine(self, machine: Machine) -> None:
         state, proposal = machine.state, self._proposal
