@@ -26,6 +26,6 @@ Heartbeats from a task came in every other iteration of a slow loop, and the ove
 
 **Cost.** One more Python process, and one request a second.
 
-**Open.** A leader that answers but never publishes (`test_a_coordinator_that_answers_but_never_publishes_exits`).
+A leader that answers but never publishes has [its own check](bug-new-ignored-proposal-stalls.md).
 
 **Tests.** `tests/cluster/test_damaged_coordinator.py` and `test_liveness_monitor.py`. A freezer and a refused certificate have no test.
