@@ -34,6 +34,17 @@ def test_a_deleted_best_record_is_read_from_its_copy(tmp_path):
     assert (best.read_record(), any(tmp_path.rglob("*.manifest"))) == (record, True)
 
 
+def test_a_superseded_best_checkpoint_is_deleted_with_its_record(tmp_path):
+    best, hashes = BestCheckpoint(tmp_path), {"chain_hash": "1" * 64, "rows_hash": "2" * 64}
+    for step in (10, 20):
+        best.store.write_manifest(step, b"manifest")
+        checkpoint = CheckpointId(step, "0" * 64)
+        best.offer_record(BestRecord(checkpoint=checkpoint, log_loss=1 / step, **hashes))
+        best.delete_candidates()
+    assert [path.name for path in best.store.list_step_directories()] == ["step-000000020"]
+    assert (tmp_path / "best/step-000000020/best.json").exists()
+
+
 def test_export_takes_damaged_manifests_from_the_machines(tmp_path):
     options = api.RunOptions(archive_interval=4)
     api.train(write_job_file(tmp_path / "job.toml"), run := tmp_path / "run", options=options)

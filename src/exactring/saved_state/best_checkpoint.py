@@ -3,12 +3,14 @@
 It is a copy beside the machines' directories, so retention and recovery know nothing of it.
 """
 
+import re
 import sys
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
 import msgspec
 
+from exactring.checkpoint.file_deletion import delete_matching_files
 from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.checksummed_json import decode_value, encode_value
 from exactring.cluster.record import CheckpointId
@@ -56,7 +58,7 @@ class BestCheckpoint:
         """Keep record, whose checkpoint is in store, unless the best is as good on its rows."""
         best = self.read_record()
         if best is None or best.rows_hash != record.rows_hash or record.log_loss < best.log_loss:
-            copy_path = self.store.directory / f"step-{record.checkpoint.step:09d}" / _RECORD_NAME
+            copy_path = self._get_step_directory(record.checkpoint.step) / _RECORD_NAME
             create_directory(copy_path.parent)
             for path in (copy_path, self._record_path):
                 write_durably(path, encode_value(record) + b"\n")
@@ -65,7 +67,14 @@ class BestCheckpoint:
         """Delete every checkpoint in store but the best one."""
         record = self.read_record()
         if record or not self._record_path.exists():  # a damaged record may name any of them
-            self.store.delete_steps(sys.maxsize, [record.checkpoint.step] if record else [])
+            kept_steps = [record.checkpoint.step] if record else []
+            kept_directories = list(map(self._get_step_directory, kept_steps))
+            for directory in set(self.store.list_step_directories()).difference(kept_directories):
+                delete_matching_files(directory, re.escape(_RECORD_NAME))
+            self.store.delete_steps(sys.maxsize, kept_steps)
+
+    def _get_step_directory(self, step: int) -> Path:
+        return self.store.directory / f"step-{step:09d}"
 
 
 def _decode_record(path: Path) -> BestRecord:
