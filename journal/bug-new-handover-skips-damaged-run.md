@@ -4,8 +4,8 @@
 
 **Cause.** `map_run_directories` omits a directory without a readable history.
 
-**Fix.** The directory's name has the run id, so its chunks go to two machines that have that run's history. If there are fewer, or if the damaged run is the current one and no leader has
-identified it since, the exit code is 5.
+**Fix.** The directory's name has the run id, so its chunks go to two machines that have that run's history. If there are fewer, the exit code is 5.
+The current run's id is in its [summary](bug-new-next-job-deletes-unexported-chunks.md).
 
 **Tests.** `test_chunks_of_a_run_with_a_damaged_state_go_to_machines_with_its_history` and `test_chunks_whose_history_was_set_aside_are_not_released`.
 

@@ -12,6 +12,7 @@ from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.inactive_runs import describe_runs, finish_switch, request_switch
 from exactring.cluster.protocol import Promise
 from exactring.cluster.run_reader import open_run
+from tests.cli.test_run_switching import Weeks
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     ENDLESS_STEP_COUNT,
@@ -196,3 +197,24 @@ def test_machine_that_missed_the_end_of_a_deleted_run_resumes_it_under_a_new_run
             assert wait_for_progress(url).run_id == resumed.run_id
         expected = {first.run_id: first.saved_step} if has_deletion_records else {}
         assert describe_runs(tmp_path / "a").deleted_steps == expected
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("exclusion", ["", "[[data.exclusions]]\nstart = 0\nstop = 500\n"])
+def test_next_job_keeps_the_chunks_of_machines_with_a_damaged_state(tmp_path, exclusion):
+    def list_chunk_names():
+        return {path.name for path in tmp_path.glob("[ab]/**/step-000000012/*.chunks")}
+
+    with contextlib.ExitStack() as stack:
+        weeks = Weeks(tmp_path, stack)
+        machines = weeks.start_machines("--exit-when-done")
+        weeks.run_week(write_job_file(tmp_path / "1.toml"), "first")
+        assert [machine.wait(COMMAND_TIMEOUT_S) for machine in machines] == [0, 0]
+        chunk_names = list_chunk_names()
+        for name in "ab":
+            (tmp_path / name / "history/state.json").write_bytes(b"")
+        weeks.start_machines()
+        job = write_job_file(tmp_path / "2.toml", seed=7 if exclusion else 8, extra=exclusion)
+        weeks.run_week(job, "second")
+    assert chunk_names and chunk_names <= list_chunk_names()
+    assert len(list(tmp_path.glob("[ab]/runs/*/checkpoints/step-000000012"))) == 2

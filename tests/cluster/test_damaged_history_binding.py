@@ -1,34 +1,89 @@
-"""A machine whose history is damaged still knows the job of its chunks."""
+"""A machine whose history is damaged still knows the run of its chunks."""
+
+import shutil
 
 import pytest
+from msgspec.structs import replace
 
+from exactring.cluster.disk import inactive_runs
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import describe_runs
+from exactring.cluster.disk.inactive_runs import describe_runs, store_run_summary
+from exactring.cluster.handover.sender import CopySender
+from tests.cluster.test_handover_copies import TIMEOUT_S, build_chunk, create_directories
 from tests.support.backups import flip_bit
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history
 
+__all__ = ["create_directories"]
 
-@pytest.mark.parametrize(
-    ("has_checkpoint", "pattern"),
-    [
-        (False, "ledger-*"),
-        (True, "ledger-*"),
-        pytest.param(
-            True, "state.json", marks=pytest.mark.xfail(strict=True, reason="it names the job")
-        ),
-    ],
-)
-def test_checkpoints_keep_a_damaged_history_bound_to_its_job(tmp_path, has_checkpoint, pattern):
-    store, history = HistoryStore(tmp_path), build_history(job := build_job(), build_ledger(job))
-    disk_id = store.open_for_writing()
-    store.store_published(history)
+DAMAGED_PATTERNS = ["ledger-*", "job-*", "state.json"]
+RUN_ID = "a" * 16
+
+
+def store_finished_run(directory, has_checkpoint=True):
+    store, history = HistoryStore(directory), build_history(job := build_job(), build_ledger(job))
+    store.open_for_writing()
+    store.store_published(replace(history, record=replace(history.record, run_id=RUN_ID)))
     if has_checkpoint:
-        (tmp_path / "checkpoints/step-000000001").mkdir(parents=True, exist_ok=True)
-        (tmp_path / "checkpoints/step-000000001/0.chunks").touch()
-    flip_bit(next(tmp_path.glob(f"history/{pattern}")))
-    assert store.open_for_writing() != disk_id
+        store.checkpoints.write_chunks(job.steps, [build_chunk(job.steps, 0)])
+    return store
+
+
+def open_directory(directory):
+    """Do what a worker does at its start, and return the disk id."""
+    store_run_summary(directory)
+    return HistoryStore(directory).open_for_writing()
+
+
+def damage_history(directory, pattern):
+    if pattern == "history":
+        shutil.rmtree(directory / pattern)
+    else:
+        flip_bit(next(directory.glob(f"history/{pattern}")))
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+@pytest.mark.parametrize("pattern", [*DAMAGED_PATTERNS, "history"])
+def test_checkpoints_keep_a_damaged_history_bound_to_its_run(tmp_path, has_checkpoint, pattern):
+    store_finished_run(tmp_path, has_checkpoint)
+    disk_id, run = open_directory(tmp_path), describe_runs(tmp_path).current
+    assert run.has_ended and run.finished_job_hashes and run.run_id == RUN_ID
+    damage_history(tmp_path, pattern)
+    for _ in range(2):
+        assert open_directory(tmp_path) != disk_id
+        assert describe_runs(tmp_path).current == (run if has_checkpoint else None)
+
+
+@pytest.mark.parametrize("pattern", DAMAGED_PATTERNS)
+def test_ended_run_without_a_summary_stays_bound_to_its_job(tmp_path, pattern):
+    record = store_finished_run(tmp_path).read_published_record()
+    (tmp_path / "history.done").write_text('[1,"leader"]')
+    damage_history(tmp_path, pattern)
+    open_directory(tmp_path)
     current = describe_runs(tmp_path).current
-    expected = history.record.settings_hash if has_checkpoint else None
-    assert (current and current.settings_hash) == expected
+    assert current.has_ended and current.settings_hash == record.settings_hash
+
+
+@pytest.mark.parametrize("pattern", DAMAGED_PATTERNS)
+def test_damaged_inactive_run_can_be_switched_back_to(tmp_path, pattern):
+    store_finished_run(tmp_path)
+    inactive_runs.request_switch(tmp_path, open_directory(tmp_path), None)
+    inactive_runs.finish_switch(tmp_path)
+    runs = describe_runs(tmp_path)
+    damage_history(next(tmp_path.glob("runs/*")), pattern)
+    assert runs.inactive and describe_runs(tmp_path) == runs
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("pattern", DAMAGED_PATTERNS)
+def test_leaver_with_a_damaged_history_hands_over(create_directories, pattern, is_restarted):
+    leaver, *others = create_directories([None] * 3)
+    stores = [store_finished_run(m.path, has_checkpoint=m is leaver) for m in (leaver, *others)]
+    open_directory(leaver.path)
+    damage_history(leaver.path, pattern)
+    if is_restarted:
+        open_directory(leaver.path)
+    result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
+    assert result.is_complete
+    assert all(s.checkpoints.list_states() == stores[0].checkpoints.list_states() for s in stores)

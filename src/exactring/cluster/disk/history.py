@@ -38,6 +38,7 @@ from exactring.cluster.disk.file_systems import read_file_system_id
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
 from exactring.cluster.disk.restore_markers import create_marker, delete_markers, is_restored
 from exactring.cluster.disk.revision_files import REVISION_FILES_NAME, RevisionFileStore
+from exactring.cluster.disk.run_summary import SUMMARY_FILE, read_run_summary
 from exactring.cluster.protocol import (
     ENTRIES_PER_PAGE,
     Commit,
@@ -122,9 +123,7 @@ class HistoryStore:
                 for blob in filter(None, (state.job, state.ledger)):
                     self._check_blob(blob)
             except DamagedHistoryError:
-                # Chunks stay bound to their job, or the next job would delete them as its own.
-                has_chunks = any(self.checkpoints.directory.glob("step-*/*.chunks"))
-                state = self._create_empty_history(settings_hash if has_chunks else None)
+                state = self._create_empty_history(self._bind_chunks(settings_hash))
         self._disk_id = state.disk_id
         return state.disk_id
 
@@ -161,9 +160,21 @@ class HistoryStore:
         if (record := state.published) is None:
             return False
         is_stopped = record.failure is not None or record.stopped_at_unix_s is not None
-        if state.job and state.job.name in self._unreadable_names:
-            return is_stopped
-        return is_stopped or record.step == self._read_job(state, record).steps
+        return is_stopped or bool(self.read_finished_job_hashes())
+
+    def read_finished_job_hashes(self) -> tuple[str, ...]:
+        """Return the job's revisions if its last step is published."""
+        state = self._read_state()
+        record = state.published
+        if record is None or (state.job and state.job.name in self._unreadable_names):
+            return ()
+        return record.job_hashes if record.step == self._read_job(state, record).steps else ()
+
+    def read_job_files(self) -> Iterator[Job]:
+        """Yield each revision that decodes. It needs no state file, and verifies no checksum."""
+        for path in self._directory.glob("job-*.json"):
+            with suppress(FileNotFoundError, *DECODE_ERRORS):
+                yield decode_job(path.read_bytes(), path)
 
     def read_machine_state(self, *, has_listing: bool = False) -> MachineState:
         """Return the state, which the leader takes as proof that it is durable."""
@@ -403,6 +414,15 @@ class HistoryStore:
                 self._delete_unused_files(state)
                 self.delete_checkpoints(history.record.retention)
 
+    def _bind_chunks(self, settings_hash: str | None) -> str | None:
+        """Return the job of any chunks, which the next job would otherwise delete as its own."""
+        directory = self._directory.parent
+        if not any(self.checkpoints.directory.glob("step-*/*.chunks")):
+            (directory / SUMMARY_FILE).unlink(missing_ok=True)
+            return None
+        summary = read_run_summary(directory)
+        return settings_hash or (summary.settings_hash if summary else None)
+
     def _create_empty_history(self, settings_hash: str | None = None) -> _State:
         if self._directory.exists():
             self._directory.rename(f"{self._directory}.damaged-{secrets.token_hex(4)}")
@@ -541,11 +561,9 @@ class HistoryStore:
 
     def _read_job_revision(self, job_hash: str) -> Job:
         """Return a replaced revision. Its file is deleted only when a later record is published."""
-        for path in self._directory.glob("job-*.json"):
-            with suppress(FileNotFoundError, *DECODE_ERRORS):
-                job = decode_job(path.read_bytes(), path)
-                if hash_job(job) == job_hash:
-                    return job
+        for job in self.read_job_files():
+            if hash_job(job) == job_hash:
+                return job
         raise DamagedHistoryError(f"{self._directory} has no job file with {job_hash=}")
 
 

@@ -17,24 +17,31 @@ from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
-from msgspec.structs import replace
 
 from exactring.cluster.disk.blobs import DamagedHistoryError
 from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.run_summary import (
+    SUMMARY_FILE,
+    RunSummary,
+    read_run_summary,
+    write_run_summary,
+)
 from exactring.cluster.protocol import MachineRuns, StoredRun
 from exactring.cluster.record import Natural
 from exactring.decoding import DECODE_ERRORS
 from exactring.files import create_directory, open_output, sync_directory, write_durably
+from exactring.job.spec import hash_job_settings
 
 RUNS_DIRECTORY = "runs"
 _HISTORY_DIRECTORY = "history"  # the last part of a run that a switch moves
 _REQUEST_FILE = "switch.json"
-_DELETED_RUNS_FILE = "deleted-runs.json"  # MachineRuns.deleted_steps
+_DELETED_RUNS_FILE = "deleted-runs.json"
 _LOCK_FILE = "workers.lock"
 _LOCK_POLL_INTERVAL_S = 0.02
 _DONE_FILE = "history.done"  # the promise of the last leader that said that the job had ended
 _RESUMED_FILE = "history.resumed"  # the promise under which this machine last began to train
-_RUN_FILES = (_DONE_FILE, _RESUMED_FILE, "history.lock", "votes.lock")
+_MARK_FILES = (_DONE_FILE, _RESUMED_FILE, SUMMARY_FILE)
+_RUN_FILES = (*_MARK_FILES, "history.lock", "votes.lock")
 _RUN_NAME_PATTERN = re.compile(r"([0-9a-f]{16,}|unknown)-[0-9a-f]{8}")
 
 _logger = logging.getLogger(__name__)
@@ -108,6 +115,25 @@ def describe_runs(directory: Path) -> MachineRuns:
 def mark_run_ended(directory: Path) -> None:
     """The mark lapses when a later leader stores a record or trains, not when it is refused."""
     _write_mark(directory, _DONE_FILE)
+    store_run_summary(directory)
+
+
+def store_run_summary(directory: Path) -> None:
+    """The next call repeats a failed write. An unpublished first record binds no directory."""
+    with suppress(OSError):
+        store = HistoryStore(directory)
+        record = store.read_stored_record()
+        is_tentative = record and record.is_first and not store.read_published_record()
+        if not is_tentative and (summary := _summarize_run(directory)):
+            write_run_summary(directory, summary)
+
+
+def store_new_run_summary(directory: Path) -> None:
+    """Like store_run_summary, but it reads no job file if the summary has the stored run id."""
+    with suppress(OSError):
+        record, summary = HistoryStore(directory).read_stored_record(), read_run_summary(directory)
+        if record and not (summary and summary.run_id == record.run_id):
+            store_run_summary(directory)
 
 
 def mark_run_resumed(directory: Path) -> None:
@@ -210,7 +236,7 @@ def _move_run(source: Path, target: Path) -> None:
         create_directory(new.directory)
     else:
         checkpoint_paths = [old.directory]
-    marks = [source / _DONE_FILE, source / _RESUMED_FILE]
+    marks = [source / name for name in _MARK_FILES]
     for paths in (marks, checkpoint_paths, [source / _HISTORY_DIRECTORY]):
         moves = {path: target / path.relative_to(source) for path in paths if path.exists()}
         for path, new_path in moves.items():
@@ -275,20 +301,30 @@ def _delete_run_files(path: Path) -> None:
 
 
 def _describe_run(path: Path) -> StoredRun | None:
+    if (run := _summarize_run(path)) is None:
+        return None
+    ended_epoch = max(run.epoch if run.has_ended else -1, _read_marked_epoch(path / _DONE_FILE))
+    has_ended = ended_epoch >= max(run.epoch, _read_marked_epoch(path / _RESUMED_FILE))
+    job_hashes = run.finished_job_hashes if has_ended else ()
+    return StoredRun(path.name, run.settings_hash, run.run_id, has_ended, job_hashes)
+
+
+def _summarize_run(path: Path) -> RunSummary | None:
     store = HistoryStore(path)
     try:
-        record = store.read_stored_record()
-        settings_hash = record.settings_hash if record else store.read_settings_hash()
-        has_ended = store.has_job_ended()
+        if record := store.read_stored_record():
+            ending = store.has_job_ended(), store.read_finished_job_hashes()
+            return RunSummary(record.settings_hash, record.run_id, record.epoch, *ending)
+        settings_hash = store.read_settings_hash()
     except DamagedHistoryError:
-        return None
-    if settings_hash is None:
-        return None
-    record_epoch = record.epoch if record else 0
-    ended_epoch = max(record_epoch if has_ended else -1, _read_marked_epoch(path / _DONE_FILE))
-    has_ended = ended_epoch >= max(record_epoch, _read_marked_epoch(path / _RESUMED_FILE))
-    run = StoredRun(path.name, settings_hash, record.run_id if record else None, has_ended)
-    head = store.read_history(is_published=True, is_head_only=True) if has_ended else None
-    if head and head.record.step == head.job.steps:
-        return replace(run, finished_job_hashes=head.record.job_hashes)
-    return run
+        return read_run_summary(path) or _summarize_job_file(path)
+    if (summary := read_run_summary(path)) and summary.settings_hash == settings_hash:
+        return summary
+    return RunSummary(settings_hash) if settings_hash else None
+
+
+def _summarize_job_file(path: Path) -> RunSummary | None:
+    """Earlier releases wrote no summary. A replay has another settings hash, so its machine would
+    be refused if this were done for a run that is not known to have ended."""
+    job = next(HistoryStore(path).read_job_files(), None)
+    return RunSummary(hash_job_settings(job)) if job and (path / _DONE_FILE).exists() else None

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from exactring.cluster.disk.blobs import DamagedHistoryError
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.inactive_runs import is_run_exported, list_run_directories
+from exactring.cluster.disk.run_summary import read_run_summary
 from exactring.cluster.network.handover_messages import PeerListing, RunKey, RunListing
 from exactring.cluster.record import History
 
@@ -25,17 +26,17 @@ def map_run_directories(directory: Path) -> dict[Path, RunKey]:
         if record:
             runs[path] = RunKey(record.settings_hash, record.run_id, path == directory)
         elif settings_hash:
-            runs[path] = RunKey(settings_hash, None, path == directory)
+            runs[path] = RunKey(settings_hash, _read_run_id(path, settings_hash), path == directory)
     return runs
 
 
 def map_damaged_runs(directory: Path, intact_paths: Container[Path]) -> dict[Path, RunKey]:
-    """Return the runs that have chunks, but no history. Only an inactive run's name has its id."""
+    """Return the runs that have chunks, but no history. An inactive run's name has its id."""
     runs = {
         path: RunKey(None, path.name.partition("-")[0], is_current=False)
         for path in list_run_directories(directory)
     }
-    runs[directory] = RunKey(None, None, is_current=True)
+    runs[directory] = RunKey(None, _read_run_id(directory, None), is_current=True)
     return {
         path: run
         for path, run in runs.items()
@@ -43,6 +44,11 @@ def map_damaged_runs(directory: Path, intact_paths: Container[Path]) -> dict[Pat
         and _has_lost_history(path)
         and any(HistoryStore(path).checkpoints.list_states().values())
     }
+
+
+def _read_run_id(path: Path, settings_hash: str | None) -> str | None:
+    summary = read_run_summary(path)
+    return summary.run_id if summary and settings_hash in (None, summary.settings_hash) else None
 
 
 def _has_lost_history(path: Path) -> bool:

@@ -11,7 +11,11 @@ from msgspec.structs import replace
 
 from exactring.checkpoint.chunk_file import ChunkState
 from exactring.cluster.disk.history import HistoryDelta, HistoryStore
-from exactring.cluster.disk.inactive_runs import RUNS_DIRECTORY, format_run_name
+from exactring.cluster.disk.inactive_runs import (
+    RUNS_DIRECTORY,
+    format_run_name,
+    store_run_summary,
+)
 from exactring.cluster.handover.held_runs import (
     find_run_directory,
     has_disk_id,
@@ -131,6 +135,7 @@ class CopyReceiver:
                 )
             if history:
                 _restore_manifests(store, history.manifests)
+                store_run_summary(path)
             if store.store_vote_transfers(offer.vote_transfers):
                 self.write_count += 1
                 self.vote_listener()

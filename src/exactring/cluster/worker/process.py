@@ -11,7 +11,11 @@ from functools import partial
 from exactring import failpoints
 from exactring.cluster import protocol
 from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import enter_directory
+from exactring.cluster.disk.inactive_runs import (
+    enter_directory,
+    store_new_run_summary,
+    store_run_summary,
+)
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.processes import (
@@ -65,6 +69,7 @@ class _WorkerProcess:
     def __init__(self, settings: WorkerSettings) -> None:
         directory = settings.data_directory
         self._directory_lock = enter_directory(directory, partial(delete_caches, directory))
+        store_run_summary(directory)  # before a damaged history is set aside
         history = HistoryStore(directory)
         self._machine = MachineId(settings.machine, history.open_for_writing())
         path = directory.resolve()  # it may be replaced while the machine's other workers run
@@ -103,6 +108,7 @@ class _WorkerProcess:
             self._send_heartbeats(),
             self._health.measure_suspensions(),
             self._report_listing_changes(),
+            self._maintain_run_summary(),
             self._wait_for_job_end(),
         )
         tasks = map(asyncio.create_task, (connection, *timers, self._wait_for_exit()))
@@ -152,6 +158,14 @@ class _WorkerProcess:
             if (count := count + self._training.copy_receiver.write_count) != reported_count:
                 reported_count = count
                 self._send(protocol.ListingChanged())
+
+    async def _maintain_run_summary(self) -> None:
+        """A first record may come from a leader, from a copy or from a handover."""
+        resources, thread = self._resources, SerialThread("summary")
+        while True:
+            await asyncio.sleep(resources.heartbeat_interval_s)
+            if not thread.is_busy:
+                thread.submit(partial(store_new_run_summary, resources.settings.data_directory))
 
     def _count_loop_alarm(self, *_: object) -> None:
         """The event loop has not run. A signal handler runs even while its thread waits for a lock.

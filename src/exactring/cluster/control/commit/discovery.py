@@ -79,15 +79,17 @@ class Discovery:
             if not machine.workers:
                 return
         published_run_id = None if self.is_run_tentative else self.run_id
-        if record is None and state.settings_hash not in (None, self._settings_hash):
+        current = state.runs.current  # without a record, it is known from before some damage
+        is_foreign = current is not None and not foreign_runs.is_own_run(current, self.run_id)
+        if record is None and (
+            is_foreign or state.settings_hash not in (None, self._settings_hash)
+        ):
             refusal = "the data directory belongs to runs of another job"
             foreign_runs.switch_or_refuse(machine, state, published_run_id, refusal)
             return
         # A first record that was never published binds nothing: its leader may have given up.
         if record and (state.published or not record.is_first):
-            is_same_job = record.settings_hash == self._settings_hash
-            if current := state.runs.current:
-                is_same_job = foreign_runs.is_own_run(current, self.run_id)
+            is_same_job = not is_foreign if current else record.settings_hash == self._settings_hash
             if self.run_id is None and is_same_job:
                 self.run_id = record.run_id
             if record.run_id != self.run_id:
