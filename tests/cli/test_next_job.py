@@ -167,7 +167,7 @@ def test_machine_that_returns_after_the_next_job_has_finished_switches_and_train
 
 @pytest.mark.slow
 @pytest.mark.parametrize("has_deletion_records", [True, False])
-def test_machine_that_missed_the_end_of_a_deleted_run_resumes_it_under_a_new_run_id(
+def test_machine_that_missed_the_end_of_a_deleted_run_answers_no_older_step_of_it(
     tmp_path, coordinators, has_deletion_records
 ):
     url = coordinators.url
@@ -192,11 +192,13 @@ def test_machine_that_missed_the_end_of_a_deleted_run_resumes_it_under_a_new_run
             (tmp_path / name / "deleted-runs.json").unlink(missing_ok=True)
         with coordinators.start_job(1, ENDLESS_STEP_COUNT, min_workers=2):
             resumed = wait_for_status(url, lambda status: status.saved_step is not None)
-        assert resumed.run_id != first.run_id, (resumed.saved_step, first.saved_step)
+        assert (resumed.run_id == first.run_id) == has_deletion_records
+        assert resumed.run_id != first.run_id or resumed.saved_step >= first.saved_step
         with coordinators.start_job(1, ENDLESS_STEP_COUNT, min_workers=2):
             assert wait_for_progress(url).run_id == resumed.run_id
         expected = {first.run_id: first.saved_step} if has_deletion_records else {}
-        assert describe_runs(tmp_path / "a").deleted_steps == expected
+        deleted = describe_runs(tmp_path / "a").deleted
+        assert {run_id: run.step for run_id, run in deleted.items()} == expected
 
 
 @pytest.mark.slow

@@ -9,6 +9,7 @@ from exactring.cluster.disk import inactive_runs
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.inactive_runs import describe_runs, store_run_summary
 from exactring.cluster.handover.sender import CopySender
+from tests.cli.test_run_switching import store_exported_run, switch_twice
 from tests.cluster.test_handover_copies import TIMEOUT_S, build_chunk, create_directories
 from tests.support.backups import flip_bit
 from tests.support.jobs import build_job
@@ -87,3 +88,14 @@ def test_leaver_with_a_damaged_history_hands_over(create_directories, pattern, i
     result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
     assert result.is_complete
     assert all(s.checkpoints.list_states() == stores[0].checkpoints.list_states() for s in stores)
+
+
+def test_damaged_deletion_record_is_ignored(tmp_path):
+    store_exported_run(tmp_path)
+    switch_twice(tmp_path)
+    deleted, path = describe_runs(tmp_path).deleted, tmp_path / "deleted-runs.json"
+    assert deleted["run"].step == 2
+    for offset in range(path.stat().st_size):
+        flip_bit(path, offset)
+        assert describe_runs(tmp_path).deleted in ({}, deleted)
+        flip_bit(path, offset)

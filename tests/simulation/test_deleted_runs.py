@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.protocol import MachineRuns
+from exactring.cluster.protocol import DeletedRun, MachineRuns
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import kill_machines
 from tests.simulation.test_correlated_faults import run_until_step
@@ -17,51 +17,72 @@ from tests.simulation.test_head_evidence import (
 from tests.simulation.test_large_clusters import restart_coordinator
 
 
-def delete_run(world, names, has_deletion_records=True):
+def delete_run(world, names, evidence="record"):
     record = world.published.record
     for name in names:
         disk = world.disks[name] = Disk(world.create_id("disk"))
-        if has_deletion_records:
-            runs = MachineRuns(deleted_steps={record.run_id: record.step})
+        if evidence:
+            job_hash = record.job_hashes[-1] if evidence == "record" else "0" * 64
+            run = DeletedRun(record.step, record.chain_hash, job_hash)
+            runs = MachineRuns(deleted={record.run_id: run})
             disk.state = replace(disk.state, runs=runs)
 
 
-@pytest.mark.parametrize("machine_count", [3, 4, 5])
-@pytest.mark.parametrize(
-    ("is_store_old", "has_deletion_records"), [(False, False), (False, True), (True, True)]
-)
-def test_stale_voter_resumes_a_deleted_run_under_a_new_run_id(
-    monkeypatch, machine_count, is_store_old, has_deletion_records
-):
+def resume_deleted_run(monkeypatch, machine_count, is_store_old=False, evidence="record"):
+    """Return the deleted run's id, and the ids of all answers with a step since the deletion."""
     world = create_small_world(machine_count)
     run_until_step(world, 20)
     names, store = sorted(world.workers), copy_store(world)
     kill_machines(world, names[:1])
     run_until_step(world, 60)
     kill_machines(world, world.workers)
-    delete_run(world, names[1:], has_deletion_records)
-    deleted_run_id, check_status, run_ids = (
-        world.published.record.run_id,
-        world._check_status,
-        set(),
-    )
+    deleted = world.published.record
+    delete_run(world, names[1:], evidence)
+    check_status, run_ids = world._check_status, set()
 
     def record_run_id(host, highest_earlier_step, status):
         if status.saved_step is not None:
             run_ids.add(status.run_id)
+            assert status.run_id != deleted.run_id or status.saved_step >= deleted.step
         check_status(host, highest_earlier_step, status)
 
     if is_store_old:
         restore_store(world, store)
     else:
         restart_coordinator(world, is_store_lost=True)
-    world.published, world._highest_read_step = None, -1  # World checks the steps of one run_id
+    world.published = None  # the ledger is recomputed
+    if evidence != "record":
+        world._highest_read_step = -1  # World checks the steps of one run_id
     monkeypatch.setattr(world, "_check_status", record_run_id)
     start_machines(world, names)
     run_until_step(world, 40)
     restart_coordinator(world, is_store_lost=True)
     run_until_step(world, STEP_COUNT)
-    assert len(run_ids) == 1 and deleted_run_id not in run_ids
+    return deleted.run_id, run_ids
+
+
+@pytest.mark.parametrize("machine_count", [3, 4, 5])
+@pytest.mark.parametrize("is_store_old", [False, True])
+def test_deleted_run_keeps_its_id_and_its_step(monkeypatch, machine_count, is_store_old):
+    run_id, run_ids = resume_deleted_run(monkeypatch, machine_count, is_store_old)
+    assert run_ids == {run_id}
+
+
+@pytest.mark.parametrize("machine_count", [3, 4, 5])
+@pytest.mark.parametrize(
+    ("is_store_old", "evidence"), [(False, None), (False, "other_job"), (True, "other_job")]
+)
+def test_new_run_begins_if_the_last_step_cannot_be_recomputed(
+    monkeypatch, machine_count, is_store_old, evidence
+):
+    run_id, run_ids = resume_deleted_run(monkeypatch, machine_count, is_store_old, evidence)
+    assert len(run_ids) == 1 and run_id not in run_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk has the last step")
+def test_run_that_an_earlier_release_deleted_keeps_its_id(monkeypatch):
+    run_id, run_ids = resume_deleted_run(monkeypatch, 3, evidence=None)
+    assert run_ids == {run_id}
 
 
 @pytest.mark.parametrize(("is_store_lost", "empty_disk_count"), [(True, 1), (False, 2)])

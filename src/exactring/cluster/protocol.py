@@ -125,10 +125,18 @@ class StoredRun(Struct, frozen=True):
     finished_job_hashes: tuple[Hash, ...] = ()  # its revisions, if it has reached its last step
 
 
+class DeletedRun(Struct, frozen=True, order=True):
+    """The last published step of an exported run."""
+
+    step: Natural
+    chain_hash: Hash
+    job_hash: Hash
+
+
 class MachineRuns(Struct, frozen=True):
     current: StoredRun | None = None
     inactive: tuple[StoredRun, ...] = ()
-    deleted_steps: dict[str, Natural] = {}  # the last published step of each deleted run, by id
+    deleted: dict[str, DeletedRun] = {}  # by run id
 
 
 class MachineState(Message, frozen=True, kw_only=True):

@@ -28,7 +28,13 @@ from exactring.cluster.control.membership.recovery import Recovery
 from exactring.cluster.control.memory_checks import check_entry
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.control.term_state import TermState
-from exactring.cluster.record import CommitRecord, History, MachineId, find_first_missing_step
+from exactring.cluster.record import (
+    CommitRecord,
+    History,
+    LostHead,
+    MachineId,
+    find_first_missing_step,
+)
 from exactring.cluster.run_checks import find_foreign_run_problem
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, State, Status
@@ -378,8 +384,8 @@ class Leader:
             context.fail(error.exit_code, str(error))
             return
         publisher = Publisher(context, self._roster, Head(history, head.memberships), run_id)
-        if publisher.latest and self._needs_new_run_id(publisher.latest.record, head):
-            publisher.amend(resumed_run_id=context.term.leader_id)
+        if publisher.latest:
+            self._continue_deleted_run(publisher, publisher.latest.record, head)
         stopped_at_unix_s = head.history.record.stopped_at_unix_s if head.history else None
         if stopped_at_unix_s is not None and self._state.stopped_at_unix_s is None:
             # Only a stop that the store has lost is ordered by comparing clocks.
@@ -398,11 +404,15 @@ class Leader:
         self._state.recovery = Recovery(context, self._roster, publisher)
         context.log("leader_elected", epoch=context.epoch)
 
-    def _needs_new_run_id(self, record: CommitRecord, head: Head) -> bool:
-        if self._deleted_runs.has_later_step(record):
-            return True
-        may_have_later_step = self._deleted_runs.may_have_later_step(record, head.memberships)
-        return may_have_later_step and not self._discovery.accepts_unknown_saves
+    def _continue_deleted_run(self, publisher: Publisher, record: CommitRecord, head: Head) -> None:
+        if (last := self._deleted_runs.find_last_step(record)) is None:
+            may_have_later_step = self._deleted_runs.may_have_later_step(record, head.memberships)
+            if may_have_later_step and not self._discovery.accepts_unknown_saves:
+                publisher.amend(resumed_run_id=self._context.term.leader_id)
+        elif last.step > record.head_step and last.job_hash == record.job_hashes[-1]:
+            publisher.amend(lost_head=LostHead(last.step, last.chain_hash))
+        elif last.step > record.head_step:
+            publisher.amend(resumed_run_id=self._context.term.leader_id)
 
     def _advance_training(self, publisher: Publisher, recovery: Recovery) -> None:
         latest, stopped_at_unix_s = publisher.latest, self._state.stopped_at_unix_s

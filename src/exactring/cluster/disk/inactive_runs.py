@@ -18,6 +18,7 @@ from typing import BinaryIO
 
 import msgspec
 
+from exactring.cluster.checksummed_json import decode_value, encode_value
 from exactring.cluster.disk.blobs import DamagedHistoryError
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.run_summary import (
@@ -26,8 +27,7 @@ from exactring.cluster.disk.run_summary import (
     read_run_summary,
     write_run_summary,
 )
-from exactring.cluster.protocol import MachineRuns, StoredRun
-from exactring.cluster.record import Natural
+from exactring.cluster.protocol import DeletedRun, MachineRuns, StoredRun
 from exactring.decoding import DECODE_ERRORS
 from exactring.files import create_directory, open_output, sync_directory, write_durably
 from exactring.job.spec import hash_job_settings
@@ -50,6 +50,10 @@ _logger = logging.getLogger(__name__)
 class _SwitchRequest(msgspec.Struct, frozen=True):
     current_name: str  # under which the current run becomes inactive
     next_name: str | None  # None: the directory starts empty
+
+
+class _DeletedRuns(msgspec.Struct, frozen=True):
+    runs: dict[str, DeletedRun]
 
 
 def enter_directory(directory: Path, delete_caches: Callable[[], None]) -> BinaryIO:
@@ -109,7 +113,7 @@ def describe_runs(directory: Path) -> MachineRuns:
         except OSError as error:  # the current run does not need it
             _logger.warning("cannot read the run in %s: %s", path, error)
     current = _describe_run(directory)
-    return MachineRuns(current, tuple(filter(None, inactive)), _read_deleted_steps(directory))
+    return MachineRuns(current, tuple(filter(None, inactive)), read_deleted_runs(directory))
 
 
 def mark_run_ended(directory: Path) -> None:
@@ -252,23 +256,26 @@ def _fits_twice(path: Path) -> bool:
     return has_inodes and shutil.disk_usage(path.parent).free >= 2 * sum(sizes)
 
 
-def _read_deleted_steps(directory: Path) -> dict[str, int]:
+def read_deleted_runs(directory: Path) -> dict[str, DeletedRun]:
+    """Return the last published step of each run that directory has deleted, by run id."""
     try:
         content = (directory / _DELETED_RUNS_FILE).read_bytes()
-        return msgspec.json.decode(content, type=dict[str, Natural])
+        deleted: _DeletedRuns = decode_value(content, _DeletedRuns)
     except (OSError, *DECODE_ERRORS):
         return {}
+    return deleted.runs
 
 
 def _record_deletion(directory: Path, path: Path) -> bool:
     """Store the last step of the exported run in path, and return whether that succeeded."""
-    store, steps = HistoryStore(path), _read_deleted_steps(directory)
+    store, runs = HistoryStore(path), read_deleted_runs(directory)
     try:
         if record := store.read_published_record():
+            run = DeletedRun(record.step, record.chain_hash, record.job_hashes[-1])
             for run_id in (record.run_id, record.public_run_id):
-                steps[run_id] = max(record.step, steps.get(run_id, 0))
+                runs[run_id] = max(run, runs.get(run_id, run))
         retry_on_full_disk(
-            lambda: write_durably(directory / _DELETED_RUNS_FILE, msgspec.json.encode(steps)),
+            lambda: write_durably(directory / _DELETED_RUNS_FILE, encode_value(_DeletedRuns(runs))),
             lambda: store.checkpoints.delete_other_steps(lambda _: False),
         )
     except OSError as error:

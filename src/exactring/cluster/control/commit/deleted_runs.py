@@ -1,6 +1,7 @@
 """Whether a head is an outdated copy of a run that its later voters have deleted.
 
-Such a run continues under a new run_id (journal/bug-new-stale-voter-revives-deleted-run.md).
+Readers get no head until its last step is recomputed. If that step is unknown or is of another
+job revision, a new run begins from the copy (journal/bug-new-stale-voter-revives-deleted-run.md).
 """
 
 from collections.abc import Iterable
@@ -8,22 +9,23 @@ from collections.abc import Iterable
 from exactring.cluster.control.commit.quorum import count_write_quorum
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Roster
-from exactring.cluster.protocol import MachineState
+from exactring.cluster.protocol import DeletedRun, MachineState
 from exactring.cluster.record import CommitRecord, Membership
 
 
 class DeletedRuns:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
-        self._last_steps: dict[str, int] = {}  # by run id
+        self._runs: dict[str, DeletedRun] = {}  # by run id
 
     def record_deletions(self, state: MachineState) -> None:
-        for run_id, step in state.runs.deleted_steps.items():
-            self._last_steps[run_id] = max(step, self._last_steps.get(run_id, 0))
+        for run_id, run in state.runs.deleted.items():
+            self._runs[run_id] = max(run, self._runs.get(run_id, run))
 
-    def has_later_step(self, head: CommitRecord) -> bool:
-        """Return whether a machine has deleted the run at a published step after head's."""
-        return self._last_steps.get(head.public_run_id, 0) > head.head_step
+    def find_last_step(self, head: CommitRecord) -> DeletedRun | None:
+        """Return the step at which a machine has deleted head's run, unless head is past it."""
+        run = self._runs.get(head.public_run_id)
+        return run if run and run.step >= head.head_step else None
 
     def may_have_later_step(self, head: CommitRecord, memberships: Iterable[Membership]) -> bool:
         """Return whether the store is empty, and several disks that were a write quorum are too.
