@@ -9,4 +9,4 @@ The current run's id is in its [summary](bug-new-next-job-deletes-unexported-chu
 
 **Tests.** `test_chunks_of_a_run_with_a_damaged_state_go_to_machines_with_its_history` and `test_chunks_whose_history_was_set_aside_are_not_released`.
 
-**Cost.** A damaged copy of a run that the other machines have deleted gives exit code 5 until it is removed by hand.
+**Cost.** A damaged copy of a run that the other machines have deleted gave exit code 5, which is [fixed](bug-new-damaged-deleted-run-blocks-handover.md).

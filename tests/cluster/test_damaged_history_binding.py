@@ -90,6 +90,46 @@ def test_leaver_with_a_damaged_history_hands_over(create_directories, pattern, i
     assert all(s.checkpoints.list_states() == stores[0].checkpoints.list_states() for s in stores)
 
 
+def store_copy_of_deleted_run(leaver, others):
+    """Return the store and the directory of leaver's copy."""
+    store = store_finished_run(path := leaver.path / f"runs/{RUN_ID}-00000000")
+    history = store.read_history(is_published=True)
+    exported = replace(history, record=replace(history.record, exported_step=history.job.steps))
+    for other in others:
+        (copy := HistoryStore(other.path / "runs" / path.name)).open_for_writing()
+        copy.store_published(exported)
+        inactive_runs.free_exported_runs(other.path, None)
+    return store, path
+
+
+@pytest.mark.parametrize("has_later_step", [False, True])
+@pytest.mark.parametrize("pattern", DAMAGED_PATTERNS)
+def test_damaged_copy_of_a_deleted_run_needs_no_copies(create_directories, pattern, has_later_step):
+    leaver, *others = create_directories([None] * 3)
+    store, path = store_copy_of_deleted_run(leaver, others)
+    if has_later_step:
+        store.checkpoints.write_chunks(build_job().steps + 1, [build_chunk(0, 0)])
+    damage_history(path, pattern)
+    result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
+    assert result.is_complete != has_later_step
+
+
+@pytest.mark.parametrize("continuation", ["new_run_id", "later_step_on_peer"])
+def test_continued_copy_of_a_deleted_run_is_handed_over(create_directories, continuation):
+    leaver, *others = create_directories([None] * 3)
+    store, path = store_copy_of_deleted_run(leaver, others)
+    history = store.read_history(is_published=True)
+    if continuation == "new_run_id":
+        record = replace(history.record, resumed_run_id="b" * 16, epoch=history.record.epoch + 1)
+        store.store_published(replace(history, record=record))
+    else:
+        copy = store_finished_run(others[0].path / "runs" / path.name, has_checkpoint=False)
+        copy.checkpoints.write_chunks(history.job.steps + 1, [build_chunk(0, 0)])
+    result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
+    assert result.is_complete and len(result.machines) == 2
+    assert all(any(other.path.glob("runs/*/checkpoints/*/*.chunks")) for other in others)
+
+
 def test_damaged_deletion_record_is_ignored(tmp_path):
     store_exported_run(tmp_path)
     switch_twice(tmp_path)

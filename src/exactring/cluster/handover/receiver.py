@@ -14,6 +14,7 @@ from exactring.cluster.disk.history import HistoryDelta, HistoryStore
 from exactring.cluster.disk.inactive_runs import (
     RUNS_DIRECTORY,
     format_run_name,
+    read_deleted_runs,
     store_run_summary,
 )
 from exactring.cluster.handover.held_runs import (
@@ -75,7 +76,8 @@ class CopyReceiver:
 
     def _list_run(self, run: RunKey) -> RunListing:
         if (path := self._find_run(run)) is None:
-            return RunListing()
+            deleted = read_deleted_runs(self._directory).get(run.run_id or "")
+            return RunListing(deleted_step=deleted.step if deleted else None)
         states = HistoryStore(path).checkpoints.list_states()
         return replace(summarize_run(path), chunks={s: set(keys) for s, keys in states.items()})
 

@@ -109,13 +109,15 @@ class CopySender:
             ]
             for path in self._runs:
                 try:
+                    is_deleted = _is_deleted_run(path, self._runs[path], receivers)
                     if self._runs[path].settings_hash is None:
-                        self._confirm_damaged_run(path, staying, executor, result)
+                        if not is_deleted:
+                            self._confirm_damaged_run(path, staying, executor, result)
                         continue
                     known = [summarize_run(path), *(item.runs[path] for item in receivers)]
                     newest = max(known, key=lambda listing: listing.published_order)
                     usable = self._exclude_retired(path, staying)
-                    if self._runs[path].is_current or not newest.is_exported:
+                    if self._runs[path].is_current or not (newest.is_exported or is_deleted):
                         self._confirm_run(path, newest, usable, executor, result)
                     else:
                         self._transfer_votes(path, usable)
@@ -317,6 +319,21 @@ class CopySender:
                 self.advanced_at_s = time.monotonic()
         if not missing <= self._unreadable:
             receiver.free_byte_count = 0
+
+
+def _is_deleted_run(path: Path, run: RunKey, receivers: list[_Receiver]) -> bool:
+    """Return whether path is an inactive copy of a run that was exported, and not resumed since."""
+    listings = [receiver.runs[path] for receiver in receivers]
+    deleted_steps = [item.deleted_step for item in listings if item.deleted_step is not None]
+    if run.is_current or not deleted_steps:
+        return False
+    store = HistoryStore(path)
+    record = store.read_stored_record()
+    if record and record.public_run_id != record.run_id:  # its steps may be of another job revision
+        return False
+    steps = [record.step if record else 0, *store.checkpoints.list_held_chunks()]
+    steps += (step for item in listings for step in item.chunks)
+    return max(steps) <= max(deleted_steps)
 
 
 def _list_retained_chunks(path: Path, newest: RunListing) -> dict[int, dict[ChunkKey, int] | None]:
