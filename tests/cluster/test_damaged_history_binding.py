@@ -1,6 +1,7 @@
 """A machine whose history is damaged still knows the run of its chunks."""
 
 import shutil
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -8,7 +9,9 @@ from msgspec.structs import replace
 from exactring.cluster.disk import inactive_runs
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.inactive_runs import describe_runs, store_run_summary
+from exactring.cluster.handover.final_attempts import HANDOVER_TIMEOUT_S, finish_handover
 from exactring.cluster.handover.sender import CopySender
+from exactring.errors import IncompleteCopyError
 from tests.cli.test_run_switching import store_exported_run, switch_twice
 from tests.cluster.test_handover_copies import TIMEOUT_S, build_chunk, create_directories
 from tests.support.backups import flip_bit
@@ -139,3 +142,11 @@ def test_damaged_deletion_record_is_ignored(tmp_path):
         flip_bit(path, offset)
         assert describe_runs(tmp_path).deleted in ({}, deleted)
         flip_bit(path, offset)
+
+
+def test_damaged_peer_list_is_no_shutdown(create_directories):
+    [leaver] = create_directories([None])
+    leaver.write_chunk(7, 0)
+    (leaver.path / "peers.json").write_text("damaged")
+    with pytest.raises(IncompleteCopyError):
+        finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)

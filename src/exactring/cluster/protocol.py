@@ -401,6 +401,7 @@ class Peers(Message, frozen=True):
     lost_names: tuple[str, ...] = ()  # those of machines that lost_count includes
     coordinator_urls: tuple[str, ...] = ()  # the worker's own, which it adds on receipt
     former_machines: tuple[MachineId, ...] = ()  # its peers under earlier coordinator_urls
+    is_incomplete: bool = False  # the stored list was damaged, and no leader has sent another
 
 
 class ConfirmCopies(Message, frozen=True):

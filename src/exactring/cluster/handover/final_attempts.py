@@ -64,7 +64,7 @@ def finish_handover(directory: Path, tls: TlsContexts | None, noticed_at_s: floa
             for name in seen_at_s.keys() & result.refusing_names
         )
         unknown_count = sum(_may_run(directory, p.machine.name, result) for p in peers.machines)
-        is_isolated = 0 < unknown_count == len(peers.machines)
+        is_isolated = peers.is_incomplete or 0 < unknown_count == len(peers.machines)
         running_count = result.staying_count + unknown_count
         is_shutdown = running_count < REQUIRED_COPY_COUNT and not (is_isolated or awaits_restart)
         if is_shutdown and result.staying_count == 0:

@@ -49,8 +49,9 @@ def read_peers(directory: Path) -> Peers:
     """Return the machines that a leader named last, and those that have sent a notice since."""
     try:
         return msgspec.json.decode((directory / _PEERS_FILE).read_bytes(), type=Peers)
-    except (OSError, *DECODE_ERRORS):
-        return Peers([], 0, DEFAULT_FAILURE_TIMEOUT_S)
+    except (OSError, *DECODE_ERRORS) as error:
+        is_damaged = not isinstance(error, FileNotFoundError)
+        return Peers([], 0, DEFAULT_FAILURE_TIMEOUT_S, is_incomplete=is_damaged)
 
 
 def is_other_cluster(peers: Peers, coordinator_urls: Iterable[str]) -> bool:
