@@ -259,3 +259,18 @@ def test_an_unedited_copy_does_not_hide_the_edited_file(tmp_path, copy_name):
     result = rebuild_dataset(bundle, sources, tmp_path / "rebuilt")
     assert result.dataset_hash == verify_bundle(bundle).dataset_hash
     assert len(result.unmatched_sources) == 2
+
+
+@pytest.mark.parametrize(
+    ("key", "other_key"),
+    [("41005678", "4100-5678"), ("LN/2020/4100", "LN20204100"), ("123456789012", "1.23457E+11")],
+)
+def test_released_bundle_rebuilds_with_a_key_that_became_a_variant(tmp_path, key, other_key):
+    for index, first_key in enumerate([key, other_key]):
+        keys = pa.array([first_key, *map(str, range(1, ROW_COUNT))])
+        write_rows(tmp_path / "in" / f"{index}.csv", build_rows(index).set_column(0, "id", keys))
+    options = {"ignore": ["id", "note"], "dialect": api.Dialect(reader_version=3)}
+    filters = [ColumnFilter(column="id", values=[key])]
+    bundle = build_bundle(tmp_path, tmp_path / "in", excluded_filters=filters, **options)
+    result = rebuild_dataset(bundle, tmp_path / "in", tmp_path / "rebuilt")
+    assert (list(result.manifest.excluded_ranges), result.warnings) == ([(0, 1)], [])

@@ -66,12 +66,16 @@ def hash_column_keys(column_name: str, keys: pa.Array) -> pa.Array:
     return hash_keys(pa.scalar(column_name, pa.large_string()), keys)
 
 
-def digest_filters(filters: Iterable[ColumnFilter], rules: ValueRules) -> list[StoredExclusion]:
-    """Return filters as reader versions 1 to 3 stored them."""
-    return [item for column_filter in filters for item in _digest_filter(column_filter, rules)]
+def digest_filters(
+    filters: Iterable[ColumnFilter], rules: ValueRules, has_second_forms: bool = False
+) -> list[StoredExclusion]:
+    """Return filters as reader versions 1 to 3 stored them, unless has_second_forms is true."""
+    return [item for x in filters for item in _digest_filter(x, rules, has_second_forms)]
 
 
-def _digest_filter(column_filter: ColumnFilter, rules: ValueRules) -> Iterator[StoredExclusion]:
+def _digest_filter(
+    column_filter: ColumnFilter, rules: ValueRules, has_second_forms: bool
+) -> Iterator[StoredExclusion]:
     column_filter = convert_point_range(column_filter)
     name = normalize_name(column_filter.column)
     if column_filter.values is None:
@@ -85,7 +89,7 @@ def _digest_filter(column_filter: ColumnFilter, rules: ValueRules) -> Iterator[S
     if values := [text for text in values if text]:
         if (kind := classify_values(values)) == "text":
             keys = build_text_array(map(get_canonicalizer(rules), values))
-            yield from digest_keys(name, keys, keys)
+            yield from digest_keys(name, keys, keys, has_second_forms)
         else:
             yield digest_values(name, kind, values)
 
@@ -123,10 +127,12 @@ def encode_date_tokens(column: Column) -> Iterator[tuple[pa.Array, Int64Array]]:
     yield append_fractions(tokens, fractions[: len(tokens)]), codes
 
 
-def digest_keys(name: str, keys: pa.Array, spellings: pa.Array) -> list[StoredExclusion]:
+def digest_keys(
+    name: str, keys: pa.Array, spellings: pa.Array, has_second_forms: bool = True
+) -> list[StoredExclusion]:
     """Return the items for extend_exclusions. spellings has the canonical text of each key."""
     items = [digest_tokens(name, "text", keys)] * (len(keys) > 0)
-    folded, rows = list_folded_forms(spellings)
+    folded, rows = list_folded_forms(spellings, has_second_forms)
     keys = keys.take(rows)
     if (differs := pc.not_equal(folded, keys)).true_count:
         items.append(digest_tokens(name, "folded", folded.filter(differs)))

@@ -151,7 +151,7 @@ def build_job_matcher(manifest: Manifest, column_filter: ColumnFilter) -> Filter
     """Return the matcher of a job's exclusion. It depends on nothing outside the dataset hash."""
     notation = _get_stored_notation(manifest, normalize_name(column_filter.column))
     if not isinstance(notation, FixedNotation):
-        return build_matcher(column_filter, _get_stored_rules(manifest), None)
+        return build_matcher(column_filter, _get_stored_rules(manifest), None, is_job=True)
     check_number_strings(column_filter)
     rules = manifest.preprocessing.rules
     return build_matcher(column_filter, rules, notation)

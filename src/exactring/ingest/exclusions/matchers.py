@@ -78,11 +78,17 @@ class FilterMatcher(Protocol):
 
 
 def build_matcher(
-    column_filter: ColumnFilter, rules: ValueRules, notation: FixedNotation | None
+    column_filter: ColumnFilter,
+    rules: ValueRules,
+    notation: FixedNotation | None,
+    is_job: bool = False,
 ) -> FilterMatcher:
-    """notation is that of the filter's texts. None repeats reader versions 1 to 3."""
+    """notation is that of the filter's texts. None repeats reader versions 1 to 3.
+
+    `prepare` then stores no second forms: it keeps their records, which `rebuild` would refuse.
+    """
     if notation is None:
-        return _ReleasedMatcher(column_filter, rules)
+        return _ReleasedMatcher(column_filter, rules, stores_second_forms=is_job)
     if not notation.has_shared_periods:  # so 2023-05 is a month
         rules = remove_shared_periods(rules)
     if column_filter.values is None:
@@ -95,12 +101,14 @@ def build_matcher(
 
 
 class _ReleasedMatcher(RowMatcher):
-    def __init__(self, column_filter: ColumnFilter, rules: ValueRules) -> None:
+    def __init__(
+        self, column_filter: ColumnFilter, rules: ValueRules, stores_second_forms: bool
+    ) -> None:
         super().__init__(column_filter, rules)
-        self._rules = rules
+        self._rules, self._stores_second_forms = rules, stores_second_forms
 
     def list_items(self) -> list[StoredExclusion]:
-        return digest_filters([self._filter], self._rules)
+        return digest_filters([self._filter], self._rules, self._stores_second_forms)
 
     def subtract_stored(self, stored: StoredExclusions) -> ColumnFilter | None:
         return subtract_exclusions(self._filter, stored, self._rules)
