@@ -10,7 +10,10 @@ from tests.support.exclusions import exclude_values
 
 @pytest.mark.parametrize(
     ("start", "pattern"),
-    [(123456789012, "%.5E"), (123456789012, "%.2E"), (4234567890123457, "%.15g"), (12345678, "%g")],
+    [
+        *((123456789012, pattern) for pattern in ("%.5E", "%.2E", "%.1e", "%.0e")),
+        *((4234567890123457, "%.15g"), (12345678, "%g"), (1234567890123456789012, "%.5E")),
+    ],
 )
 def test_rounded_exponent_key_is_refused(preparer, start, pattern):
     numbers = [start + 7919317 * index for index in range(4)]
@@ -23,11 +26,34 @@ def test_rounded_exponent_key_is_refused(preparer, start, pattern):
 @pytest.mark.parametrize(
     "later_keys",
     [
+        ["1.23457e11", "1.23465e11"],
+        ["1.23457e+11", "1.23465e+11", "123472627646", "123480546963"],
+    ],
+)
+def test_rounded_key_without_a_plus_sign_or_beside_intact_keys_is_refused(preparer, later_keys):
+    keys = ["123456789012", "123464708329", "123472627646", "123480546963"]
+    assert select_rows(preparer, keys, exclude_values("id", keys[0]), keys=["id"]) == [0]
+    with pytest.raises(InputError, match="stands for several integers"):
+        select_rows(preparer, later_keys, preprocessing=preparer.output)
+
+
+def test_excluded_exact_exponent_key_does_not_allow_rounded_keys(preparer):
+    exclusion = exclude_values("id", "123457000000", "223456789012")
+    assert select_rows(preparer, ["1.23457e+11", "123457000001"], exclusion, keys=["id"]) == [0]
+    with pytest.raises(InputError, match="stands for several integers"):
+        select_rows(preparer, ["2.23457e+11", "3.23457e+11"], preprocessing=preparer.output)
+
+
+@pytest.mark.parametrize(
+    "later_keys",
+    [
         ["1e+05", "99999"],
         ["1e+07", "9999999"],
         ["1.23457e+11", "123457000001"],
         ["1.2345678901e+11", "1.23456789012e+11"],
         ["1.234567E7", "1.234568E7"],
+        ["1e+09", "2e+09", "12345678"],
+        ["1.01e+08", "101000001", "1.02e+08", "1.03e+08"],
     ],
 )
 def test_exact_exponent_key_stays_excluded(preparer, later_keys):

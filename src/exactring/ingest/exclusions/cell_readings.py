@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 from exactring.datasets.stored_notation import CellReading
 from exactring.ingest.exclusions.carried_exclusions import match_valid_cells
 from exactring.ingest.tables.arrow_types import has_text_type
-from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask, convert_to_numpy
+from exactring.ingest.tables.chunk import Column, Mask, convert_to_numpy
 from exactring.ingest.tables.values.key_decisions import ROUNDED_SHAPES
 from exactring.ingest.tables.values.key_shapes import AMBIGUOUS_PATTERNS, split_by_shape
 from exactring.ingest.tables.values.notation import FixedNotation, Notation, NumberFormat
@@ -23,7 +23,8 @@ from exactring.ingest.tables.values.text import encode_texts
 
 _LONG_INTEGER_PATTERNS = {"2^24": r"^[-+]?(?:\d[ ,']?){8}", "2^53": r"^[-+]?\d+(?:\D?\d{3}){5}$"}
 _LONG_INTEGER_PATTERNS["10^7"] = _LONG_INTEGER_PATTERNS["2^24"]
-_EXPONENT_TEXT = r"^\s*-?[1-9][.,]\d{2,}[eE]\+0*(?P<exponent>[7-9]|1[0-5])\s*$"
+# _ROUNDED_TEXT has the exponents 16 to 19. Without a point or a plus sign, 1E12 is a code.
+_EXPONENT_TEXT = r"^\s*-?[1-9](?:[.,]\d+[eE]\+?|[eE]\+)0*(?P<exponent>[7-9]|1[0-5]|[2-9]\d)\s*$"
 _SPREADSHEET_TEXT = r"^\s*-?[1-9](?:[.,]\d{1,5})?E\+1[1-5]\s*$"
 _ROUNDED_TEXT = r"^-?\d(?:[.,]\d+)?[eE]\+1[6-9]$"  # a 64-bit key, as the text of a float
 
@@ -106,8 +107,11 @@ class ReadingMatcher:
             refuse_rounded_keys(column, shapes)
         is_match = self.match_cells(column).copy()
         if is_match.any():
-            selected = column.take_rows(np.flatnonzero(is_match))
-            record_selection(notation, name, list_readings(selected), self.is_range)
+            selected = list_readings(column.take_rows(np.flatnonzero(is_match)))
+            # Without the other rows, an exact 1.23457e+11 looks rounded.
+            if rounded := {item for item in selected if item.shape == "rounded number"}:
+                selected -= rounded - list_readings(column)
+            record_selection(notation, name, selected, self.is_range)
         for reading, mask in self._find_differences(column, readings):
             if len(rows := np.flatnonzero(mask & ~is_match)) > 0:
                 part = replace(column.take_rows(rows), notation=build_notation(reading))
@@ -169,14 +173,23 @@ def _find_rounded_cells(column: Column) -> dict[str, Mask]:
 
 
 def _find_short_mantissas(cells: pa.Array) -> Mask:
-    """Return the cells like 1.23457e+11 whose integer has more digits than any cell shows.
+    """Return the cells like 1.23457e+11 whose integer has more digits than their writer keeps.
 
     An exact writer omits only trailing zeros, so its other cells have the full precision.
     """
-    if not match_pattern(cells, r"[eE]\+").any():
-        return np.zeros(len(cells), np.bool_)
+    if not (has_exponent := match_pattern(cells, _EXPONENT_TEXT)).any():
+        return has_exponent
     mantissas = pc.struct_field(pc.extract_regex(cells, r"^\s*-?(?P<digits>[\d.,]+)"), "digits")
-    precision = pc.max(pc.count_substring_regex(mantissas, r"\d"))
-    exponents = pc.struct_field(pc.extract_regex(cells, _EXPONENT_TEXT), "exponent")
-    is_short = convert_to_mask(pc.greater_equal(exponents.cast(pa.int64()), precision))
-    return is_short | match_pattern(cells, _SPREADSHEET_TEXT)
+    digit_counts = convert_to_numpy(pc.count_substring_regex(mantissas, r"\d").fill_null(0))
+    texts = pc.struct_field(pc.extract_regex(cells, _EXPONENT_TEXT), "exponent")
+    exponents = convert_to_numpy(texts.cast(pa.int64()).fill_null(-1))
+    # Java writes no plus sign, and its exact 1.234567E7 may be beside keys of one digit less.
+    exponents = exponents - ~match_pattern(cells, r"\+")
+    # 1e+09 is also an exact placeholder beside shorter keys, unless no cell has more digits.
+    min_digit_count = 1 if digit_counts.max() < 3 and len(cells) > 1 else 3
+    is_short = (exponents >= digit_counts.max()) & (digit_counts >= min_digit_count)
+    # Beside intact keys, few exact ones have a long mantissa and still end in several zeros.
+    is_suspect = (exponents > digit_counts[has_exponent].max()) & (digit_counts >= 5)
+    is_short |= is_suspect & (is_suspect.sum() > 1 + len(cells) // 100)
+    is_rounded: Mask = is_short | match_pattern(cells, _SPREADSHEET_TEXT)
+    return is_rounded
