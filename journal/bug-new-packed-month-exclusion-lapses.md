@@ -12,4 +12,4 @@
 
 **Cost.** The dates of a column with excluded keys are parsed once more.
 
-**Still open.** The independent test of this fix found that `20200315` misses `3/15/20`, which is no date without `--date-format`. No fix was attempted, for lack of time. `test_respelled_key_is_excluded_or_refused` is expected to fail.
+The independent test of this fix found that `20200315` misses `3/15/20`: see `bug-new-two-digit-year-escapes-exclusion.md`.

@@ -12,7 +12,7 @@ The independent test of this fix found a regression: a released exclusion of `41
 
 **Rejected.** Removing all punctuation would join `192.168.1.11` and `192.168.11.1`, two e-mail addresses, or the subaccount `12345-6` and the account `123456`.
 
-**Still open.** An earlier release stored only the digests of its own forms, from which the new ones cannot be computed. `test_released_key_is_excluded_without_its_separators` is expected to fail.
+**Earlier releases** stored only the digests of their own forms: see `bug-new-released-key-misses-joined-form.md`.
 
 **Test.** `tests/data/test_respelled_keys.py`.
 

@@ -2,9 +2,10 @@
 
 import pytest
 
+from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.data.test_exact_exclusions import select_rows
-from tests.support.exclusions import exclude_values
+from tests.support.exclusions import exclude_values, write_bundle_preprocessing
 
 GUID = "123e4567-e89b-12d3-a456-426614174000"
 PAIRS = [
@@ -64,6 +65,36 @@ def test_packed_date_selects_its_later_spellings(preparer, role, keys, dates):
         assert select_rows(preparer, [*dates * 2, ""], preprocessing=preparer.output) == [0, 2]
 
 
+@pytest.mark.parametrize("role", ["keys", "ignore"])
+@pytest.mark.parametrize(
+    ("key", "date", "other_date"),
+    [
+        ("20200315", "3/15/20", "4/15/20"),
+        ("20200315", "15.03.20", "16.03.20"),
+        ("20200315", "15-Mar-20", "15-Apr-20"),
+        ("20200315", "3/15/20 10:30", "3/16/20 10:30"),
+        ("20200315", "Sunday, March 15, 2020", "Monday, March 16, 2020"),
+        ("19650315", "03-15-65", "03-16-65"),
+        ("20200304", "03/04/2020", "03/05/2020"),
+        ("202003", "Mar-20", "Apr-20"),
+    ],
+)
+def test_unreadable_date_that_may_be_excluded_is_refused(preparer, role, key, date, other_date):
+    select_rows(preparer, [key, "20210101"], exclude_values("id", key), **{role: ["id"]})
+    options = {"preprocessing": preparer.output}
+    with pytest.raises(InputError, match=r"may be an excluded day|ambiguous about day"):
+        select_rows(preparer, [other_date, date], **options)
+    if key != "20200304":  # a column of dates needs their order
+        assert select_rows(preparer, [other_date] * 2, **options) == []
+        cells = [date, other_date, other_date]
+        assert select_rows(preparer, cells, exclude_values("id", date), **options) == [0]
+
+
+def test_sort_code_is_no_unreadable_date(preparer):
+    cells = ["202003", "20-03-15", "20-45-77", "40-47-84"]
+    assert select_rows(preparer, cells, exclude_values("id", "202003"), keys=["id"]) == [0]
+
+
 @pytest.mark.parametrize(
     ("key", "other_key"), [("41005678", "4100-5678"), ("a100", "A/100"), ("202001", "2020-01")]
 )
@@ -73,3 +104,38 @@ def test_key_beside_a_released_exclusion_stays(preparer, key, other_key):
     assert select_rows(preparer, cells, preprocessing=(released := preparer.output)) == [0]
     assert select_rows(preparer, cells[1:], preprocessing=preparer.output) == []
     assert select_rows(preparer, cells[1:], preprocessing=released) == [0]
+
+
+def prepare_released_exclusion(preparer, cells):
+    options = {"keys": ["id"], "dialect": Dialect(reader_version=3)}
+    assert select_rows(preparer, cells, exclude_values("id", cells[0]), **options) == [0]
+    return preparer.output
+
+
+@pytest.mark.parametrize(
+    ("key", "variant"),
+    [*PAIRS, ("12-3456789", "123456789"), ("l410-5678", "L4105678"), ("4100-5678", "4100 5678")],
+)
+def test_released_key_is_excluded_without_its_separators(preparer, key, variant):
+    released = prepare_released_exclusion(preparer, [key, *"ABCD"])
+    cells = [variant, f"{variant}1", *"ABCD"]
+    assert select_rows(preparer, cells, preprocessing=released) == [0]
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
+    options = {"preprocessing": preparer.output, "lifted_exclusions": [f"id={variant}"]}
+    assert select_rows(preparer, [key, *cells], **options) == [0]
+    assert select_rows(preparer, [key, *cells], preprocessing=released) == [0]
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == []
+
+
+def test_job_on_a_released_dataset_excludes_any_layout_without_its_separators(preparer):
+    select_rows(
+        preparer, ["123/456/7890", "A", "B"], keys=["id"], dialect=Dialect(reader_version=3)
+    )
+    bundle = write_bundle_preprocessing(preparer.output, 'column = "id"\nvalues = ["123/456/7890"]')
+    assert select_rows(preparer, ["1234567890", "A"], preprocessing=bundle) == [0]
+
+
+@pytest.mark.parametrize(("key", "other_key"), [("12/345", "12345"), ("L/20/4100", "L204100")])
+def test_released_key_does_not_exclude_a_joined_key_that_is_no_variant(preparer, key, other_key):
+    released = prepare_released_exclusion(preparer, [key, "A", "B"])
+    assert select_rows(preparer, [key, other_key, "A"], preprocessing=released) == [0]

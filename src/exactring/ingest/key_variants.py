@@ -27,6 +27,8 @@ from exactring.ingest.exclusions.carried_exclusions import (
     hash_column_keys,
     match_valid_cells,
 )
+from exactring.ingest.exclusions.released_layouts import match_released_layouts
+from exactring.ingest.exclusions.unreadable_dates import refuse_unreadable_dates
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.key_folding import (
     fold_keys,
@@ -160,6 +162,9 @@ class VariantMatcher:
         is_carried = np.zeros(len(keys), np.bool_)
         is_carried[owners[self._match_carried(spellings.take(sources), folded)]] = True
         if self._index.has_second_forms and not column.notation.applies_mark_to_keys:
+            if self._released_digests:
+                match_forms = functools.partial(self._match_digests, self._carried)
+                is_carried |= match_released_layouts(keys, match_forms)
             for items in (keys, texts):
                 is_carried[is_carried] = ~self._keep_distinct_fractions(
                     column, items.filter(is_carried)
@@ -180,6 +185,11 @@ class VariantMatcher:
             examples = {*self._examples, *keys.take(rows).to_pylist()}
             self._examples = heapq.nsmallest(MAX_LISTED_COUNT + 1, examples)
         return np.isin(encoded.codes, rows)
+
+    def check_included_cells(self, column: Column) -> None:
+        """Raise CellError for a cell that may be a variant, although it cannot be compared."""
+        if self._index.has_second_forms:
+            refuse_unreadable_dates(column, self._match_forms)
 
     def match_released_keys(self, match_cells: Callable[[Column], Mask], column: Column) -> Mask:
         """Return the rows of match_cells, except distinct keys that only equal one as a number.
@@ -216,6 +226,9 @@ class VariantMatcher:
                 "With --preprocessing, --lift-exclusion COLUMN=VALUE keeps one that is another key"
             )
         return messages
+
+    def _match_forms(self, forms: pa.Array) -> Mask:
+        return (self._index.find_groups(forms) >= 0) | self._match_digests(self._carried, forms)
 
     def _match_carried(self, keys: pa.Array, folded: pa.Array) -> Mask:
         if self._has_folded_digests:
@@ -301,7 +314,7 @@ class VariantMatcher:
         forms, rows = list_flag_forms(folded)
         if len(rows) == 0:
             return forms, rows
-        is_match = (self._index.find_groups(forms) >= 0) | self._match_digests(self._carried, forms)
+        is_match = self._match_forms(forms)
         with self._lock:
             if is_match.any() and self._has_only_flags is None:
                 self._has_only_flags = _has_only_flags(column)

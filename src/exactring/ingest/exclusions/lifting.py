@@ -1,6 +1,7 @@
 """The exclusions of --preprocessing that --lift-exclusion leaves."""
 
 import contextlib
+import functools
 import itertools
 import shlex
 from collections import Counter
@@ -34,8 +35,10 @@ from exactring.ingest.exclusions.matchers import build_matcher
 from exactring.ingest.exclusions.option_values import list_ambiguous_numbers, list_filter_texts
 from exactring.ingest.exclusions.range_variants import build_range_variant_matchers
 from exactring.ingest.exclusions.released_items import upgrade_items
+from exactring.ingest.exclusions.released_layouts import match_released_layouts
 from exactring.ingest.key_folding import list_cell_forms, list_flag_forms, list_folded_forms
 from exactring.ingest.options import ColumnFilter, PrepareOptions, normalize_name
+from exactring.ingest.tables.chunk import Mask
 from exactring.ingest.tables.values.key_shapes import split_by_shape
 from exactring.ingest.tables.values.notation import FixedNotation, NumberFormat
 from exactring.ingest.tables.values.text import build_text_array, get_canonicalizer
@@ -160,8 +163,11 @@ def _lift_value(
     for key in keys:
         forms = list_cell_forms(build_text_array([key]))[0]
         forms = pa.concat_arrays([forms, list_flag_forms(forms)[0]])
-        folded_digest = digest_tokens(name, "text", forms)
-        if _has_digest(kept, folded_digest, "text") or _has_digest(kept, folded_digest, "folded"):
+        match_forms = functools.partial(_match_stored_forms, kept, name)
+        is_variant = match_forms(forms).any()
+        if any((item.column, item.kind) == (name, "released") for item in kept):
+            is_variant |= match_released_layouts(build_text_array([key]), match_forms)[0]
+        if is_variant:
             distinct = digest_tokens(name, "distinct", build_text_array([key]))
             kept = merge_exclusions([*kept, distinct])
     return kept
@@ -206,6 +212,13 @@ def _release_folded_form(items: _Items, folded: StoredExclusion, key: StoredExcl
 
 def _digest_key(name: str, key: str) -> StoredExclusion:
     return digest_tokens(name, "text", pa.array([key], pa.large_string()))
+
+
+def _match_stored_forms(items: _Items, name: str, forms: pa.Array) -> Mask:
+    """Return which of the folded forms are those of a key that items exclude in column name."""
+    content = b"".join(item.digests for item in items if item.kind in ("text", "folded"))
+    digests = digest_tokens(name, "text", forms)
+    return np.isin(digests.digest_array, digests.replace_digests(content).digest_array)
 
 
 def _has_digest(items: Sequence[StoredExclusion], value: StoredExclusion, kind: str) -> bool:

@@ -169,6 +169,9 @@ class RowFilter:
                 self._names_with_codes.add(name)
             if len(rows := np.flatnonzero((match_counts == is_match) & ~is_code)) > 0:
                 is_excluded[rows] |= match_cells(get_column(name).take_rows(rows))
+        for variants in self._variant_matchers if checks_cells else ():
+            if len(rows := np.flatnonzero(~is_excluded)) > 0:
+                variants.check_included_cells(get_column(variants.name).take_rows(rows))
         return is_excluded
 
     def list_functions(self) -> dict[tuple[str, int], Callable[[Column], Mask]]:

@@ -258,6 +258,11 @@ def match_date_formats(column: Column) -> Mask:
     return np.array(has_format, np.bool_)[codes]
 
 
+def get_month_number(word: str) -> str | None:
+    """Return the digits of the month that the lower-case word names, or None."""
+    return _MONTHS.get(word)
+
+
 def has_date_format(text: str, formats: tuple[str, ...]) -> bool:
     return any(
         _apply_format(text, item, None, reads_weeks="%V" in item) is not None for item in formats
