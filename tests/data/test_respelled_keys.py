@@ -139,3 +139,24 @@ def test_job_on_a_released_dataset_excludes_any_layout_without_its_separators(pr
 def test_released_key_does_not_exclude_a_joined_key_that_is_no_variant(preparer, key, other_key):
     released = prepare_released_exclusion(preparer, [key, "A", "B"])
     assert select_rows(preparer, [key, other_key, "A"], preprocessing=released) == [0]
+
+
+@pytest.mark.parametrize(
+    ("date_format", "key", "other_keys"),
+    [("%d%m%y", "201012", ["011210", "151210"]), ("%y%m%d", "200305", ["030501", "030515"])],
+)
+def test_released_day_of_six_digits_is_no_month(preparer, date_format, key, other_keys):
+    options = {"date_format": f"id={date_format}", "earliest_year": 1950}
+    options |= {"dialect": Dialect(reader_version=3)}
+    assert select_rows(preparer, [key, *other_keys], exclude_values("id", key), **options) == [0]
+    released = preparer.output
+    assert select_rows(preparer, [*other_keys, key], preprocessing=released) == [2]
+    assert select_rows(preparer, other_keys, preprocessing=released) == []
+
+
+@pytest.mark.parametrize("reader_version", [3, 4])
+def test_date_beside_an_excluded_packed_month_is_another_key(preparer, reader_version):
+    cells, dialect = ["202003", "2020-03-15", *"ABCD"], Dialect(reader_version=reader_version)
+    exclusion = exclude_values("id", cells[0])
+    assert select_rows(preparer, cells, exclusion, keys=["id"], dialect=dialect) == [0]
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]

@@ -13,6 +13,7 @@ import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
+from typing import TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -38,7 +39,7 @@ from exactring.ingest.key_folding import (
 )
 from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
-from exactring.ingest.tables.values.dates import parse_dates
+from exactring.ingest.tables.values.dates import has_date_format, list_date_formats, parse_dates
 from exactring.ingest.tables.values.keys import CellKeys, encode_keys, encode_named_keys
 from exactring.ingest.tables.values.numbers import match_pattern
 from exactring.ingest.tables.values.text import (
@@ -48,6 +49,7 @@ from exactring.ingest.tables.values.text import (
 from exactring.job.arrays import Int32Array, Int64Array
 
 MAX_LISTED_COUNT = 5
+_T = TypeVar("_T")
 _FRACTION = r"^-?\d+[.,]\d+$"
 _NUMERIC_DATE = r"^(?:\d{4}[-./]\d\d[-./]\d\d|\d\d?[-./]\d\d?[-./]\d{4})(?:$|[ T])"
 _GROUPED = r"^-?[1-9]\d{0,2},\d{3}$"
@@ -75,8 +77,8 @@ class VariantSearch:
             variants = keys.filter(~is_exact).to_pylist()
             self._variants.update(zip(variants, groups[~is_exact].tolist(), strict=True))
 
-    def add_cells(self, encoded: CellKeys) -> None:
-        """Like add_keys, with the spellings of numbers, and with T and F as flags."""
+    def add_cells(self, column: Column, encoded: CellKeys) -> None:
+        """Like add_keys, with the spellings of numbers and dates, and with T and F as flags."""
         keys = encoded.get_keys().drop_null()
         spellings = encoded.texts.filter(encoded.numbers.is_valid()).drop_null()
         spellings = pa.concat_arrays([keys, spellings])
@@ -87,6 +89,7 @@ class VariantSearch:
             # If both T and 1 are excluded, a spelling of one says nothing about the other.
             has_no_group = self._index.find_groups(folded.take(flag_rows)) < 0
             self._add_forms(spellings, flags.filter(has_no_group), rows[flag_rows[has_no_group]])
+            self._add_forms(encoded.get_keys(), *_list_packed_dates(column, encoded))
 
     def list_variants(self, is_distinct: bool) -> list[str]:
         """Return those beside their excluded key if is_distinct is true, and else the others."""
@@ -278,7 +281,7 @@ class VariantMatcher:
 
     def _search_beside_released_keys(self, column: Column) -> pa.Array:
         matcher, parts = _build_matcher(self.name, self._released_digests), [build_text_array([])]
-        for _, encoded in read_keys(column):
+        for _, encoded in read_keys(column, encode_named_keys):
             texts = encoded.texts.drop_null()
             parts.append(texts.filter(self._match_digests(matcher, texts)))
         index = FoldedIndex(pc.unique(pa.concat_arrays(parts)), has_second_forms=True)
@@ -289,7 +292,9 @@ class VariantMatcher:
 
         Those keys must have the other decimal mark.
         """
-        for _, parts in itertools.groupby(read_keys(column), operator.itemgetter(0)):
+        for _, parts in itertools.groupby(
+            read_keys(column, encode_named_keys), operator.itemgetter(0)
+        ):
             exact_keys: set[str] = set()
             matched_forms = defaultdict[str, set[str]](set)
             for _, encoded in parts:
@@ -324,11 +329,11 @@ class VariantMatcher:
 
 def _list_distinct_keys(column: Column, index: FoldedIndex) -> pa.Array:
     """Return the variants that share an input file with their key of index."""
-    keys, files = [], read_keys(column, _encode_variant_keys)
+    keys, files = [], read_keys(column, lambda part: (part, _encode_variant_keys(part)))
     for _, parts in itertools.groupby(files, operator.itemgetter(0)):
         search = VariantSearch(index)
-        for _, encoded in parts:
-            search.add_cells(encoded)
+        for _, (part, encoded) in parts:
+            search.add_cells(part, encoded)
         keys += search.list_variants(is_distinct=True)
     return build_text_array(keys)
 
@@ -370,7 +375,12 @@ def _list_packed_dates(column: Column, encoded: CellKeys) -> tuple[pa.Array, Int
     indices = np.flatnonzero(np.isfinite(seconds))
     days = pa.array(seconds[indices].astype("datetime64[s]").astype("datetime64[D]"))
     forms = pc.replace_substring(days.cast(pa.large_string()), "-", "")
-    return pa.concat_arrays([forms, pc.utf8_slice_codeunits(forms, 0, 6)]), np.tile(indices, 2)
+    months = pc.utf8_slice_codeunits(forms, 0, 6)
+    # With the pattern %d%m%y, the key 201012 is a day and not December 2010.
+    formats = tuple(x for x in list_date_formats(column.rules, column.name) if x != "%Y%m")
+    other_dates = [x for x in pc.unique(months).to_pylist() if has_date_format(x, formats)]
+    is_month = ~convert_to_mask(pc.is_in(months, build_text_array(other_dates)))
+    return pa.concat_arrays([forms, months.filter(is_month)]), np.append(indices, indices[is_month])
 
 
 def _has_only_flags(column: Column) -> bool:
@@ -385,11 +395,9 @@ def _has_only_flags(column: Column) -> bool:
     return not is_single_code and (letters <= {"t", "f"} or letters <= {"y", "n"})
 
 
-def read_keys(
-    column: Column, encode_cells: Callable[[Column], CellKeys] = encode_named_keys
-) -> Iterator[tuple[int, CellKeys]]:
+def read_keys(column: Column, encode_cells: Callable[[Column], _T]) -> Iterator[tuple[int, _T]]:
     """Yield the valid cells of the column in the whole input, in parts with their file's index."""
-    results: list[CellKeys] = []
+    results: list[_T] = []
 
     def add_cells(part: Column) -> Mask:
         results.append(encode_cells(part))
