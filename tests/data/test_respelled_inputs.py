@@ -1,11 +1,20 @@
 """Keys and labels that another writer spells differently are read alike, or refused."""
 
+import numpy as np
 import pytest
 
 from exactring import api
 from exactring.errors import InputError
 from tests.data.test_exact_exclusions import select_rows
-from tests.support.exclusions import exclude_values
+from tests.support.exclusions import exclude_range, exclude_values
+
+
+def format_java_float(key):
+    return np.format_float_scientific(np.float32(key)).replace("e+0", "E")
+
+
+def format_shortest_digits(key):
+    return np.format_float_positional(key, trim="0")
 
 
 @pytest.mark.parametrize(
@@ -74,3 +83,43 @@ def test_respelled_positive_label_is_not_negative(tmp_path, label, variant):
     options = api.PrepareOptions(label="status", positive_labels=[label, variant])
     result = api.prepare(paths, tmp_path / "dataset", label=options, workers=1)
     assert result.manifest.positive_count == 40
+
+
+@pytest.mark.parametrize("role", ["keys", "ignore"])
+@pytest.mark.parametrize(
+    ("start", "format_key"),
+    [
+        (123456789000, "{:.5E}".format),
+        (123456789012345600, lambda key: repr(float(key))),
+        (123456000, format_java_float),
+    ],
+)
+def test_key_that_rounds_across_the_end_of_a_range_is_refused(preparer, role, start, format_key):
+    keys, bounds = range(start, start + 800), exclude_range("id", f"{start + 7}", f"{start + 9}")
+    assert select_rows(preparer, [*map(str, keys)], bounds, **{role: ["id"]}) == [7, 8, 9]
+    with pytest.raises(InputError, match="stands for several integers"):
+        select_rows(preparer, [*map(format_key, keys)], preprocessing=preparer.output)
+
+
+@pytest.mark.parametrize(
+    ("cells", "minimum"),
+    [(["1.23457E+11", "2.23457E+11"], "200000000001"), (["1.15e+07", "1.25e+07"], "12500000")],
+)
+def test_range_accepts_rounded_cells_far_from_its_end_or_at_it(preparer, cells, minimum):
+    assert select_rows(preparer, cells, exclude_range("id", minimum), ignore=["id"]) == [1]
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == [1]
+
+
+@pytest.mark.parametrize("format_key", [format_java_float, format_shortest_digits, "{:.1f}".format])
+def test_text_of_a_float32_key_is_refused(preparer, format_key):
+    keys, exclusion = range(123456000, 123456800), exclude_values("id", "123456007")
+    assert select_rows(preparer, [*map(str, keys)], exclusion, keys=["id"]) == [7]
+    with pytest.raises(InputError, match="stands for several integers"):
+        select_rows(preparer, [*map(format_key, np.float32(keys))], preprocessing=preparer.output)
+
+
+@pytest.mark.parametrize("step", [1, 10, 1000, 1024])
+def test_exact_keys_with_a_zero_fraction_stay_excluded(preparer, step):
+    cells = [f"{123456000 + step * index}.0" for index in range(200)]
+    assert select_rows(preparer, cells, exclude_values("id", cells[7]), ignore=["id"]) == [7]
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == [7]

@@ -4,13 +4,15 @@ Those other cells decide its column's kind and decimal mark. So an exclusion com
 both as its file is read, and as cells of that shape were read since the exclusion was given.
 """
 
-from collections.abc import Callable, Collection
+import re
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from exactring.datasets.stored_exclusions import StoredExclusion
 from exactring.datasets.stored_notation import CellReading
 from exactring.ingest.exclusions.carried_exclusions import match_valid_cells
 from exactring.ingest.tables.arrow_types import has_text_type
@@ -18,8 +20,13 @@ from exactring.ingest.tables.chunk import Column, Mask, convert_to_numpy
 from exactring.ingest.tables.values.key_decisions import ROUNDED_SHAPES
 from exactring.ingest.tables.values.key_shapes import AMBIGUOUS_PATTERNS, split_by_shape
 from exactring.ingest.tables.values.notation import FixedNotation, Notation, NumberFormat
-from exactring.ingest.tables.values.numbers import match_pattern, refuse_ambiguous_marks
+from exactring.ingest.tables.values.numbers import (
+    match_pattern,
+    parse_numbers,
+    refuse_ambiguous_marks,
+)
 from exactring.ingest.tables.values.text import encode_texts
+from exactring.job.arrays import Int64Array
 
 _LONG_INTEGER_PATTERNS = {"2^24": r"^[-+]?(?:\d[ ,']?){8}", "2^53": r"^[-+]?\d+(?:\D?\d{3}){5}$"}
 _LONG_INTEGER_PATTERNS["10^7"] = _LONG_INTEGER_PATTERNS["2^24"]
@@ -27,6 +34,8 @@ _LONG_INTEGER_PATTERNS["10^7"] = _LONG_INTEGER_PATTERNS["2^24"]
 _EXPONENT_TEXT = r"^\s*-?[1-9](?:[.,]\d+[eE]\+?|[eE]\+)0*(?P<exponent>[7-9]|1[0-5]|[2-9]\d)\s*$"
 _SPREADSHEET_TEXT = r"^\s*-?[1-9](?:[.,]\d{1,5})?E\+1[1-5]\s*$"
 _ROUNDED_TEXT = r"^-?\d(?:[.,]\d+)?[eE]\+1[6-9]$"  # a 64-bit key, as the text of a float
+_INTEGRAL_FLOAT_TEXT = r"^(?:[1-9]\d{7,14}\.0|[1-9]\.\d+[eE]\+?0*(?:[7-9]|1[0-4]))$"
+_MIN_FLOAT32_EVIDENCE_BITS = 24  # random exact keys have so many with a probability of 2^-24
 
 
 def list_readings(column: Column) -> set[CellReading]:
@@ -61,11 +70,12 @@ def list_value_readings(values: Column) -> set[CellReading]:
 def record_selection(
     notation: Notation, name: str, readings: Collection[CellReading], is_range: bool
 ) -> None:
-    """A range needs only the marks of ambiguous cells, and reads a numeric feature as it is."""
+    """A range needs only ambiguous and long cells, and reads a numeric feature as it is."""
     if not is_range:
         notation.record_selection(name, readings)
     elif notation.get_feature_kind(name) != "number":
-        notation.record_selection(name, (x for x in readings if x.shape in AMBIGUOUS_PATTERNS))
+        shapes = {*AMBIGUOUS_PATTERNS, *ROUNDED_SHAPES, *ROUNDED_SHAPES.values()}
+        notation.record_selection(name, (x for x in readings if x.shape in shapes))
 
 
 def refuse_rounded_keys(column: Column, integer_shapes: Collection[str]) -> None:
@@ -81,17 +91,44 @@ def refuse_rounded_keys(column: Column, integer_shapes: Collection[str]) -> None
         )
 
 
+def _refuse_rounded_ends(
+    column: Column, ends: Collection[float], integer_shapes: Collection[str]
+) -> None:
+    """Raise CellError for a float that stands for integers on both sides of one of ends.
+
+    Unless the column had integers of integer_shapes, a float32 or the end itself is an amount.
+    """
+    for shape, is_rounded in _find_rounded_cells(column).items():
+        had_integers, rows = ROUNDED_SHAPES[shape] in integer_shapes, np.flatnonzero(is_rounded)
+        if shape == "float32" and not had_integers:
+            continue
+        values = parse_numbers(part := column.take_rows(rows))
+        errors = np.spacing(abs(values).astype(np.float32 if shape == "float32" else np.float64))
+        if shape == "rounded number":
+            exponents = np.floor(np.log10(abs(values)))
+            errors = 10 ** (exponents + 1 - _count_mantissa_digits(part.cells).max()) / 2
+        distances = abs(values.astype(np.float64)[:, None] - np.array([*ends]))
+        is_near = (distances <= errors[:, None]) & ((distances > 0) | had_integers)
+        column.refuse_rows(
+            np.isin(np.arange(len(is_rounded)), rows[is_near.any(axis=1)]),
+            f"a {shape} that stands for several integers, on both sides of an end of an excluded "
+            "range; export the column as integers or text",
+        )
+
+
 @dataclass(frozen=True)
 class ReadingMatcher:
     """Applies match_cells in each reading, and records those of the selected cells. Thread-safe.
 
     given_readings are those of the values of this command's exclusions on the column.
+    long_ends are the results of list_long_ends for a range.
     """
 
     match_cells: Callable[[Column], Mask]
     given_readings: Collection[CellReading]
     is_range: bool
     has_key_digests: bool
+    long_ends: Collection[float] = ()
 
     def match_rows(self, column: Column) -> Mask:
         notation, name = column.notation, column.name
@@ -106,11 +143,17 @@ class ReadingMatcher:
             shapes += [ROUNDED_SHAPES["float64"], ROUNDED_SHAPES["rounded number"]] * is_unknown
             refuse_rounded_keys(column, shapes)
         is_match = self.match_cells(column).copy()
+        if self.long_ends:
+            _refuse_rounded_ends(column, self.long_ends, [item.shape for item in stored])
         if is_match.any():
             selected = list_readings(column.take_rows(np.flatnonzero(is_match)))
-            # Without the other rows, an exact 1.23457e+11 looks rounded.
-            if rounded := {item for item in selected if item.shape == "rounded number"}:
-                selected -= rounded - list_readings(column)
+            # Only the other rows show whether a text like 1.23457e+11 is rounded.
+            selected = {item for item in selected if item.shape not in ROUNDED_SHAPES}
+            selected |= {
+                CellReading(kind=notation.get_kind(name), shape=shape)
+                for shape, is_rounded in _find_rounded_cells(column).items()
+                if self.is_range or (is_rounded & is_match).any()
+            }
             record_selection(notation, name, selected, self.is_range)
         for reading, mask in self._find_differences(column, readings):
             if len(rows := np.flatnonzero(mask & ~is_match)) > 0:
@@ -154,6 +197,12 @@ class ReadingMatcher:
         return differences
 
 
+def list_long_ends(items: Iterable[StoredExclusion]) -> list[float]:
+    """Return the ends of the ranges among items that are numbers of 8 digits or more."""
+    ends = (end or "" for item in items for end in (item.minimum, item.maximum))
+    return [float(end) for end in ends if re.fullmatch(r"[-+]?\d{8,}(?:\.\d+)?", end)]
+
+
 def build_notation(reading: CellReading) -> FixedNotation:
     mark = reading.decimal_mark
     return FixedNotation(reading.kind, NumberFormat(mark) if mark else NumberFormat(".", ","))
@@ -169,6 +218,7 @@ def _find_rounded_cells(column: Column) -> dict[str, Mask]:
     masks = {"float64": match_pattern(texts, _ROUNDED_TEXT)[codes]}
     if has_text_type(column.cells) and column.notation.get_feature_kind(column.name) != "number":
         masks["rounded number"] = _find_short_mantissas(column.cells)
+        masks["float32"] = _find_float32_texts(column.cells)
     return {shape: mask for shape, mask in masks.items() if mask.any()}
 
 
@@ -179,8 +229,7 @@ def _find_short_mantissas(cells: pa.Array) -> Mask:
     """
     if not (has_exponent := match_pattern(cells, _EXPONENT_TEXT)).any():
         return has_exponent
-    mantissas = pc.struct_field(pc.extract_regex(cells, r"^\s*-?(?P<digits>[\d.,]+)"), "digits")
-    digit_counts = convert_to_numpy(pc.count_substring_regex(mantissas, r"\d").fill_null(0))
+    digit_counts = _count_mantissa_digits(cells)
     texts = pc.struct_field(pc.extract_regex(cells, _EXPONENT_TEXT), "exponent")
     exponents = convert_to_numpy(texts.cast(pa.int64()).fill_null(-1))
     # Java writes no plus sign, and its exact 1.234567E7 may be beside keys of one digit less.
@@ -192,4 +241,29 @@ def _find_short_mantissas(cells: pa.Array) -> Mask:
     is_suspect = (exponents > digit_counts[has_exponent].max()) & (digit_counts >= 5)
     is_short |= is_suspect & (is_suspect.sum() > 1 + len(cells) // 100)
     is_rounded: Mask = is_short | match_pattern(cells, _SPREADSHEET_TEXT)
+    return is_rounded
+
+
+def _count_mantissa_digits(cells: pa.Array) -> Int64Array:
+    mantissas = pc.struct_field(pc.extract_regex(cells, r"^\s*-?(?P<digits>[\d.,]+)"), "digits")
+    return np.asarray(pc.count_substring_regex(mantissas, r"\d").fill_null(0), np.int64)
+
+
+def _find_float32_texts(cells: pa.Array) -> Mask:
+    """Return the cells like 1.2345601E8 or 123456010.0 if each has the digits of a float32.
+
+    A cell is evidence of that only if it has more digits than a float32 can choose.
+    """
+    is_float = match_pattern(cells, _INTEGRAL_FLOAT_TEXT).copy()
+    values = convert_to_numpy(cells.filter(is_float).cast(pa.float64()))
+    is_float[is_float] = values > 2**24
+    values = np.unique(values[values > 2**24])
+    if len(values) == 0:
+        return is_float
+    integers = values.astype(np.int64)
+    units = 10 ** np.sum([integers % 10**exponent == 0 for exponent in range(1, 15)], axis=0)
+    floats = values.astype(np.float32)
+    evidence_bits = np.log2(np.maximum(np.spacing(floats) / units, 1)).sum()
+    has_float_digits = (abs(floats - values) <= units / 2).all()
+    is_rounded: Mask = is_float & has_float_digits & (evidence_bits >= _MIN_FLOAT32_EVIDENCE_BITS)
     return is_rounded

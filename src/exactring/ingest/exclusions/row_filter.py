@@ -24,6 +24,7 @@ from exactring.ingest.exclusions.carried_exclusions import (
 )
 from exactring.ingest.exclusions.cell_readings import (
     ReadingMatcher,
+    list_long_ends,
     list_value_readings,
     record_selection,
 )
@@ -69,7 +70,13 @@ class RowFilter:
                 values = build_value_column(item.column, list_filter_texts(item), rules, notation)
                 readings[name, item.values is None] |= list_value_readings(values)
         functions = [
-            (name, matcher.match_rows, item.values is None, False)
+            (
+                name,
+                matcher.match_rows,
+                item.values is None,
+                False,
+                matcher.list_items() if item.values is None else [],
+            )
             for name, item, matcher in zip(
                 self._filter_names, filters, self._filter_matchers, strict=True
             )
@@ -79,7 +86,13 @@ class RowFilter:
         )
         exact_items = subtract_items(carried, released)
         functions += [
-            (item.column, StoredMatcher(item).match_rows, item.kind == "range", item.kind == "text")
+            (
+                item.column,
+                StoredMatcher(item).match_rows,
+                item.kind == "range",
+                item.kind == "text",
+                [item],
+            )
             for item in exact_items
             if item.kind not in VARIANT_KINDS
         ]
@@ -87,10 +100,12 @@ class RowFilter:
         self._matchers: list[tuple[str, Callable[[Column], Mask], bool]] = [
             (
                 name,
-                ReadingMatcher(match, readings[name, is_range], is_range, has_digests).match_rows,
+                ReadingMatcher(
+                    match, readings[name, is_range], is_range, has_digests, list_long_ends(items)
+                ).match_rows,
                 is_range,
             )
-            for name, match, is_range, has_digests in functions
+            for name, match, is_range, has_digests, items in functions
         ]
         names = {item.column for item in carried if item.kind == "text"}
         names |= {name for name in {*self._filter_names} if len(self.list_keys(name)) > 0}
