@@ -173,7 +173,13 @@ def test_sigterm_during_the_imports_ends_a_worker_with_code_0(cluster, module):
     )
 
 
-@pytest.mark.xfail(reason="the interpreter starts without a handler for SIGTERM", strict=False)
-def test_sigterm_during_the_start_of_the_interpreter_ends_a_worker_with_code_0(cluster):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no handler for SIGTERM exists yet")
+def test_sigterm_during_the_start_of_the_interpreter_ends_a_worker_with_code_0(
+    cluster, monkeypatch
+):
+    script = "import signal; signal.raise_signal(signal.SIGTERM)"
+    (cluster.directory / "sitecustomize.py").write_text(script)
+    monkeypatch.setenv("PYTHONPATH", str(cluster.directory))
     with ExitStack() as stack:
-        terminate_process(start_machine(stack, cluster.url, cluster.directory / "a"))
+        machine = start_machine(stack, cluster.url, cluster.directory / "a")
+        assert machine.wait(COMMAND_TIMEOUT_S) == 0
