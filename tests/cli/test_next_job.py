@@ -220,3 +220,46 @@ def test_next_job_keeps_the_chunks_of_machines_with_a_damaged_state(tmp_path, ex
         weeks.run_week(job, "second")
     assert chunk_names and chunk_names <= list_chunk_names()
     assert len(list(tmp_path.glob("[ab]/runs/*/checkpoints/step-000000012"))) == 2
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("difference", ["seed", "exclusions"])
+def test_machine_that_returns_after_its_run_was_deleted_joins_the_next_job(
+    tmp_path, monkeypatch, difference
+):
+    def write_job(index):
+        exclusion = f"[[data.exclusions]]\nstart = 0\nstop = {index + 1}\n"
+        seed = index if difference == "seed" else 7
+        return write_job_file(tmp_path / f"{index}.toml", seed=seed, extra=exclusion)
+
+    def wait_for_end():
+        return wait_for_status(weeks.url, lambda s: s.state == "finished" and s.saved_step)
+
+    monkeypatch.setenv("EXACTRING_FAILPOINTS", str(tmp_path))
+    (failpoint := tmp_path / "step.before_commit@c").write_text("block 5")
+    with contextlib.ExitStack() as stack:
+        weeks = Weeks(tmp_path, stack)
+        *_, lost_machine = weeks.start_machines(names="abc")
+        with weeks.start_week(write_job(0), "0", "--min-workers", 3):
+            wait_until(HistoryStore(tmp_path / "c").read_published_record, COMMAND_TIMEOUT_S)
+            lost_machine.kill()
+        with weeks.start_week(write_job(0), "0"):
+            first = wait_for_end()
+            run_command("export", weeks.url, "--output", tmp_path / "bundle")
+            for name in "ab":
+                wait_until(functools.partial(inactive_runs.is_run_exported, tmp_path / name))
+        for index in (1, 2):
+            with weeks.start_week(write_job(index), str(index)):
+                wait_for_end()
+        assert first.run_id in describe_runs(tmp_path / "a").deleted
+        assert not describe_runs(tmp_path / "c").current.has_ended
+        failpoint.unlink()
+        [machine] = weeks.start_machines(names="c")
+        with weeks.start_week(write_job(3), "3", "--min-workers", 3) as coordinator:
+            wait_until(
+                lambda: machine.poll() or coordinator.poll() or any(tmp_path.glob("c/runs/*")),
+                COMMAND_TIMEOUT_S,
+            )
+            assert (machine.poll(), coordinator.poll()) == (None, None)
+            assert wait_for_end().machine_count == 3
+        assert [run.run_id for run in describe_runs(tmp_path / "c").inactive] == [first.run_id]

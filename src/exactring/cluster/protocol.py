@@ -131,6 +131,7 @@ class DeletedRun(Struct, frozen=True, order=True):
     step: Natural
     chain_hash: Hash
     job_hash: Hash
+    finished_job_hashes: tuple[Hash, ...] = ()  # as in StoredRun
 
 
 class MachineRuns(Struct, frozen=True):

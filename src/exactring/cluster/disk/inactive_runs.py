@@ -271,7 +271,9 @@ def _record_deletion(directory: Path, path: Path) -> bool:
     store, runs = HistoryStore(path), read_deleted_runs(directory)
     try:
         if record := store.read_published_record():
-            run = DeletedRun(record.step, record.chain_hash, record.job_hashes[-1])
+            summary = _summarize_run(path)
+            job_hashes = summary.finished_job_hashes if summary else ()
+            run = DeletedRun(record.step, record.chain_hash, record.job_hashes[-1], job_hashes)
             for run_id in (record.run_id, record.public_run_id):
                 runs[run_id] = max(run, runs.get(run_id, run))
         retry_on_full_disk(

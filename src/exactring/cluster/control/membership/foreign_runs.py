@@ -12,6 +12,7 @@ class ForeignRuns:
         self._context, self._roster = context, roster
         self._settings_hash, self._job_hash = context.run.hash_settings(), hash_job(context.run.job)
         self._ended_runs: set[tuple[str, str | None]] = set()  # settings hash and run id
+        self._deleted_steps: dict[str, int] = {}  # the last step of each deleted run, by id
         self._other_job_run_ids: set[str | None] = set()  # they finished without this revision
         self._run_id_sets: set[frozenset[str | None]] = set()  # the runs of each machine
         self._first_seen_at_s: dict[MachineId, float] = {}
@@ -19,11 +20,14 @@ class ForeignRuns:
     def record_runs(self, state: protocol.MachineState) -> None:
         """One machine that saw a job end speaks for those that were down at the time."""
         runs = (state.runs.current, *state.runs.inactive)
-        self._run_id_sets.add(frozenset(run.run_id for run in runs if run and run.run_id))
+        run_ids = [run.run_id for run in runs if run and run.run_id]
+        self._run_id_sets.add(frozenset((*run_ids, *state.runs.deleted)))
         for run in (run for run in runs if run and run.has_ended):
             self._ended_runs |= {(run.settings_hash, run.run_id), (run.settings_hash, None)}
-            if run.finished_job_hashes and self._job_hash not in run.finished_job_hashes:
-                self._other_job_run_ids.add(run.run_id)
+            self._record_finished_run(run.run_id, run.finished_job_hashes)
+        for run_id, deleted in state.runs.deleted.items():
+            self._deleted_steps[run_id] = max(deleted.step, self._deleted_steps.get(run_id, 0))
+            self._record_finished_run(run_id, deleted.finished_job_hashes)
 
     def is_own_run(self, run: protocol.StoredRun, run_id: str | None) -> bool:
         """A finished run accepts no edit, so a job with other exclusions is the next job."""
@@ -64,7 +68,7 @@ class ForeignRuns:
         is_shared = any({run_id, current.run_id} <= run_ids for run_ids in self._run_id_sets)
         is_other_cluster = self.is_own_run(current, run_id) and not is_shared
         has_ended = (current.settings_hash, current.run_id) in self._ended_runs
-        if (runs or has_ended) and not is_other_cluster:
+        if (runs or has_ended or self._has_deleted_run(state)) and not is_other_cluster:
             self._request_switch(machine, state, runs[0].name if runs else None)
         elif waited_s > context.timeout_s:
             suffix = "" if is_other_cluster else ", which has neither finished nor been stopped"
@@ -76,6 +80,16 @@ class ForeignRuns:
         for machine in list(self._roster.machines.values()):
             if machine.state and machine.state.record and machine.state.record.run_id == run_id:
                 self._disconnect_workers(machine)
+
+    def _record_finished_run(self, run_id: str | None, job_hashes: tuple[str, ...]) -> None:
+        if job_hashes and self._job_hash not in job_hashes:
+            self._other_job_run_ids.add(run_id)
+
+    def _has_deleted_run(self, state: protocol.MachineState) -> bool:
+        """Return whether another machine has deleted state's run, and state is not past its end."""
+        if record := state.record:
+            return record.step <= self._deleted_steps.get(record.public_run_id, -1)
+        return state.runs.current is not None and state.runs.current.run_id in self._deleted_steps
 
     def _list_own_runs(
         self, state: protocol.MachineState, run_id: str | None
