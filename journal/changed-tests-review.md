@@ -185,7 +185,7 @@ Those that the table omits are as strict.
 | `faults/test_crashes.py` | The readers run throughout again. It still expects a refusal of the old job file, with which e7e2432 went on |
 | `faults/test_failpoints.py`, `test_gray_failures.py` | The original cases run only with `scale` |
 | `model_check/model.py` | It now skips the check of a zone's loss after a transfer between zones. No configuration of e7e2432 has transfers |
-| The xfail for a deleted run | **Weaker**: the older step is still resumed, under a new `run_id`. The known issue became a sentence in `operations.md` |
+| The xfail for a deleted run | **Weaker**: the older step is still resumed, under a new `run_id`. The known issue became a sentence in `operations.md`. Since [restored](bug-new-stale-voter-revives-deleted-run.md) where a machine has recorded the deletion; the rest is an expected failure again |
 | The xfail for concurrent senders | **Weaker**: one vote each within a timeout, not at once |
 | The xfail for a category like `1.234` | **Weaker**: the new test expects other rows to decide it, and a refusal if none does. **Its known issue was removed, but still holds** |
 | The xfail for many archives | Replaced by a limit of 1 s of CPU time, which tests the symptom |
