@@ -69,6 +69,23 @@ def test_ended_run_without_a_summary_stays_bound_to_its_job(tmp_path, pattern):
     assert current.has_ended and current.settings_hash == record.settings_hash
 
 
+def test_run_without_a_summary_or_an_end_mark_can_be_switched_from(tmp_path):
+    record = store_finished_run(tmp_path).read_published_record()
+    damage_history(tmp_path, "state.json")
+    open_directory(tmp_path)
+    current = describe_runs(tmp_path).current
+    assert current.has_ended and current.settings_hash == record.settings_hash
+
+
+def test_job_file_binds_no_machine_of_a_local_replay(tmp_path):
+    (tmp_path / "coordinator").mkdir()
+    store_finished_run(directory := tmp_path / "machines/machine-0")
+    (directory / "history.done").write_text('[1,"leader"]')
+    damage_history(directory, "state.json")
+    open_directory(directory)
+    assert HistoryStore(directory).read_settings_hash() is None
+
+
 @pytest.mark.parametrize("pattern", DAMAGED_PATTERNS)
 def test_damaged_inactive_run_can_be_switched_back_to(tmp_path, pattern):
     store_finished_run(tmp_path)

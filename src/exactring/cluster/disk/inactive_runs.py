@@ -21,6 +21,7 @@ import msgspec
 from exactring.cluster.checksummed_json import decode_value, encode_value
 from exactring.cluster.disk.blobs import DamagedHistoryError
 from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.run_directory import is_local_machine
 from exactring.cluster.disk.run_summary import (
     SUMMARY_FILE,
     RunSummary,
@@ -333,7 +334,9 @@ def _summarize_run(path: Path) -> RunSummary | None:
 
 
 def _summarize_job_file(path: Path) -> RunSummary | None:
-    """Earlier releases wrote no summary. A replay has another settings hash, so its machine would
-    be refused if this were done for a run that is not known to have ended."""
-    job = next(HistoryStore(path).read_job_files(), None)
-    return RunSummary(hash_job_settings(job)) if job and (path / _DONE_FILE).exists() else None
+    """Earlier releases wrote no summary. The run counts as ended, so that no leader refuses it.
+
+    A local cluster never switches runs, and the settings hash of a replay is not that of its job.
+    """
+    job = None if is_local_machine(path) else next(HistoryStore(path).read_job_files(), None)
+    return RunSummary(hash_job_settings(job), has_ended=True) if job else None

@@ -55,6 +55,12 @@ def list_machine_directories(run_directory: Path) -> list[Path]:
     return sorted(path for path in run_directory.glob(f"{MACHINES_DIRECTORY}/*") if path.is_dir())
 
 
+def is_local_machine(directory: Path) -> bool:
+    """Return whether directory is a data directory of `train` or of a local `replay`."""
+    has_coordinator = (directory.parent.parent / COORDINATOR_DIRECTORY).is_dir()
+    return has_coordinator and directory.parent.name == MACHINES_DIRECTORY
+
+
 def read_event_log(directory: Path) -> bytes:
     """Return the complete lines of a coordinator's event log."""
     try:
