@@ -67,4 +67,11 @@ def test_chain_hash_verifies_a_finished_bundle_with_a_later_exclusion(tmp_path):
     expected = verify_bundle(bundle)
     assert verify_bundle(bundle, expected.chain_hash) == expected
     result = run_command("verify", bundle, "--expect", expected.chain_hash)
-    assert "Exclusions after step 1 are NOT verified" in result.stdout
+    assert "from_step = 2 applies to no step of this job, and is NOT verified" in result.stdout
+
+
+def test_only_an_unfinished_bundle_may_lack_later_exclusions(original, tmp_path):
+    assert "after step 1 are NOT verified" in run_command("verify", original.directory).stdout
+    job_text = f"{JOB}\n[[data.exclusions]]\nstart = 5\nstop = 9\n"
+    bundle = build_bundle(tmp_path, build_rows(0), job_text, keys=["id"])
+    assert "NOT verified either" not in run_command("verify", bundle).stdout

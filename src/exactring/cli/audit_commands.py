@@ -95,7 +95,20 @@ def run_verify(
         if not signers and verification.bundle_hash not in hashes:
             print(UNCOVERED_CONTENT_NOTE)
             if verification.job_hash not in hashes:
-                print(f"Exclusions after step {verification.step} are NOT verified either.")
+                _print_unchained_exclusions(bundle, verification.step)
+
+
+def _print_unchained_exclusions(bundle: Path, step: int) -> None:
+    from exactring.saved_state.bundle import Bundle
+
+    job = Bundle(bundle).job
+    if step < job.steps:
+        print(f"Exclusions after step {step} are NOT verified either.")
+    elif from_steps := [item.from_step for item in job.exclusions if item.from_step > step]:
+        print(
+            f"The exclusion with from_step = {min(from_steps)} applies to no step of this job, "
+            "and is NOT verified either."
+        )
 
 
 def run_rebuild(
