@@ -87,7 +87,9 @@ def write_next_job_file(
 
 def _choose_table(parent: Job, record_count: int, worker_count: int) -> dict[str, Any]:
     """Keep the parent's settings and epochs, at lower rates (journal/weekly.md)."""
-    steps = math.ceil(parent.steps * Fraction(record_count, parent.data.included_count))
+    steps = math.ceil(
+        parent.steps * Fraction(record_count, parent.get_training_counts().record_count)
+    )
     table = describe_job_file(scale_job(replace(parent, steps=min(steps, MAX_STEPS)), worker_count))
     del table["data"]["synthetic"]
     # The rates of a parent with a warm start are already divided.
