@@ -12,7 +12,8 @@
 
 **Cost.** Such a job may stop with an overflow, as in earlier releases. That is open: the two cases of `test_job_does_not_overflow` for it are expected to fail, and a new case with one trial checks the same weights.
 
-**Later.** `--trials 0` checks a cold start again if it has at most 16 MiB of records. One training of 600,000 narrow records took 1.5 to 3.4 s on one thread. That case of the test now passes, and the test above became `test_large_dataset_is_not_read`.
+**Later.** For a while, `--trials 0` checked a cold start of up to 16 MiB again; 600,000 narrow records took 1.5 to 3.4 s on one thread. That was undone too, because the manual of e7e2432 promises that it reads no record.
+The overflow is an error with exit code 3, and never gives wrong weights.
 
 A rule for larger jobs was tried and failed. Three datasets of 600,000 records, each with the weights 1 and 64, needed the rate divided by 1, by 8, and by more than 32.
 Training only the first steps fails too: the overflows came at steps 12 to 312 of 324.

@@ -11,7 +11,7 @@ from exactring.errors import InputError
 from tests.support.bundles import train_and_export
 
 UNCHECKED_JOB = pytest.mark.xfail(
-    strict=True, reason="init trains no job with over 1 GiB of records"
+    strict=True, reason="init trains no job with --trials 0 or over 1 GiB of records"
 )
 
 
@@ -21,7 +21,7 @@ UNCHECKED_JOB = pytest.mark.xfail(
     [
         (64, 1, 2**30),
         (50, 2, 2**30),
-        (64, 0, 2**30),
+        pytest.param(64, 0, 2**30, marks=UNCHECKED_JOB),
         pytest.param(64, None, 1000, marks=UNCHECKED_JOB),
     ],
 )
@@ -74,11 +74,12 @@ def test_warm_start_that_overflows_is_refused_with_a_remedy(tmp_path):
 
 
 @pytest.mark.parametrize(("trial_count", "max_bytes"), [(0, 2**30), (None, 1000)])
-def test_large_dataset_is_not_read(tmp_path, monkeypatch, trial_count, max_bytes):
+def test_zero_trials_or_a_large_dataset_read_no_record(
+    tmp_path, monkeypatch, trial_count, max_bytes
+):
     options = api.PrepareOptions(label="default", weight="weight")
     api.prepare(build_week(1, 10), tmp_path / "dataset", label=options)
     monkeypatch.setattr("exactring.tuning.job_writer._MAX_TRIAL_BYTES", max_bytes)
-    monkeypatch.setattr("exactring.tuning.job_writer._MAX_QUICK_CHECK_BYTES", 1000)
     monkeypatch.setattr(
         "exactring.tuning.overflow_check.open_source", lambda *_: pytest.fail("records were opened")
     )

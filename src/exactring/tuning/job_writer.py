@@ -38,7 +38,6 @@ WIDE_TRIAL_COUNT = 30  # with the trials that select columns
 _MAX_UNTUNED_COLUMN_COUNT = 100
 _MAX_CONFIRMATION_COUNT = 4
 _MAX_TRIAL_BYTES = 1 << 30  # of records; each running fold holds a copy
-_MAX_QUICK_CHECK_BYTES = 1 << 24  # of records whose job is checked even with --trials 0
 _MIN_CLASS_COUNT = 2 * FOLD_COUNT  # with fewer records of a class, trials would compare noise
 
 
@@ -108,11 +107,9 @@ def write_job_file(
 
 
 def needs_overflow_check(job: Job, paths: JobPaths, trial_count: int | None) -> bool:
-    """Return false for a job that is too large to train here, or in seconds with --trials 0."""
-    if trial_count == 0 and paths.warm_start is not None:  # its model may have any size
-        return False
-    max_bytes = _MAX_QUICK_CHECK_BYTES if trial_count == 0 else _MAX_TRIAL_BYTES
-    return _count_record_bytes(job) <= max_bytes and has_large_weights(job, paths)
+    """Return false for a job that is too large to train here. --trials 0 reads no record."""
+    is_readable = trial_count != 0 and _count_record_bytes(job) <= _MAX_TRIAL_BYTES
+    return is_readable and has_large_weights(job, paths)
 
 
 def _avoid_overflow(
