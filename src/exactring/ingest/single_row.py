@@ -26,6 +26,8 @@ from exactring.ingest.tables.values.dates import parse_dates
 from exactring.ingest.tables.values.notation import Notation
 from exactring.ingest.tables.values.numbers import list_stored_sentinels
 from exactring.ingest.tables.values.text import (
+    BARE_FRACTION,
+    SPACES,
     build_text_array,
     convert_decimal_comma,
     get_canonicalizer,
@@ -129,6 +131,8 @@ class SingleRowParser:
         if not (type(cell) in (str, bool) or (type(cell) is int and abs(cell) < _MAX_INTEGER)):
             raise _UnusualValueError
         if type(cell) is str and cell.startswith(GUARD_PREFIXES):
+            raise _UnusualValueError
+        if type(cell) is str and BARE_FRACTION.fullmatch(cell.strip(SPACES)):
             raise _UnusualValueError
         if type(cell) is str and convert_decimal_comma(cell.strip()) != cell.strip():
             raise _UnusualValueError

@@ -10,9 +10,10 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from exactring.datasets.manifest import ColumnKind, ValueRules
-from exactring.ingest.tables.chunk import Mask, convert_to_mask
+from exactring.ingest.tables.chunk import Mask, convert_to_mask, convert_to_numpy
 from exactring.ingest.tables.values.dates import (
     PACKED_DATE_PATTERN,
     RARE_DATE_PATTERN,
@@ -44,6 +45,13 @@ _QUANTITIES = (
     # Before a plain integer, a word makes a code, like "Branch 12".
     r'(?P<unit>[^\d]{1,8})\d+(?:(?:[.,]\d{3})+(?:[.,]\d\d)?|[.,]\d\d)"?',
     r"-?\d+ (?P<unit>days?),? \+?\d\d?:\d\d:[\d.]+",  # a duration, as pandas and DuckDB print it
+)
+_MINUTES_AND_SECONDS = r":[0-5]\d:[0-5]\d(?:\.\d+)?"
+_CLOCK = rf"(?:[01]?\d|2[0-4]){_MINUTES_AND_SECONDS}"
+# As DuckDB and PostgreSQL print them. One below a day is also a time of day.
+_DURATION = (
+    rf"-?\d+{_MINUTES_AND_SECONDS}"
+    rf"|(?:[-+]?\d+ (?:year|mon|month|day)s?,? ?)+(?:[-+]?\d+{_MINUTES_AND_SECONDS})?"
 )
 _MAGNITUDES = {"k", "m", "mm", "mn", "mio", "b", "bn", "cr", "dr"}
 _MAX_LENGTH = 64
@@ -79,7 +87,14 @@ def _list_classes(reader_version: int) -> list[tuple[str, tuple[str, ...]]]:
         (rf"0(?:{PACKED_DATE_PATTERN})", ("number", "digits", "code", "packed date")),
         (PACKED_DATE_PATTERN, ("number", "digits", "packed date")),
     ]
-    integers = [("[01]", ("number", "digits", "flag")), (r"-0\d+", ("number", "padded negative"))]
+    integers = [
+        ("[01]", ("number", "digits", "flag")),
+        (r"-0\d+", ("number", "padded negative")),
+        # Writers give a float of 16 digits with or without an exponent.
+        (r"[1-9]\d{8}0{7}", ("number", "digits", "round long")),
+        (r"-[1-9]\d{8}0{7}|-?[1-9](?:\.\d{1,8}0*)?[eE]\+?0?15", ("number", "round long")),
+        (r"-?[1-9]\.\d{8,14}[1-9]0*[eE]\+?0?15", ("number", "code")),
+    ]
     rare_dates = [(RARE_DATE_PATTERN, ("rare date",)), (SHORT_PERIOD_PATTERN, ("short period",))]
     return [
         *(integers if reader_version > 3 else ()),
@@ -115,6 +130,7 @@ def _build_any_pattern(reader_version: int) -> str:
         _UNDERSCORED,
     )
     patterns += (RARE_DATE_PATTERN, SHORT_PERIOD_PATTERN) * (reader_version > 2)
+    patterns += (_DURATION,) * (reader_version > 3)
     return "|".join((*patterns, ACCOUNTING_ZERO, _PRINTED_NUMBER, *_QUANTITIES)).replace(
         "P<unit>", ":"
     )
@@ -145,6 +161,11 @@ class KindProfiles:
         is_kept = convert_to_mask(pc.less_equal(pc.binary_length(texts), _MAX_LENGTH))
         is_kept = is_kept & _match_texts(texts, _build_any_pattern(self._reader_version))
         texts, columns = texts.filter(is_kept), columns[is_kept]
+        if self._reader_version > 3:
+            self._add_counts("fraction", columns[_find_exponent_fractions(texts)])
+            if (is_duration := _match_texts(texts, _DURATION)).any():
+                self._add_counts("duration", columns[is_duration])
+                self._add_counts("clock", columns[_match_texts(texts, _CLOCK)])
         for pattern, count_names in _list_classes(self._reader_version):
             is_match = _match_texts(texts, pattern)
             for name in count_names:
@@ -189,13 +210,23 @@ class KindProfiles:
             return "text"
         if counts["boolean"] + counts["flag"] == counts["all"]:
             return "number"
-        if counts["code"] > 0 and counts["fraction"] + counts["padded negative"] == 0:
+        if self.has_codes(name) and counts["fraction"] + counts["padded negative"] == 0:
             return "text"
         number_count = counts["number"]
         has_unit = len(units) == 1 or units.keys() <= _MAGNITUDES
         if has_unit and counts["all"] >= _MIN_QUANTITY_COUNT:
             number_count += units.total()
-        return "number" if 2 * number_count > counts["all"] else "text"
+        return "number" if 2 * number_count > counts["all"] or self.has_durations(name) else "text"
+
+    def has_codes(self, name: str) -> bool:
+        """A round integer of 16 digits, like 1e15, is an amount unless all values are such."""
+        counts = self.get_counts(name)
+        return counts["code"] > 0 or counts["round long"] == counts["all"] > 0
+
+    def has_durations(self, name: str) -> bool:
+        """Return whether the column has many durations and nothing else, and not only times."""
+        counts = self.get_counts(name)
+        return counts["clock"] < counts["duration"] == counts["all"] >= _MIN_QUANTITY_COUNT
 
     def is_doubtful_date(self, name: str) -> bool:
         """Return whether the column is one of dates only by spellings that codes have too."""
@@ -241,6 +272,13 @@ def _match_texts(texts: pa.Array, pattern: str) -> Mask:
     if len(texts) == 0:  # compiling the pattern can take milliseconds
         return np.zeros(0, np.bool_)
     return convert_to_mask(pc.match_substring_regex(texts, f"^(?:{pattern})$"))
+
+
+def _find_exponent_fractions(texts: pa.Array) -> NDArray[np.intp]:
+    """Return the indices of texts like 1.25e+01 or 1e-05, whose value is no integer."""
+    rows = np.flatnonzero(_match_texts(texts, r"-?[1-9](?:\.\d+[eE][-+]?|e-)\d\d?"))
+    values = convert_to_numpy(texts.take(rows).cast(pa.float64()))
+    return np.compress(values != np.floor(values), rows)
 
 
 def _remove_amounts(texts: pa.Array, is_date: Mask, formats: tuple[str, ...]) -> tuple[Mask, Mask]:

@@ -21,6 +21,7 @@ from exactring.ingest.tables.sources import Source, Warn
 from exactring.ingest.tables.targets import parse_labels, round_weights, scale_weights
 from exactring.ingest.tables.values.notation import Notation
 from exactring.ingest.tables.values.text import (
+    BARE_FRACTION,
     DEFAULT_MISSING_VALUES,
     build_text_array,
     get_canonicalizer,
@@ -104,7 +105,9 @@ class PrepareInput:
         self.reader.notations.set_kinds(feature_kinds | weight, key_kinds)
         self.selector.read_filters(notation)
         labels = [text.strip() for text in self.options.positive_labels]
-        if notation.applies_mark_to_keys and any("," in text for text in labels):
+        if notation.applies_mark_to_keys and any(
+            "," in text or BARE_FRACTION.fullmatch(text) for text in labels
+        ):
             rules = ValueRules(
                 literal_values=DEFAULT_MISSING_VALUES, canonical_form=self.rules.canonical_form
             )

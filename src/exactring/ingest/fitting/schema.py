@@ -129,8 +129,9 @@ class Schema:
             problem = "is a row index" if self._samples[name].texts else "has no values"
             warn(f"column {self.spellings[name]!r} {problem} and is ignored")
         for name in (name for name in self._inferred_names if self.features[name] == "text"):
-            counts = self._surveys.get(name, self._head).get_counts(name)
-            if counts["code"] > 0 and counts["number"] == counts["all"]:
+            profiles = self._surveys.get(name, self._head)
+            counts = profiles.get_counts(name)
+            if profiles.has_codes(name) and counts["number"] == counts["all"]:
                 warn(
                     f"column {self.spellings[name]!r} has leading zeros or over 15 digits and is "
                     "read as categories; pass --numeric COLUMN if it holds amounts"
@@ -193,7 +194,7 @@ class Schema:
             is_identifier = kind == "date" and not self._has_readable_dates(name)
         # A key that only resembles a date keeps its text. A range still compares it as one.
         is_identifier |= self._data.reader_version > 2 and profiles.is_doubtful_date(name)
-        return "text" if is_identifier else kind
+        return "text" if is_identifier or profiles.has_durations(name) else kind
 
     def _has_readable_dates(self, name: str) -> bool:
         """Return whether most first keys are dates, or all with --categorical. 20-45-77 is none."""

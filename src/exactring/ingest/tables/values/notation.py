@@ -79,6 +79,7 @@ class Notation:
 
     reader_version = DEFAULT_READER_VERSION
     removes_text_guards = applies_mark_to_keys = False
+    adds_leading_zeros = False  # an excluded .5 keeps its text, which an old vocabulary may have
     follows_date_formats = True
     compares_chunks = True  # so a cell may be refused because of the cells of earlier calls
 
@@ -420,6 +421,7 @@ class FileNotation(Notation):
         self.reader_version = finder.dialect.reader_version
         self.removes_text_guards = bool(finder.stored.removes_text_guards)
         self.applies_mark_to_keys = bool(finder.stored.applies_mark_to_keys)
+        self.adds_leading_zeros = self.applies_mark_to_keys
         self.follows_date_formats = bool(finder.stored.follows_date_formats)
         self._separator = separator
         self._undecided_shapes: set[tuple[str, str]] = set()  # with their column names

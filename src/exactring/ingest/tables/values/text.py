@@ -40,6 +40,7 @@ _CLOCK = (
 _NEEDS_REWRITING = rf"[^ -~]|^(?:(?i:true|false)|-0|-?\d+\.0+|{_FRACTION}|{_SCIENTIFIC}|{_CLOCK})$"
 # The numbers whose key depends on a decimal comma, like 2,5 and 2.000.
 COMMA_NUMBER = r"-?(?:(?:0|[1-9]\d*),\d+|\d+,0+|[1-9]\d{0,2}(?:\.\d{3})+(?:,\d+)?)"
+BARE_FRACTION = re.compile(r"(-?)(\.\d+)", re.ASCII)  # as DuckDB and Oracle write 0.5
 THOUSANDS_OR_INTEGER = re.compile(r"-?[1-9]\d{0,2}\.000", re.ASCII)
 _MAX_SECONDS = 10**12  # databases write an infinite date as one far beyond the year 9999
 
@@ -177,7 +178,7 @@ def _encode_cells(column: Column) -> tuple[pa.Array, Int32Array]:
         encoded = pc.dictionary_encode(column.cells, null_encoding="encode")
         values = encoded.dictionary
         if applies_mark and has_text_type(values):
-            values = _apply_decimal_mark(column, values)
+            values = _apply_decimal_mark(column, _add_leading_zeros(column, values))
         texts = _convert_to_texts(values, column.rules)
     except (pa.ArrowNotImplementedError, pa.ArrowInvalid) as error:
         raise build_type_error(column) from error
@@ -186,6 +187,18 @@ def _encode_cells(column: Column) -> tuple[pa.Array, Int32Array]:
         mark = column.notation.find_missing_value_mark(column.name)
         missing_values = list_missing_keys(column.rules, column.name, mark)
     return _remove_missing(texts, missing_values), convert_to_numpy(encoded.indices)
+
+
+def _add_leading_zeros(column: Column, values: pa.Array) -> pa.Array:
+    """Return the distinct cells values with 0.5 for .5, unless that is a missing value."""
+    if not (column.notation.adds_leading_zeros and may_have_marks(values)):
+        return values
+    texts, pattern = pc.utf8_trim(values, SPACES), f"^{BARE_FRACTION.pattern}$"
+    if not (is_bare := convert_to_mask(pc.match_substring_regex(texts, pattern))).any():
+        return values
+    missing = _build_value_set(list_missing_values(column.rules, column.name), texts.type)
+    is_bare = is_bare & ~convert_to_mask(pc.is_in(texts, missing))
+    return pc.if_else(is_bare, pc.replace_substring_regex(texts, pattern, r"\10\2"), values)
 
 
 def _apply_decimal_mark(column: Column, values: pa.Array) -> pa.Array:
