@@ -189,6 +189,6 @@ Those that the table omits are as strict.
 | The xfail for concurrent senders | **Weaker**: one vote each within a timeout, not at once |
 | The xfail for a category like `1.234` | **Weaker**: the new test expects other rows to decide it, and a refusal if none does. **Its known issue was removed, but still holds** |
 | The xfail for many archives | Replaced by a limit of 1 s of CPU time, which tests the symptom |
-| `init --trials 0` reads no record | **Weaker** than the released manual, and so is its test: with large sample weights it trains on up to 16 MiB, and may refuse |
+| `init --trials 0` reads no record | It trained on up to 16 MiB with large sample weights. Since **restored**, with its test |
 | An undecided category like `2.000` in a semicolon file | A **new refusal**, with an upgrade step |
 | `verify --expect CHAIN_HASH` | It accepts an exclusion past the last step again, and prints that it is not verified |
