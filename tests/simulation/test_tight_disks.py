@@ -212,3 +212,22 @@ def test_spare_copies_reserve_room_for_at_most_2000_later_archives(save_count, e
     share_file_system(world)
     run_until_step(world, 90)
     assert count_fewest_copies(world, 20) == expected_count
+
+
+def test_tight_disk_deletes_surplus_copies_as_fast_as_archives_are_added(monkeypatch):
+    world = create_world(8, 1000, archive_interval=10)
+    run_until_step(world, 200)
+    assert count_fewest_copies(world, 150) == 6
+    worker_type = type(next(iter(world.workers.values()))[0])
+    delete_surplus = worker_type._delete_surplus
+
+    def delete_two_archives(worker, connection, copies):
+        """A real worker stops as soon as the reserved space is free."""
+        steps = sorted({copy.step for copy in copies})[:2]
+        delete_surplus(worker, connection, [copy for copy in copies if copy.step in steps])
+
+    monkeypatch.setattr(worker_type, "_delete_surplus", delete_two_archives)
+    set_free_space(world, 2)
+    run_until_step(world, 400)
+    chunks = range(world.chunk_count)
+    assert max(len(world.list_copies(150, chunk)) for chunk in chunks) == 3

@@ -17,13 +17,16 @@ from exactring.cluster.record import CheckpointId, History
 
 # Durations, as multiples of the failure timeout.
 ROUND_INTERVAL = 0.4
-RETRY_INTERVAL = 12  # for one machine, unless another has connected since
+RETRY_INTERVAL = 12  # for one machine, unless another has connected or it has a new archive
 
 
 class SurplusCopies:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         self._asked_at_s: WeakKeyDictionary[Machine, float] = WeakKeyDictionary()
+        # A deletion frees only the reserved space, so these must be asked again after an archive.
+        self._deleting: set[Machine] = set()
+        self._archive_count = 0
         self._next_round_at_s = context.now_s
 
     def request_deletions(self, published: History) -> list[Worker]:
@@ -38,6 +41,10 @@ class SurplusCopies:
         machines = list(filter(roster.has_promised, roster.machines.values()))
         if not machines or any(machine.is_leaving for machine in machines):
             return []
+        if (archive_count := len(published.record.archives)) != self._archive_count:
+            self._archive_count = archive_count
+            while self._deleting:
+                del self._asked_at_s[self._deleting.pop()]
         byte_count = sum(count_reserved_bytes(context, published.record.step, len(machines)))
         tight = [m for m in machines if _get_free_bytes(m) < byte_count or self._is_full(m)]
         tight = sorted(filter(self._is_due, tight), key=_get_free_bytes)
@@ -52,6 +59,7 @@ class SurplusCopies:
                 ):
                     settled_masks.add(masks)
         self._asked_at_s.update(dict.fromkeys(requests or tight, context.now_s))
+        self._deleting.update(requests)
         workers = [machine.choose_worker() for machine in requests]
         for worker, copies in zip(workers, requests.values(), strict=True):
             request = protocol.DeleteSurplus(context.epoch, byte_count, copies)
