@@ -8,7 +8,7 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from exactring.cluster.store.backend import StoreError
-from exactring.errors import InputError
+from exactring.errors import ExactringError, InputError
 from exactring.files import create_directory, open_output
 
 LOCK_TIMEOUT_S = 1.0
@@ -17,6 +17,7 @@ _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLI
 _HEADER = b"SQLite format 3\0"
 _TABLE = "store_v1 (key TEXT PRIMARY KEY, value BLOB)"
 _MAX_PAGE_BYTES = 1 << 16  # the first page has the schema
+_MAX_REPLACEMENT_COUNT = 10  # of corrupt files, without a successful write between them
 _logger = logging.getLogger(__name__)
 
 
@@ -25,6 +26,7 @@ class SqliteBackend:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._replacement_count = 0
 
     def read(self, key: str) -> bytes | None:
         with self._connect() as connection:
@@ -36,7 +38,8 @@ class SqliteBackend:
             if _select_value(connection, key) != expected:
                 return False
             connection.executemany("INSERT OR REPLACE INTO store_v1 VALUES (?, ?)", updates.items())
-            return True
+        self._replacement_count = 0
+        return True
 
     def close(self) -> None:
         """No connection outlives a call."""
@@ -73,6 +76,9 @@ class SqliteBackend:
         _logger.warning("the store %s is corrupt; starting an empty one", self._path)
         with suppress(OSError):
             self._path.replace(f"{self._path}.corrupt")
+            self._replacement_count += 1
+        if self._replacement_count >= _MAX_REPLACEMENT_COUNT:  # so a statement is damaged
+            raise ExactringError(f"every new store {self._path} fails; restart the coordinator")
 
 
 def claim_store_file(path: Path) -> None:
