@@ -52,6 +52,7 @@ DEFECTS = {
         "signal.signal(signal.SIGALRM, signal.SIG_IGN), time.sleep(3600))",
         -signal.SIGKILL,
     ),
+    "sql": ("from exactring.cluster.store import sqlite; sqlite._TABLE = 'store_v1 )'", 1),
     "names": ("del access.check_peer_user", 1),
     "threads": ("concurrent.futures.thread._WorkItem.run = None", 1),
     "exit": (
@@ -96,6 +97,8 @@ def test_a_coordinator_that_answers_but_never_publishes_exits(tmp_path):
         for machine in "ab":
             start_machine(stack, url, tmp_path / machine, "--threads", 1)
         assert process.wait(120) == 1  # ten terms of three failure timeouts each
+    events = (directory / "events.jsonl").read_text()
+    assert events.count("is not published, although all voters answer") == 10
 
 
 @pytest.mark.parametrize("name", ["workers", "blocked_loop"])
@@ -114,3 +117,23 @@ def test_train_replaces_a_coordinator_with_a_lasting_defect(tmp_path, monkeypatc
     job, options = write_job_file(tmp_path / "job.toml"), ("--run-dir", tmp_path / "run")
     assert run_json_command("train", job, *options, "--threads", 1)["state"] == "finished"
     assert marker.exists()
+
+
+def test_a_coordinator_with_a_damaged_revision_file_exits(tmp_path):
+    defect = """
+start_term = candidate.Candidate._start_term
+async def start_term_and_damage_lineage(self, term_id):
+    driver = await start_term(self, term_id)
+    object.__setattr__(self._settings.run, "lineage", b"damaged")
+    driver.end_term("injected")
+    return driver
+candidate.Candidate._start_term = start_term_and_damage_lineage
+"""
+    code = f"{IMPORTS}{defect}\nimport exactring.__main__"
+    job, directory = write_job_file(tmp_path / "job.toml"), tmp_path / "run"
+    command = sys.executable, "-c", code, "coordinator", job, "--run-dir", directory
+    result = subprocess.run(
+        [*command, "--listen", "127.0.0.1:0"], capture_output=True, text=True, timeout=60
+    )
+    assert result.returncode == 1
+    assert "exclusions in memory are damaged" in result.stderr

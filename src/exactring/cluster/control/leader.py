@@ -25,7 +25,7 @@ from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.isolation import needs_absent_machines
 from exactring.cluster.control.membership.handover import Handover
 from exactring.cluster.control.membership.recovery import Recovery
-from exactring.cluster.control.memory_checks import check_entry
+from exactring.cluster.control.memory_checks import check_entry, check_files
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.control.term_state import TermState
 from exactring.cluster.record import (
@@ -245,6 +245,8 @@ class Leader:
                 if is_reply and machine.pending_request_worker is worker:
                     machine.pending_request_worker, machine.is_stale = None, True
                     worker.take_pages()  # of a ReadHistory that failed midway
+                    if machine.state:
+                        check_files(self.revision_files, machine.state.file_hashes)
                 finding = Finding(machine.id, "unusable", f"its disk failed: {reason}")
                 self._roster.report_finding(finding)
             case protocol.EpochConfirmation():

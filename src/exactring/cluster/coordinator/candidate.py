@@ -14,6 +14,7 @@ import msgspec
 
 from exactring.cluster.control.events import Term
 from exactring.cluster.control.leader import Leader
+from exactring.cluster.control.memory_checks import compute_files_checksum
 from exactring.cluster.coordinator.backups import read_backup_record
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.driver import LeaderDriver, compute_disk_timeout_s
@@ -57,6 +58,7 @@ class Candidate:
         self._has_published = False  # in any term of this process
         self._job_content = msgspec.json.encode(settings.run.job)
         self._job_checksum = zlib.crc32(self._job_content)
+        self._files_checksum = compute_files_checksum(settings.run)
         self._write_problem: str | None = None  # of the last term that has ended
 
     @property
@@ -157,6 +159,11 @@ class Candidate:
         storage, failure_timeout_s = self._storage, self._settings.run.options.failure_timeout_s
 
         async def read_directory() -> _DirectoryContent:
+            checksum = await asyncio.to_thread(compute_files_checksum, self._settings.run)
+            if checksum != self._files_checksum:
+                raise ExactringError(
+                    "the exclusions in memory are damaged; restart the coordinator"
+                )
             mirror = await storage.open_mirror(checks_chain=self._crash_count > 0)
             known = record or (mirror.record if mirror else None)
             return mirror, *await storage.read_revision_files(known, self._settings.run)
