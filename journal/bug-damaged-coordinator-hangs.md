@@ -28,4 +28,4 @@ Heartbeats from a task came in every other iteration of a slow loop, and the ove
 
 A leader that answers but never publishes has [its own check](bug-new-ignored-proposal-stalls.md).
 
-**Tests.** `tests/cluster/test_damaged_coordinator.py` and `test_liveness_monitor.py`. A freezer and a refused certificate have no test.
+**Tests.** `tests/cluster/test_damaged_coordinator.py` and `test_liveness_monitor.py`. A freezer has no test.

@@ -11,6 +11,8 @@ from contextlib import contextmanager, suppress
 import psutil
 import pytest
 
+from exactring.cluster.network import certificates
+from tests.support import hung_mount
 from tests.support.commands import COMMAND_TIMEOUT_S, is_alive, run_command, write_job_file
 from tests.support.waiting import wait_until
 
@@ -113,7 +115,38 @@ def test_a_coordinator_without_descriptors_survives(tmp_path):
         check_survival(process)
 
 
-@pytest.mark.parametrize("rule", ["drop", "reject with tcp reset", "tcp flags & syn == 0 drop"])
+@pytest.mark.parametrize("mode", ["interruptible", "uninterruptible"])
+def test_a_coordinator_that_waits_for_a_fuse_mount_survives(tmp_path, mode):
+    (mount := tmp_path / "mount").mkdir()
+    prefix = "unshare", "-Urm", sys.executable, hung_mount.__file__, mount, mode
+    require_command(*prefix, "true")
+    code = f"signal.signal(signal.SIGUSR2, lambda *_: os.open('{mount}/log', os.O_RDONLY))"
+    with start_monitored_coordinator(tmp_path, code=code, prefix=prefix) as (process, _):
+        process.send_signal(signal.SIGUSR2)
+        try:
+            check_survival(process)
+        finally:
+            with suppress(ProcessLookupError):  # only the end of the mount's server ends its wait
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+def test_a_coordinator_with_an_expired_certificate_survives(tmp_path, monkeypatch):
+    monkeypatch.setattr(certificates, "VALIDITY", -certificates.MAX_CLOCK_SKEW / 2)
+    certificates.create_credentials(directory := tmp_path / "credentials")
+    with start_monitored_coordinator(tmp_path, "--credentials", directory) as (process, _):
+        check_survival(process)
+
+
+@pytest.mark.parametrize(
+    "rule",
+    [
+        "drop",
+        "reject with tcp reset",
+        "tcp flags & syn == 0 drop",
+        "tcp flags & (syn | rst) == 0 reject with tcp reset",
+        "tcp flags & psh != 0 reject with tcp reset",
+    ],
+)
 def test_a_coordinator_behind_a_firewall_survives(tmp_path, rule):
     chain = f"type filter hook input priority 0; meta l4proto tcp {rule};"
     command = "nft", f"table inet test {{ chain input {{ {chain} }}; }}"

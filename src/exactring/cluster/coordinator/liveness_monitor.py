@@ -4,14 +4,18 @@ It adds up intervals, and reads no clock, so a suspension of both processes coun
 journal/bug-damaged-coordinator-hangs.md has the reason for each rule.
 """
 
+import errno
+import fcntl
 import http.client
 import logging
 import os
+import re
 import select
 import signal
 import socket
 import ssl
 import sys
+import termios
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -30,6 +34,7 @@ PROBE_SIGNAL = signal.SIGURG  # its handler does nothing; it stays pending in a 
 EXIT_SIGNAL = signal.SIGALRM  # its handler logs all stacks
 MIN_HEARTBEAT_COUNT = 15  # in one check interval; an event loop that sends fewer is overloaded
 NETWORK_TIMEOUT_S = 2
+_FUSE_WAIT_CHANNEL = re.compile(rb"fuse|request_wait_answer")
 _logger = logging.getLogger("exactring.monitor")
 
 
@@ -41,6 +46,8 @@ def is_port_failing(address: tuple[str, int], tls: ssl.SSLContext | None) -> boo
     with ExitStack() as stack:
         try:
             connection = stack.enter_context(socket.create_connection(address, NETWORK_TIMEOUT_S))
+            # A failed TLS handshake closes connection.
+            tcp_socket = stack.enter_context(connection.dup())
         except OSError:
             return False
         connection.settimeout(None)
@@ -56,11 +63,19 @@ def is_port_failing(address: tuple[str, int], tls: ssl.SSLContext | None) -> boo
             response.begin()
             response.read()
             return response.status != http.HTTPStatus.OK
-        except (ConnectionError, ssl.SSLEOFError, http.client.HTTPException):
+        except (ConnectionError, ssl.SSLEOFError, http.client.HTTPException) as error:
+            if isinstance(error, OSError) and _is_firewall_reset(error, tcp_socket):
+                return False
             # A server that refuses the client's certificate closes after the handshake.
             return not isinstance(connection, ssl.SSLSocket)
         except OSError:  # a firewall, or an expired certificate
             return False
+
+
+def _is_firewall_reset(error: OSError, tcp_socket: socket.socket) -> bool:
+    """The kernel acknowledges a request before the process can reset its connection."""
+    unacknowledged_count = fcntl.ioctl(tcp_socket, termios.TIOCOUTQ, bytes(4))
+    return error.errno == errno.ECONNRESET and any(unacknowledged_count)
 
 
 class StallMeter:
@@ -88,10 +103,17 @@ class StallMeter:
             self._blocked_s = 0.0
         elif not self._has_pending_signal():
             states = {_read_stat_fields(path)[0] for path in (self._directory / "task").iterdir()}
+            # No thread is paused, or waits for a processor or a disk.
+            is_idle = states == {b"S"} and not self._is_waiting_for_fuse()
             os.kill(self._pid, PROBE_SIGNAL)
-            is_idle = states == {b"S"}  # no thread is paused, or waits for a processor or a disk
             running_s = min(CHECK_INTERVAL_S, self._user_time_s - previous_s)
             self._blocked_s += CHECK_INTERVAL_S if is_idle else running_s
+
+    def _is_waiting_for_fuse(self) -> bool:
+        """Unlike a wait for another file system, that of the event loop has the state of sleep."""
+        with suppress(OSError):  # a kernel may lack the file
+            return bool(_FUSE_WAIT_CHANNEL.search((self._directory / "wchan").read_bytes()))
+        return False
 
     def _has_pending_signal(self) -> bool:
         mask = (self._directory / "status").read_bytes().partition(b"\nShdPnd:")[2].split()[:1]
