@@ -180,6 +180,8 @@ class Roster:
         self._name_conflicts.pop(hello.machine, None)
         if machine and hello.worker_index in machine.workers:
             self.disconnect(machine.workers[hello.worker_index])
+        if hello.machine.name not in self.machines:
+            self.policy.rename_machines([hello.machine])
         machine = self.machines.setdefault(
             hello.machine.name, Machine(hello.machine, context.now_s)
         )
@@ -263,8 +265,18 @@ class Roster:
 
     def is_usable(self, machine: Machine) -> bool:
         """Return whether machine is connected, follows this leader and is not quarantined."""
-        is_connected = bool(machine.workers) and not machine.is_detached
-        return is_connected and self.has_promised(machine) and not self.find_quarantine(machine)
+        return self._is_following(machine) and not self.find_quarantine(machine)
+
+    def may_vote(self, machine: Machine) -> bool:
+        """Return whether no quarantine keeps commit records from machine.
+
+        Without an excluded voter, the last usable machine could not record that exclusion.
+        """
+        quarantine = self.policy.find_quarantine(machine.id)
+        return quarantine is None or (quarantine.may_vote and len(self.list_usable()) == 1)
+
+    def is_usable_voter(self, machine: Machine) -> bool:
+        return self._is_following(machine) and self.may_vote(machine)
 
     def set_detached(self, machines: Iterable[Machine], is_detached: bool) -> None:
         for machine in machines:
@@ -311,6 +323,7 @@ class Roster:
 
     def restore_blames(self, blames: Sequence[Blame]) -> None:
         self.policy.restore_blames(blames)
+        self.policy.rename_machines(machine.id for machine in self.machines.values())
         self._usable = None
 
     def lift_optional_quarantines(self, machine_ids: Container[MachineId] | None = None) -> bool:
@@ -370,6 +383,9 @@ class Roster:
                 reason = "a disk operation makes no progress"
                 self.report_finding(Finding(worker.hello.machine, "hung", reason))
         return silent_workers
+
+    def _is_following(self, machine: Machine) -> bool:
+        return bool(machine.workers) and not machine.is_detached and self.has_promised(machine)
 
     def _is_replaced(self, machine_id: MachineId) -> bool:
         """Return whether a machine with another disk id is connected under machine_id.name."""

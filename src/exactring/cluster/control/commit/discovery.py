@@ -129,11 +129,7 @@ class Discovery:
         for machine in self._roster.machines.values():
             state = None if machine.is_stale else machine.state
             is_settled = state is not None and state.promised_epoch >= context.epoch
-            if (
-                is_settled
-                or machine.pending_request_worker
-                or self._roster.find_quarantine(machine)
-            ):
+            if is_settled or machine.pending_request_worker or not self._roster.may_vote(machine):
                 continue
             if state is None:
                 self._roster.request(machine, protocol.Probe())

@@ -91,7 +91,7 @@ class Publisher:
     @property
     def is_idle(self) -> bool:
         """Nothing is left to write that can be written now."""
-        is_blocked = bool(self.missing_machines) or len(self._roster.list_usable()) < 2
+        is_blocked = bool(self.missing_machines) or len(self._list_candidates()) < 2
         voters = self._find_usable(self._list_current_members())
         is_waiting = self.recording is not None or any(m.pending_request_worker for m in voters)
         return not is_waiting and (self.is_caught_up or is_blocked)
@@ -195,7 +195,7 @@ class Publisher:
             self._known_usable = usable
             known = *self.known_machines.values(), *(machine.id for machine in usable)
             self.known_machines = _index_by_name(known)
-        if voters := self._choose_next_voters(self.latest, usable):
+        if voters := self._choose_next_voters(self.latest, self._list_candidates()):
             self._propose_record(self.latest, tuple(machine.id for machine in voters))
         history = self._proposal or self.published
         if history is None:
@@ -219,7 +219,14 @@ class Publisher:
 
     def _find_usable(self, members: Membership) -> list[Machine]:
         machines = dict.fromkeys(map(self._roster.find_machine, members))
-        return [machine for machine in machines if machine and self._roster.is_usable(machine)]
+        return [m for m in machines if m and self._roster.is_usable_voter(m)]
+
+    def _list_candidates(self) -> list[Machine]:
+        """Return the usable machines by name; if there is only one, with the excluded voters."""
+        if len(usable := self._roster.list_usable()) != 1:
+            return usable
+        voters = self._find_usable(self._list_current_members())
+        return sorted({*usable, *voters}, key=lambda machine: machine.id)
 
     def _choose_next_voters(self, latest: History, usable: list[Machine]) -> list[Machine]:
         """Return the members of a record to propose now; none if there is no need for one."""

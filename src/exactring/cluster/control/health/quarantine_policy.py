@@ -11,6 +11,8 @@ from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
+from msgspec.structs import replace
+
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.record import Blame, FindingKind, MachineId
@@ -34,6 +36,7 @@ class Rule(NamedTuple):
     # Set if blame is lost time: the further tolerance, in durations of a generation change.
     tolerated_change_count: int = 0
     is_stored: bool = False  # in the commit record, so that it outlives the leader
+    may_vote: bool = False  # see Roster.may_vote
     blame_event: str | None = None  # logged for each finding
     exclusion_event: str | None = None  # logged beside "quarantined"
 
@@ -77,6 +80,7 @@ RULES: dict[FindingKind, Rule] = {
         max_quarantine_in_timeouts=120_960,
         if_needed="keep_if_local",
         is_stored=True,
+        may_vote=True,
         blame_event="machine_blamed",
         exclusion_event="machine_excluded",
     ),
@@ -90,6 +94,7 @@ class Quarantine:
     duration_s: float
     until_s: float
     is_optional: bool  # the machine can work, so the quarantine ends when the job needs it
+    may_vote: bool = False  # only its results are suspect, and not its disk
 
 
 class QuarantinePolicy:
@@ -121,6 +126,7 @@ class QuarantinePolicy:
         active = self.find_quarantine(finding.machine)
         if active and finding.kind != "wrong_result":
             active.is_optional &= is_optional
+            active.may_vote &= finding.kind not in ("unusable", "hung")
             if finding.kind in ("hung", "slow"):  # its detector repeats it while it holds
                 active.until_s = max(active.until_s, context.now_s + context.timeout_s)
             return False
@@ -166,6 +172,21 @@ class QuarantinePolicy:
             self._context.log("quarantine_lifted", machine=machine_id.name)
         return bool(lifted)
 
+    def rename_machines(self, machine_ids: Iterable[MachineId]) -> None:
+        """Blame belongs to a disk id, so move it to each of machine_ids from other names."""
+        ids = {item.disk_id: item for item in machine_ids}
+
+        def get_id(machine_id: MachineId) -> MachineId:
+            return ids.get(machine_id.disk_id, machine_id)
+
+        if all(get_id(key) == key for key, _ in self._blames):
+            return
+        self._blames = {(get_id(key), kind): item for (key, kind), item in self._blames.items()}
+        quarantines = sorted(self._quarantines.items(), key=lambda item: item[1].until_s)
+        self._quarantines = {get_id(key): item for key, item in quarantines}
+        stored = (replace(item, machine=get_id(item.machine)) for item in self._stored.values())
+        self._stored = {(item.machine, item.kind): item for item in stored}
+
     def export_blames(self) -> tuple[Blame, ...]:
         """Return what the commit record keeps for the next leader."""
         return tuple(self._stored.values())
@@ -181,7 +202,7 @@ class QuarantinePolicy:
                 is_optional = rule.if_needed == "keep" or bool(context.run.expected_machines)
                 until_s = blamed_at_s + item.quarantine_s
                 self._quarantines[item.machine] = Quarantine(
-                    item.kind, item.reason, item.quarantine_s, until_s, is_optional
+                    item.kind, item.reason, item.quarantine_s, until_s, is_optional, rule.may_vote
                 )
 
     def _compute_blame(self, finding: Finding, decay_s: float) -> float:
@@ -202,8 +223,9 @@ class QuarantinePolicy:
                 duration_s = max(duration_s, 2 * last.duration_s)
         duration_s = max(duration_s, rule.min_quarantine_in_timeouts * context.timeout_s)
         duration_s = min(duration_s, max_duration_s)
+        until_s = context.now_s + duration_s
         self._quarantines[finding.machine] = Quarantine(
-            finding.kind, finding.reason, duration_s, context.now_s + duration_s, is_optional
+            finding.kind, finding.reason, duration_s, until_s, is_optional, rule.may_vote
         )
         name = finding.machine.name
         for event in filter(None, ("quarantined", rule.exclusion_event)):
