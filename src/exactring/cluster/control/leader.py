@@ -196,7 +196,8 @@ class Leader:
                 roster.remove(roster.workers[connection_id])
                 roster.changed_at_s = context.now_s
             case events.Tick():
-                for worker in roster.check_heartbeats(self._unobserved_s):
+                is_ending = state.is_stop_requested or self._logged_state[0] in FINAL_STATES
+                for worker in roster.check_heartbeats(self._unobserved_s, is_ending):
                     if state.recovery:
                         silence_s = context.now_s - worker.heard_at_s
                         state.recovery.record_disconnection(worker, silence_s)

@@ -5,7 +5,9 @@ from itertools import pairwise
 
 from exactring.cluster.control.commit.discovery import describe_missing_quorum
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
+from exactring.cluster.control.health.disk_stalls import DISK_STALL_REASON
 from exactring.cluster.control.health.health_monitor import STOP_TIMEOUT_FACTOR
+from exactring.cluster.control.health.stalls import format_names
 from exactring.cluster.control.membership.recovery_timers import MISSING_CHUNK_WAIT
 from exactring.cluster.control.roster import Roster
 from exactring.cluster.control.status_warnings import add_warnings
@@ -124,6 +126,9 @@ def describe_state(term: TermState) -> tuple[State, str | None]:
     publisher, recovery = term.publisher, term.recovery
     if term.failure:
         return "failed", term.failure.message
+    names = term.roster.disk_stalls.waiting_names
+    if names and not (term.is_stop_requested or (recovery and recovery.is_complete)):
+        return "paused", f"{DISK_STALL_REASON} on {format_names(names)}"
     if publisher is None or recovery is None:
         return _describe_discovery(term)
     if publisher.missing_machines:

@@ -10,6 +10,7 @@ from exactring.cluster.chunk_listing import ChunkListing
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.zones import ZoneCapacity
 from exactring.cluster.control.events import Close
+from exactring.cluster.control.health.disk_stalls import DiskStalls
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.health.heartbeats import Heartbeats
 from exactring.cluster.control.health.quarantine_policy import QuarantinePolicy
@@ -153,6 +154,7 @@ class Roster:
         self.largest_ring_size = 0
         self.policy = QuarantinePolicy(context)
         self.heartbeats = Heartbeats(context)
+        self.disk_stalls = DiskStalls(context, STALL_LIMIT)
         self._name_conflicts: dict[MachineId, tuple[str, float]] = {}  # its host and last attempt
         self._machines_by_disk_id: dict[str, Machine] = {}
         self._usable: list[Machine] | None = None  # None if it must be computed again
@@ -360,10 +362,11 @@ class Roster:
         quarantine = self.policy.find_quarantine(machine.id)
         return quarantine.reason if quarantine else None
 
-    def check_heartbeats(self, unobserved_s: float) -> list[Worker]:
+    def check_heartbeats(self, unobserved_s: float, is_ending: bool = False) -> list[Worker]:
         """Send heartbeats, and return the workers that have been silent for too long.
 
-        For unobserved_s, the leader itself did not run.
+        For unobserved_s, the leader itself did not run. With is_ending, even a majority of hung
+        disks is quarantined, so that a stop or an exit does not wait for them.
         """
         context = self._context
         self.heartbeats.send_due(self.workers)
@@ -373,15 +376,21 @@ class Roster:
         timeout_s = self.heartbeats.choose_timeout_s(heard_at_s, len(self.machines))
         oldest_s = context.now_s - timeout_s
         suspect_oldest_s = context.now_s - self.heartbeats.choose_suspect_timeout_s(timeout_s)
-        stall_limit_s, silent_workers = STALL_LIMIT * context.timeout_s, []
+        suspect_stall_s, silent_workers = self.disk_stalls.suspect_stall_s, []
+        stalls_s: dict[MachineId, float] = {}
         for worker in self.workers.values():
             if worker.heard_at_s < suspect_oldest_s and (
                 worker.heard_at_s < oldest_s or self.heartbeats.is_suspect(worker.hello.machine)
             ):
                 silent_workers.append(worker)
-            elif worker.heartbeat.disk_stall_s > stall_limit_s:
-                reason = "a disk operation makes no progress"
-                self.report_finding(Finding(worker.hello.machine, "hung", reason))
+            elif (stall_s := worker.heartbeat.disk_stall_s) > suspect_stall_s:
+                key = worker.hello.machine
+                stalls_s[key] = max(stall_s, stalls_s.get(key, 0.0))
+        machines = self.machines.values() if stalls_s and not is_ending else ()
+        # A disk that is already quarantined must not make the next single hang a majority.
+        counted_ids = {m.id for m in machines if not (m.id in stalls_s and self.find_quarantine(m))}
+        for finding in self.disk_stalls.find_hung_disks(stalls_s, counted_ids):
+            self.report_finding(finding)
         return silent_workers
 
     def _is_following(self, machine: Machine) -> bool:

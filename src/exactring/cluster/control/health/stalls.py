@@ -27,7 +27,7 @@ class StallDetector:
             for worker in self._roster.workers.values()
             if (problem := self._find_problem(worker.heartbeat))
         }
-        if 2 * len(problems) > len(self._roster.machines):
+        if 2 * len(problems) > len(self._roster.machines) or self._roster.disk_stalls.is_shared:
             return []
         return [Finding(machine_id, "hung", problem) for machine_id, problem in problems.items()]
 
