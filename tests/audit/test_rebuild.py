@@ -274,3 +274,20 @@ def test_released_bundle_rebuilds_with_a_key_that_became_a_variant(tmp_path, key
     bundle = build_bundle(tmp_path, tmp_path / "in", excluded_filters=filters, **options)
     result = rebuild_dataset(bundle, tmp_path / "in", tmp_path / "rebuilt")
     assert (list(result.manifest.excluded_ranges), result.warnings) == ([(0, 1)], [])
+
+
+@pytest.mark.parametrize("is_carried", [False, True])
+def test_days_beside_local_midnights_rebuild(tmp_path, is_carried):
+    for index, suffix in enumerate(["", "T00:00:00+01:00"]):
+        days = [f"2020-03-{15 - row % 10:02}{suffix}" for row in range(ROW_COUNT)]
+        write_rows(
+            tmp_path / "in" / f"{index}.csv", build_rows(index).set_column(2, "note", [days])
+        )
+    fields = {"ignore": ["id", "note"]}
+    if is_carried:
+        options = api.PrepareOptions(label="default", **fields)
+        api.prepare(tmp_path / "in" / "0.csv", tmp_path / "first", label=options)
+        fields = {"ignore": [], "preprocessing": tmp_path / "first"}
+    filters = [ColumnFilter(column="note", values=["2020-03-15"])]
+    bundle = build_bundle(tmp_path, tmp_path / "in", excluded_filters=filters, **fields)
+    assert rebuild_dataset(bundle, tmp_path / "in", tmp_path / "rebuilt").warnings == []

@@ -5,7 +5,12 @@ import pytest
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.data.test_exact_exclusions import format_table, select_rows
-from tests.support.exclusions import exclude_range, list_excluded, write_bundle_preprocessing
+from tests.support.exclusions import (
+    exclude_range,
+    exclude_values,
+    list_excluded,
+    write_bundle_preprocessing,
+)
 
 RANGE = exclude_range("id", "L10", "L19")
 
@@ -72,3 +77,27 @@ def test_variant_and_range_can_be_lifted(preparer):
         assert actual == expected
         parent = preparer.output
     assert select_rows(preparer, ["L11", *cells], RANGE, preprocessing=parent) == [0]
+
+
+@pytest.mark.parametrize("is_of_job", [False, True])
+@pytest.mark.parametrize(
+    ("ends", "key"),
+    [(("L10", None), "l05"), (("L100", "L199"), "L15"), (("L001", "L020"), "L0100")],
+)
+def test_key_that_is_in_a_range_only_by_its_new_spelling_is_refused(preparer, is_of_job, ends, key):
+    bounds = exclude_range("id", *ends)
+    section = f'column = "id"\nminimum = "{ends[0]}"\n' + f'maximum = "{ends[1]}"' * bool(ends[1])
+
+    def prepare_first_input(cells):
+        select_rows(preparer, cells, *[bounds] * (not is_of_job), keys=["id"])
+        return write_bundle_preprocessing(preparer.output, *[section] * is_of_job)
+
+    cells, bundle = [ends[0], key, "A", "B"], prepare_first_input([ends[0], "A", "B"])
+    for filters in [], [bounds]:
+        with pytest.raises(InputError, match="only by its spelling"):
+            select_rows(preparer, cells, *filters, preprocessing=bundle)
+    assert select_rows(preparer, cells, exclude_values("id", key), preprocessing=bundle) == [0, 1]
+    lifted = [f"id={ends[0]}..{ends[1] or ''}"]
+    select_rows(preparer, cells, bounds, preprocessing=bundle, lifted_exclusions=lifted)
+    for parent in preparer.output, prepare_first_input(cells):
+        assert select_rows(preparer, cells, preprocessing=parent) == [0, 1]

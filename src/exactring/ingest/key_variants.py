@@ -28,6 +28,7 @@ from exactring.ingest.exclusions.carried_exclusions import (
     hash_column_keys,
     match_valid_cells,
 )
+from exactring.ingest.exclusions.local_days import remove_midnight_offsets
 from exactring.ingest.exclusions.released_layouts import match_released_layouts
 from exactring.ingest.exclusions.unreadable_dates import refuse_unreadable_dates
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
@@ -369,7 +370,8 @@ def _list_packed_dates(column: Column, encoded: CellKeys) -> tuple[pa.Array, Int
         is_date = match_pattern(encoded.texts, _NUMERIC_DATE)
     if len(rows := np.flatnonzero(is_date[encoded.codes])) == 0:
         return build_text_array([]), rows
-    dates = convert_valid_cells(column.take_rows(rows), lambda part: pa.array(parse_dates(part)))
+    cells = remove_midnight_offsets(column.take_rows(rows))
+    dates = convert_valid_cells(cells, lambda part: pa.array(parse_dates(part)))
     seconds = np.full(len(is_date), np.nan)
     seconds[encoded.codes[rows]] = dates.cast(pa.float64()).to_numpy(zero_copy_only=False)
     indices = np.flatnonzero(np.isfinite(seconds))

@@ -42,6 +42,7 @@ from exactring.ingest.exclusions.job_values import (
     check_date_values,
     check_number_strings,
 )
+from exactring.ingest.exclusions.local_days import list_day_readings
 from exactring.ingest.exclusions.matchers import FilterMatcher, build_matcher
 from exactring.ingest.exclusions.range_variants import build_range_variant_matchers
 from exactring.ingest.exclusions.selected_records import SelectedRecords
@@ -110,6 +111,8 @@ def _format_missing_keys(column: Column, is_date: bool) -> pa.Array:
 def _format_present_keys(column: Column, kind: ColumnKind, is_exact: bool) -> pa.Array:
     if kind == "date":
         seconds = parse_dates(column)
+        if is_exact:
+            column.notation.record_keys(column.name, list_day_readings(column, seconds))
         ticks = np.nan_to_num(seconds, posinf=2**53, neginf=-(2**53)).astype("datetime64[s]")
         stamps = pa.array(ticks, mask=np.isnan(seconds))
         if is_exact and (fractions := parse_second_fractions(column)).null_count < len(stamps):

@@ -36,7 +36,9 @@ from exactring.job.arrays import Int64Array
 
 # A difference is a sum of these bits. It is 0 for a key in the range as written.
 _CASE, _MORE_ZEROS, _FEWER_ZEROS, _SEPARATORS = 1, 2, 4, 8
-_DIFFERENCE_COUNT, _OUTSIDE = 16, -1
+# This one is of a key that is in the range as written, but not in the spelling of the ends.
+_ONLY_AS_WRITTEN = 16
+_DIFFERENCE_COUNT, _OUTSIDE = 17, -1
 _SPLIT_DIGITS = r"\d[-_ ,./]\d"
 _FIRST_NUMBER = r"(?s)^(?P<prefix>[^\d.]*)(?P<digits>\d+)(?P<suffix>.*)$"
 
@@ -47,7 +49,14 @@ class RangeVariantMatcher:
     carried has the exclusions of earlier datasets, with what their input decided.
     """
 
-    STATE_FIELDS = "_is_found", "_is_decided", "_is_distinct", "_excluded_keys", "_kept_keys"
+    STATE_FIELDS = (
+        "_is_found",
+        "_is_decided",
+        "_is_distinct",
+        "_has_only_as_written",
+        "_excluded_keys",
+        "_kept_keys",
+    )
 
     def __init__(
         self, item: StoredExclusion, carried: Iterable[StoredExclusion], rules: ValueRules
@@ -62,6 +71,8 @@ class RangeVariantMatcher:
         self._distinct_digests = item.replace_digests(content).digest_array
         self._is_distinct = self._match_stored(self.digest_differences())  # by difference
         self._is_decided, self._is_found = bool(self._is_distinct[0]), False
+        self._was_decided = self._is_decided  # by an earlier dataset
+        self._has_only_as_written = False
         self._excluded_keys: list[str] = []  # examples, as are _kept_keys
         self._kept_keys: list[str] = []
         self._lock = threading.Lock()
@@ -70,11 +81,20 @@ class RangeVariantMatcher:
         """Return the first difference that puts each key in the range, or a negative number."""
         differences = np.full(len(keys), _OUTSIDE)
         for texts, ends, difference in _iterate_spellings(keys, self._ends):
-            is_match = differences == _OUTSIDE
-            for name, end in zip(self._operators, ends, strict=True):
-                is_match &= convert_to_mask(pc.call_function(name, [texts, end]))
+            is_match = (differences == _OUTSIDE) & self._compare_keys(texts, ends)
             differences[is_match] = difference[is_match]
         return differences
+
+    def check_selected_cells(self, column: Column) -> None:
+        """Raise CellError for a key like l05 in L10.., unless the first input had such a key."""
+        if self._was_decided and not self._is_distinct[_ONLY_AS_WRITTEN]:
+            keys, codes = _encode_valid_texts(column)
+            column.refuse_rows(
+                self._match_only_as_written(keys)[codes],
+                f"which is in the excluded range {self._format_range()} only by its spelling; "
+                "export the keys as before, or pass the range to --lift-exclusion and give it "
+                "again in the new spelling",
+            )
 
     def match_rows(self, column: Column, is_excluded: Mask | None = None) -> Mask:
         """The rows of is_excluded are not reported. A cell that is no text is no variant."""
@@ -82,6 +102,8 @@ class RangeVariantMatcher:
         differences = self.find_differences(keys)
         if (differences >= 0).any():
             self._is_found = True
+            if not self._was_decided and self._match_only_as_written(keys).any():
+                self._has_only_as_written = True
         if (is_variant := differences > 0).any():
             self._search_input(column)
             digests = digest_tokens(self.name, "distinct", keys.filter(is_variant))
@@ -95,7 +117,10 @@ class RangeVariantMatcher:
 
     def add_job_keys(self, keys: pa.Array) -> None:
         """Add a block of a key file, in which a job selects only keys as they are written."""
-        differences = self.find_differences(pc.if_else(pc.equal(keys, ""), None, keys))
+        keys = pc.if_else(pc.equal(keys, ""), None, keys)
+        differences = self.find_differences(keys)
+        if self._match_only_as_written(keys).any():
+            self._has_only_as_written = True
         self._is_distinct[differences[differences >= 0]] = True
         self._add_examples(self._kept_keys, keys.filter(differences > 0))
 
@@ -106,7 +131,10 @@ class RangeVariantMatcher:
         """Return the decision for later datasets. Difference 0 says that there is one."""
         if not (self._is_found or self._is_distinct[0]):
             return []
-        return [self.digest_differences({0, *np.flatnonzero(self._is_distinct).tolist()})]
+        differences = {0, *np.flatnonzero(self._is_distinct).tolist()}
+        return [
+            self.digest_differences({*differences, *[_ONLY_AS_WRITTEN] * self._has_only_as_written})
+        ]
 
     def digest_differences(
         self, differences: Iterable[int] = range(_DIFFERENCE_COUNT)
@@ -125,11 +153,27 @@ class RangeVariantMatcher:
         }
         return [
             f"column {self.name!r} has keys that are outside the excluded range "
-            f"{self.item.minimum or ''}..{self.item.maximum or ''} only by their spelling: "
+            f"{self._format_range()} only by their spelling: "
             f"{format_key_list(keys)}{outcome}"
             for outcome, keys in outcomes.items()
             if keys
         ]
+
+    def _format_range(self) -> str:
+        return f"{self.item.minimum or ''}..{self.item.maximum or ''}"
+
+    def _compare_keys(self, keys: pa.Array, ends: pa.Array) -> Mask:
+        pairs = zip(self._operators, ends, strict=True)
+        masks = [convert_to_mask(pc.call_function(name, [keys, end])) for name, end in pairs]
+        is_inside: Mask = np.logical_and.reduce(masks)
+        return is_inside
+
+    def _match_only_as_written(self, keys: pa.Array) -> Mask:
+        is_match = self._compare_keys(keys, self._ends)
+        if is_match.any():
+            *_, (texts, ends, _) = _iterate_spellings(keys.filter(is_match), self._ends)
+            is_match[is_match] = ~self._compare_keys(texts, ends)
+        return is_match
 
     def _match_stored(self, item: StoredExclusion) -> Mask:
         return np.isin(item.digest_array, self._distinct_digests)

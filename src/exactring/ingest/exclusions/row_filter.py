@@ -1,7 +1,7 @@
 """Which rows of a chunk the exclusions by value of one `prepare` select together."""
 
 import functools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import replace
 
@@ -28,6 +28,7 @@ from exactring.ingest.exclusions.cell_readings import (
     list_value_readings,
     record_selection,
 )
+from exactring.ingest.exclusions.local_days import record_selected_days, restore_days
 from exactring.ingest.exclusions.matchers import build_matcher
 from exactring.ingest.exclusions.option_values import build_value_column, list_filter_texts
 from exactring.ingest.exclusions.range_variants import build_range_variant_matchers
@@ -126,6 +127,7 @@ class RowFilter:
             for item in matcher.list_items()
         ]
         ranges = [*carried, *(item for item, _ in self._given_ranges)]
+        self._range_counts = Counter(item for item in ranges if item.kind == "range")
         self._range_variants = build_range_variant_matchers(ranges, carried, rules)
 
     def record_readings(self, notation: Notation) -> None:
@@ -164,6 +166,8 @@ class RowFilter:
         for name, match_cells, is_range in self._matchers:
             is_match, is_invalid = match_valid_cells(get_column(name), match_cells)
             match_counts += is_match
+            if is_exact:
+                record_selected_days(get_column(name), is_match)
             has_value[name if is_exact else ""] |= is_match & (not is_range)
             if is_range or is_invalid.any():
                 is_code = is_invalid & (is_exact and is_range and name not in self._key_names)
@@ -184,6 +188,11 @@ class RowFilter:
                 self._names_with_codes.add(name)
             if len(rows := np.flatnonzero((match_counts == is_match) & ~is_code)) > 0:
                 is_excluded[rows] |= match_cells(get_column(name).take_rows(rows))
+        for spellings in self._range_variants if is_exact and checks_cells else ():
+            # A range may be both carried and given.
+            own_count = self._range_counts[spellings.item]
+            if len(rows := np.flatnonzero(match_counts == own_count)) > 0:
+                spellings.check_selected_cells(get_column(spellings.name).take_rows(rows))
         for variants in self._variant_matchers if checks_cells else ():
             if len(rows := np.flatnonzero(~is_excluded)) > 0:
                 variants.check_included_cells(get_column(variants.name).take_rows(rows))
@@ -244,4 +253,4 @@ def match_in_any_notation(
 
 def _cache_columns(chunk: Chunk, rules: ValueRules, notation: Notation) -> Callable[[str], Column]:
     chunk = replace(chunk, notation=notation)
-    return functools.cache(lambda name: chunk.get_column(name, rules))
+    return functools.cache(lambda name: restore_days(chunk.get_column(name, rules)))

@@ -1,0 +1,21 @@
+# An excluded day was missed once an export wrote it as a local midnight
+
+**Found by.** A lead of the review of packed dates.
+
+**Symptom.** `2020-03-15` was excluded. When the next export had `2020-03-15T00:00:00+01:00`, or a timestamp column of that zone, those records were silently included, and those of March 16 excluded. So with a range, or `20200315`.
+
+**Cause.** Exclusions compare instants in UTC, where that cell is on March 14.
+
+**Fix.** The first dataset in which the column is a key, or has a selected date, records whether those dates are whole days. If so, later exclusions compare a local midnight as the day that it names.
+A packed key always does.
+
+| Rejected option | Why |
+|---|---|
+| Always use the local day | One instant would be on two days, by its writer's zone, and a released exclusion would select other records |
+| Decide by the selected cells alone | Built. With local midnights in another file of that input, `rebuild` selected them and refused the honest bundle |
+
+**Limit.** If the first input has times or local midnights, days are those of UTC, as in a job. The manual now says so.
+
+**Test.** `tests/data/test_local_days.py`, and `test_days_beside_local_midnights_rebuild` in `tests/audit/test_rebuild.py`.
+
+**Cost.** One more pattern for each text of a column with exclusions; not measured.
