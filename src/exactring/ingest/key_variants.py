@@ -24,9 +24,9 @@ from exactring.datasets.stored_exclusions import StoredExclusion
 from exactring.datasets.stored_notation import CellReading
 from exactring.ingest.exclusions.carried_exclusions import (
     StoredMatcher,
-    convert_valid_cells,
     hash_column_keys,
     match_valid_cells,
+    parse_valid_dates,
 )
 from exactring.ingest.exclusions.local_days import remove_midnight_offsets
 from exactring.ingest.exclusions.released_layouts import match_released_layouts
@@ -40,7 +40,7 @@ from exactring.ingest.key_folding import (
 )
 from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
-from exactring.ingest.tables.values.dates import has_date_format, list_date_formats, parse_dates
+from exactring.ingest.tables.values.dates import has_date_format, list_date_formats
 from exactring.ingest.tables.values.keys import CellKeys, encode_keys, encode_named_keys
 from exactring.ingest.tables.values.numbers import match_pattern
 from exactring.ingest.tables.values.text import (
@@ -371,9 +371,8 @@ def _list_packed_dates(column: Column, encoded: CellKeys) -> tuple[pa.Array, Int
     if len(rows := np.flatnonzero(is_date[encoded.codes])) == 0:
         return build_text_array([]), rows
     cells = remove_midnight_offsets(column.take_rows(rows))
-    dates = convert_valid_cells(cells, lambda part: pa.array(parse_dates(part)))
     seconds = np.full(len(is_date), np.nan)
-    seconds[encoded.codes[rows]] = dates.cast(pa.float64()).to_numpy(zero_copy_only=False)
+    seconds[encoded.codes[rows]] = parse_valid_dates(cells)
     indices = np.flatnonzero(np.isfinite(seconds))
     days = pa.array(seconds[indices].astype("datetime64[s]").astype("datetime64[D]"))
     forms = pc.replace_substring(days.cast(pa.large_string()), "-", "")

@@ -298,6 +298,12 @@ def convert_valid_cells(column: Column, convert_cells: Callable[[Column], pa.Arr
     return results[-1].take(pa.array(np.cumsum(is_valid) - 1, mask=~is_valid))
 
 
+def parse_valid_dates(column: Column) -> FloatArray:
+    """Like parse_dates, with NaN for each cell that is no date."""
+    dates = convert_valid_cells(column, lambda part: pa.array(parse_dates(part)))
+    return np.asarray(dates.cast(pa.float64()).to_numpy(zero_copy_only=False))
+
+
 def match_missing(column: Column) -> Mask:
     """Return the rows that have no value, or a declared missing one in any notation."""
     texts, codes = encode_texts(column)

@@ -11,10 +11,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.datasets.stored_notation import CellReading
-from exactring.ingest.exclusions.carried_exclusions import convert_valid_cells
+from exactring.ingest.exclusions.carried_exclusions import parse_valid_dates
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY, has_text_type
 from exactring.ingest.tables.chunk import Column, Mask
-from exactring.ingest.tables.values.dates import parse_dates
 from exactring.ingest.tables.values.numbers import FloatArray, match_pattern
 from exactring.ingest.tables.values.text import has_date_type
 
@@ -68,9 +67,9 @@ def record_selected_days(column: Column, is_selected: Mask) -> None:
         cells = selected.cells
         has_dates = has_date_type(cells) or notation.get_kind(name) == "date"
         if has_dates or (has_text_type(cells) and match_pattern(cells, _DATE_START).any()):
-            dates = convert_valid_cells(selected, lambda part: pa.array(parse_dates(part)))
-            seconds = dates.cast(pa.float64()).to_numpy(zero_copy_only=False)
-            notation.record_selection(name, list_day_readings(selected, seconds))
+            notation.record_selection(
+                name, list_day_readings(selected, parse_valid_dates(selected))
+            )
 
 
 def _is_decided(column: Column) -> bool:

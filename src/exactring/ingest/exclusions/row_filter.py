@@ -32,6 +32,7 @@ from exactring.ingest.exclusions.local_days import record_selected_days, restore
 from exactring.ingest.exclusions.matchers import build_matcher
 from exactring.ingest.exclusions.option_values import build_value_column, list_filter_texts
 from exactring.ingest.exclusions.range_variants import build_range_variant_matchers
+from exactring.ingest.exclusions.released_dates import ReleasedDateMatcher
 from exactring.ingest.key_variants import VariantMatcher
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.tables.chunk import Chunk, Column, Mask, convert_to_mask
@@ -120,6 +121,11 @@ class RowFilter:
             match = ReadingMatcher(match, readings[name, False], False, True).match_rows
             match_released = functools.partial(by_name[name].match_released_keys, match)
             self._matchers.append((name, match_released, False))
+        self._matchers += [
+            (item.column, ReleasedDateMatcher(item).match_rows, False)
+            for item in carried
+            if item.kind == "released"
+        ]
         self._given_ranges = [
             (item, matcher)
             for column_filter, matcher in zip(filters, self._filter_matchers, strict=True)
