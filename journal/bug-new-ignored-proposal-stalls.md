@@ -12,7 +12,10 @@ without a limit. The proposed record is a copy that no checksum covers, and a mi
 in a row, nothing outside delays it. After three failure timeouts of that, the term ends and the next one reloads its state. Ten such terms end the process.
 A full disk, a slow one, a missing machine and the transfer of a file do not count, so no pause ends a term.
 
+The repeated campaign still had a stall with these symptoms, so this was not its cause, or [not the only one](bug-new-damaged-leader-waits-forever.md).
+
 **Cost.** None measured. If one of only two machines ignores every write, the coordinator now exits after ten terms instead of waiting forever.
 
 **Tests.** `test_proposal_that_every_voter_ignores_ends_the_term` in `tests/simulation/test_leader_memory.py` failed before. The former expected failure in
 `tests/cluster/test_damaged_coordinator.py` passes. It waited 20 s for an exit that never came, and now has the 120 s of the other defects in that file; the exit took 44 s at a failure timeout of 1 s.
+An independent review rated that looser on time and stricter on the exit code, and asked for the check of the reason that the test now has.

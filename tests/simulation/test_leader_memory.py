@@ -201,3 +201,10 @@ def test_damaged_revision_file_ends_the_term_and_blames_no_disk(world, monkeypat
     run_until_step(world, 60)
     assert count_events(world, "resigned") == 1
     assert count_events(world, "quarantined") == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a save that the leader has lost looks like a slow one")
+def test_leader_that_loses_the_reports_of_a_save_publishes_again(world):
+    saves = get_leader(world)._state.recovery.generation.saves
+    saves._count_copies = lambda _: None
+    run_until_step(world, 60)
