@@ -1,4 +1,4 @@
-# `rebuild` exits with 4 after Polars has saved some column types (open)
+# `rebuild` exited with 4 after Polars had saved a UUID
 
 **Found by.** A lead of the independent test of the audit tools.
 
@@ -6,6 +6,11 @@
 
 **Cause.** Polars writes a UUID as plain bytes, and the other two with other values.
 
-**Not fixed.** For those two the verdict is right. Plain bytes cannot be read as a UUID cell by cell: some UUIDs are valid UTF-8, and Hive writes text as plain bytes. Storing the column's type in the lineage was not tried.
+**Fix.** For those two the verdict is right, since the records differ. Plain bytes cannot be read as a UUID cell by cell: some UUIDs are valid UTF-8, and Hive writes text as plain bytes.
+So if an edited Parquet file with a column of bytes fails, `rebuild` tries again with each column of 16-byte cells as UUIDs, and the dataset hash decides. The rebuilt lineage records that reading.
 
-**Test.** `test_erasure_may_save_a_uuid_key_as_bytes` is expected to fail.
+**Rejected.** Storing the column's type in the lineage: bundles of earlier releases lack it.
+
+**Test.** `test_erasure_may_save_a_uuid_as_bytes` in `tests/audit/test_erased_sources.py`, with Polars. Reordered UUIDs are still refused.
+
+**Cost.** A `rebuild` of such a file makes up to twice as many attempts.

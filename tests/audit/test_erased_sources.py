@@ -5,6 +5,7 @@ import csv
 import random
 from datetime import datetime, timedelta
 
+import polars as pl
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
@@ -288,3 +289,22 @@ def test_file_with_an_unsupported_type_gets_no_verdict(tmp_path):
         writer.add_key_value_metadata({"ARROW:schema": base64.b64encode(schema)})
     with pytest.raises(InputError, match="more than 64 bits"):
         rebuild_dataset(bundle, copy, tmp_path / "out")
+
+
+@pytest.mark.parametrize("role", ["keys", "categorical"])
+def test_erasure_may_save_a_uuid_as_bytes(tmp_path, role):
+    """Polars drops the logical type."""
+    keys = pa.array([random.Random(seed % 8).randbytes(16) for seed in range(40)], pa.uuid())
+    rows, source = build_rows(0).drop_columns("id"), tmp_path / "loans.parquet"
+    pq.write_table(rows.append_column("id", keys), source)
+    bundle = build_bundle(tmp_path, source, excluded_rows=[(0, 1)], **{role: ["id"]})
+    erased = pl.read_parquet(source)[1:]
+    erased.with_columns(pl.col("id").reverse()).write_parquet(source)
+    with pytest.raises(MismatchError):
+        rebuild_dataset(bundle, source, tmp_path / "edited")
+    erased.write_parquet(source)
+    second = tmp_path / "second"
+    assert len(rebuild_dataset(bundle, source, second / "dataset").unmatched_sources) == 1
+    (second / "job.toml").write_text(JOB)
+    bundle = train_and_export(second / "job.toml", second).bundle
+    assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").unmatched_sources == []

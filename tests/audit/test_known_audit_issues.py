@@ -1,9 +1,6 @@
 """Edits that no hash of the ledger covers. An expected failure is an open limit."""
 
-import random
-
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
 from exactring import api
@@ -39,14 +36,3 @@ def test_chain_hash_covers_an_exclusion_after_the_last_step(tmp_path):
     forge_job(bundle, exclusions=())
     with pytest.raises(MismatchError):
         verify_bundle(bundle, chain_hash)
-
-
-@pytest.mark.xfail(strict=True, raises=MismatchError, reason="plain bytes are not read as a UUID")
-def test_erasure_may_save_a_uuid_key_as_bytes(tmp_path):
-    """Polars drops the logical type."""
-    keys = pa.array([random.Random(seed).randbytes(16) for seed in range(ROW_COUNT)], pa.uuid())
-    rows, source = build_rows(0).drop_columns("id"), tmp_path / "loans.parquet"
-    pq.write_table(rows.append_column("id", keys), source)
-    bundle = build_bundle(tmp_path, source, keys=["id"], excluded_rows=[(0, 1)])
-    pq.write_table(rows.append_column("id", keys.storage.cast(pa.large_binary()))[1:], source)
-    rebuild_dataset(bundle, source, tmp_path / "rebuilt")

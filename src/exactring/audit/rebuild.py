@@ -1,6 +1,7 @@
 """`rebuild`: a bundle's dataset from its source files."""
 
 import dataclasses
+import itertools
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
@@ -29,6 +30,7 @@ from exactring.ingest.dataset_output import check_dataset_output
 from exactring.ingest.fitting.row_selection import ExcludedRowForm, OriginalDataset
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.prepare import prepare_dataset
+from exactring.ingest.tables.binary_uuids import has_byte_column
 from exactring.ingest.tables.sources import Inputs
 from exactring.object_store import parse_path
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
@@ -64,9 +66,10 @@ def rebuild_dataset(
             messages.append(_describe_absent(lineage, edited))
             continue
         errors: list[Exception] = []
-        for form, notation in builder.list_readings(pairing):
+        readings = itertools.product(builder.list_dialects(pairing), builder.list_readings(pairing))
+        for dialect, (form, notation) in readings:
             try:
-                return builder.build_dataset(pairing, form, notation)
+                return builder.build_dataset(pairing, dialect, form, notation)
             except (InputError, MismatchError) as error:
                 is_unreadable = isinstance(error.__cause__, OSError | NotImplementedError)
                 if isinstance(error, FalseLineageError) or is_unreadable:
@@ -104,6 +107,13 @@ class _DatasetBuilder:
         self._excluded = read_excluded_records(bundle, 0)
         self._skipped = read_excluded_records(bundle)
 
+    def list_dialects(self, pairing: Pairing) -> list[Dialect]:
+        """Polars saves a UUID as plain bytes, so the dataset hash decides how those are read."""
+        sources = [item.source for item in pairing if item.source and not item.is_identical]
+        if self._dialect.reads_bytes_as_uuids or not any(map(has_byte_column, sources)):
+            return [self._dialect]
+        return [self._dialect, dataclasses.replace(self._dialect, reads_bytes_as_uuids=True)]
+
     def list_readings(
         self, pairing: Pairing
     ) -> Iterator[tuple[ExcludedRowForm, StoredNotation | None]]:
@@ -118,9 +128,13 @@ class _DatasetBuilder:
             yield from ((form, notation) for form in forms)
 
     def build_dataset(
-        self, pairing: Pairing, form: ExcludedRowForm, notation: StoredNotation | None
+        self,
+        pairing: Pairing,
+        dialect: Dialect,
+        form: ExcludedRowForm,
+        notation: StoredNotation | None,
     ) -> RebuildResult:
-        lineage, options, dialect = self._lineage, self._options, self._dialect
+        lineage, options = self._lineage, self._options
         if form == "blank":  # a last record with only its identifier looks like a note
             dialect = dataclasses.replace(dialect, keeps_padded_notes=True)
         columns = [item.column for item in decode_exclusion_options(lineage).excluded_filters]

@@ -61,12 +61,15 @@ class LineageRecorder:
             records[index] = msgspec.structs.replace(records[index], cell_hashes=hashes)
         filters = list(map(describe_filter, options.excluded_filters))
         lifted = [text.partition("=")[0] for text in options.lifted_exclusions]
+        dialect_fields = dataclasses.asdict(dialect)
+        if not dialect.reads_bytes_as_uuids:  # `rebuild` of an earlier release refuses the key
+            del dialect_fields["reads_bytes_as_uuids"]
         lineage = DatasetLineage(
             dataset_hash=dataset_hash,
             exactring_version=version("exactring"),
             sources=records,
             options=vars(options) | {"excluded_filters": filters, "lifted_exclusions": lifted},
-            dialect=dataclasses.asdict(dialect),
+            dialect=dialect_fields,
         )
         text = json.dumps(
             msgspec.to_builtins(lineage, enc_hook=_encode_option), indent=2, ensure_ascii=False

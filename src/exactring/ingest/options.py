@@ -43,6 +43,7 @@ class Dialect:
     # excluded_rows, whose indices may count it.
     keeps_padded_notes: bool | None = None
     reader_version: int = DEFAULT_READER_VERSION  # others rebuild datasets; see docs/data.md
+    reads_bytes_as_uuids: bool = False  # `rebuild` sets it for files that lost that Parquet type
 
     def __post_init__(self) -> None:
         _convert_to_lists(self, ["column_names", "header_rows", "footer_rows", "reader_version"])

@@ -17,6 +17,10 @@ def has_text_type(cells: pa.Array | pa.ChunkedArray) -> bool:
     return bool(cells.type == pa.string() or cells.type == pa.large_string())
 
 
+def is_byte_type(data_type: pa.DataType) -> bool:
+    return data_type in _BYTE_TYPES or bool(pa.types.is_fixed_size_binary(data_type))
+
+
 def may_hold_text(data_type: pa.DataType) -> bool:
     """Return whether simplify_cells may turn cells of data_type into text."""
     is_scalar = pa.types.is_primitive(data_type) or pa.types.is_decimal(data_type)
@@ -33,7 +37,7 @@ def simplify_cells(cells: pa.Array) -> pa.Array:
         return values.take(cells.indices)
     if isinstance(cells, pa.RunEndEncodedArray):
         return simplify_cells(pc.run_end_decode(cells))
-    if data_type in _BYTE_TYPES or pa.types.is_fixed_size_binary(data_type):
+    if is_byte_type(data_type):
         with contextlib.suppress(pa.ArrowInvalid):  # Impala and Hive do not mark text as UTF-8
             return cells.cast(pa.large_binary()).cast(pa.large_string())
     if data_type == pa.string_view():

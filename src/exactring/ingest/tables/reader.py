@@ -16,6 +16,7 @@ from exactring.ingest.options import normalize_name
 from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.arrow_reader import split_arrow_source
 from exactring.ingest.tables.arrow_types import has_text_type, may_hold_text, simplify_cells
+from exactring.ingest.tables.binary_uuids import load_uuid_chunk
 from exactring.ingest.tables.chunk import Chunk, Mask, ReadCursor
 from exactring.ingest.tables.csv.reader import split_csv_source
 from exactring.ingest.tables.csv.summary_rows import SummaryFinder
@@ -241,7 +242,10 @@ def _split_source(
     """first_row does not apply to a CSV file."""
     if source.format == "csv":
         return split_csv_source(source, request)
-    return split_arrow_source(source, request, use_threads, first_row)
+    loaders = split_arrow_source(source, request, use_threads, first_row)
+    if request.dialect.reads_bytes_as_uuids:
+        return (functools.partial(load_uuid_chunk, load_chunk) for load_chunk in loaders)
+    return loaders
 
 
 def _add_partition_columns(table: pa.Table, source: Source) -> pa.Table:
