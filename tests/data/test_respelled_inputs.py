@@ -123,3 +123,11 @@ def test_exact_keys_with_a_zero_fraction_stay_excluded(preparer, step):
     cells = [f"{123456000 + step * index}.0" for index in range(200)]
     assert select_rows(preparer, cells, exclude_values("id", cells[7]), ignore=["id"]) == [7]
     assert select_rows(preparer, cells, preprocessing=preparer.output) == [7]
+
+
+def test_file_with_rounded_cells_beside_an_excluded_one_stays_accepted(preparer):
+    cells, options = ["1.6E7", "1.25E9", "2.75E9"], {"dialect": api.Dialect(reader_version=3)}
+    exclusion = exclude_values("id", cells[0])
+    assert select_rows(preparer, cells, exclusion, ignore=["id"], **options) == [0]
+    for _ in range(3):
+        assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]

@@ -149,12 +149,11 @@ class ReadingMatcher:
             selected = list_readings(column.take_rows(np.flatnonzero(is_match)))
             # Only the other rows show whether a text like 1.23457e+11 is rounded.
             selected = {item for item in selected if item.shape not in ROUNDED_SHAPES}
-            selected |= {
-                CellReading(kind=notation.get_kind(name), shape=shape)
-                for shape, is_rounded in _find_rounded_cells(column).items()
-                if self.is_range or (is_rounded & is_match).any()
-            }
             record_selection(notation, name, selected, self.is_range)
+        if has_text_type(column.cells) or pa.types.is_floating(column.cells.type):
+            kind = notation.get_kind(name)  # the next input may have the same rounded cells
+            rounded = [CellReading(kind=kind, shape=x) for x in _find_rounded_cells(column)]
+            record_selection(notation, name, rounded, self.is_range)
         for reading, mask in self._find_differences(column, readings):
             if len(rows := np.flatnonzero(mask & ~is_match)) > 0:
                 part = replace(column.take_rows(rows), notation=build_notation(reading))
