@@ -5,7 +5,7 @@ import pytest
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.data.test_exact_exclusions import select_rows
-from tests.support.exclusions import exclude_values, write_bundle_preprocessing
+from tests.support.exclusions import exclude_range, exclude_values, write_bundle_preprocessing
 
 GUID = "123e4567-e89b-12d3-a456-426614174000"
 PAIRS = [
@@ -160,3 +160,18 @@ def test_date_beside_an_excluded_packed_month_is_another_key(preparer, reader_ve
     exclusion = exclude_values("id", cells[0])
     assert select_rows(preparer, cells, exclusion, keys=["id"], dialect=dialect) == [0]
     assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
+
+
+@pytest.mark.parametrize("role", ["keys", "ignore"])
+@pytest.mark.parametrize(
+    "exclusion", [exclude_values("id", "202003"), exclude_range("id", "202002", "202003")]
+)
+def test_packed_day_of_an_excluded_month_is_refused(preparer, role, exclusion):
+    assert select_rows(preparer, ["202003", "202004"], exclusion, **{role: ["id"]}) == [0]
+    options, days = {"preprocessing": preparer.output}, ["20200301", "20200401", ""]
+    with pytest.raises(InputError, match="a column of days like 20200131"):
+        select_rows(preparer, days, **options)
+    assert select_rows(preparer, days, exclude_range("id", "20200301", "20200331"), **options) == [
+        0
+    ]
+    assert select_rows(preparer, ["20200331", "20200332"], **options) == []

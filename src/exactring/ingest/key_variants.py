@@ -29,6 +29,7 @@ from exactring.ingest.exclusions.carried_exclusions import (
     parse_valid_dates,
 )
 from exactring.ingest.exclusions.local_days import remove_midnight_offsets
+from exactring.ingest.exclusions.packed_days import refuse_packed_days
 from exactring.ingest.exclusions.released_layouts import match_released_layouts
 from exactring.ingest.exclusions.unreadable_dates import refuse_unreadable_dates
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
@@ -194,6 +195,8 @@ class VariantMatcher:
         """Raise CellError for a cell that may be a variant, although it cannot be compared."""
         if self._index.has_second_forms:
             refuse_unreadable_dates(column, self._match_forms)
+            if column.notation.get_kind(self.name) != "date":
+                refuse_packed_days(column, self._match_forms)
 
     def match_released_keys(self, match_cells: Callable[[Column], Mask], column: Column) -> Mask:
         """Return the rows of match_cells, except distinct keys that only equal one as a number.

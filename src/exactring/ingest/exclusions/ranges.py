@@ -17,6 +17,7 @@ from exactring.ingest.exclusions.option_values import (
     list_filter_texts,
     read_date,
 )
+from exactring.ingest.exclusions.packed_days import PACKED_MONTH, refuse_packed_days
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.tables.values.dates import (
@@ -85,12 +86,23 @@ class ValueRange:
                 f"which is a --missing-value of all columns, but may be a key, and {self._start}. "
                 "Split the range at that value, and if it is a key, exclude it as a value",
             )
+            if all(re.fullmatch(PACKED_MONTH, end) for end in ends.values()):
+                refuse_packed_days(column, self._match_misread_months)
             return _compare_numbers(column, ends)
         if self.kind == "text":
             self._refuse_ordered_cells(column, list(ends.values()))
         compare = compare_texts if self.kind == "text" else _compare_instants
         is_match: Mask = np.logical_and.reduce([compare(column, *item) for item in ends.items()])
         return is_match
+
+    def _match_misread_months(self, months: pa.Array) -> Mask:
+        """As a number, each packed day is above each packed month."""
+        numbers = np.asarray(months.cast(pa.int64()))
+        is_inside = (numbers >= float(self.minimum or "-inf")) & (
+            numbers <= float(self.maximum or "inf")
+        )
+        is_misread: Mask = is_inside != (self.maximum is None)
+        return is_misread
 
     def _read_ends(
         self, spelling: str, texts: list[str], rules: ValueRules, notation: FixedNotation
