@@ -1,20 +1,47 @@
 """A replay whose workers, bundle or checkpoints are gone."""
 
-from contextlib import suppress
+import shutil
+import subprocess
+import sys
+from contextlib import ExitStack, suppress
 from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+from msgspec.structs import replace
 
 from exactring import files
 from exactring.audit.replay import RESULT_NAME, read_replay_result, replay_bundle
+from exactring.cluster.client import UnavailableError
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.run_directory import read_cluster_info
+from exactring.cluster.intervals.client import IntervalClient
+from exactring.cluster.intervals.messages import MachineReport, Snapshot, TaskReport
 from exactring.cluster.intervals.server import _Server
+from exactring.cluster.record import MachineId
 from exactring.cluster.status import Status
 from exactring.errors import InputError
 from tests.support.backups import flip_bit
-from tests.support.commands import list_events, run_command, write_job_file
+from tests.support.commands import (
+    COMMAND_TIMEOUT_S,
+    list_events,
+    run_command,
+    start_coordinator,
+    wait_for_status,
+    write_job_file,
+)
+from tests.support.waiting import wait_until
+
+FAILING_STORE_CODE = """
+from exactring.cluster.intervals.progress import ProgressStore
+from exactring.object_store import StoreUnavailableError
+def raise_outage(*_):
+    raise StoreUnavailableError("status 503")
+ProgressStore._build_history = raise_outage
+import exactring.__main__
+"""
 
 
 @pytest.fixture(scope="module")
@@ -92,3 +119,42 @@ def test_a_crash_leaves_no_result_with_a_bad_signature(bundle, tmp_path, monkeyp
         result, signer = read_replay_result(directory)
         assert (result.saved_step, signer is None) == (until_step, path is None)
     assert None not in signers
+
+
+def report_matched_intervals(client, bundle):
+    """Report the bundle's own checkpoints as the results of all intervals, the last one first."""
+    report = MachineReport(
+        machine=MachineId("m", "m"), worker_count=1, thread_count=3, memory_bytes=1 << 40, tasks=[]
+    )
+    tasks = [item.task for item in client.send_report(report).assignments]
+    assert [task.stop_step for task in tasks] == [4, 8, 12]
+    for task in reversed(tasks):
+        [path] = bundle.glob(f"checkpoints/step-{task.stop_step:09d}/*.manifest")
+        snapshot = Snapshot(task.stop_step, path.read_bytes())
+        client.send_report(replace(report, tasks=[TaskReport(task, task.stop_step, snapshot)]))
+
+
+def test_matched_intervals_are_stored_without_the_bundle(bundle, tmp_path):
+    mounted, directory = shutil.copytree(bundle, tmp_path / "mounted"), tmp_path / "audit"
+    with ExitStack() as stack:
+        _, url = start_coordinator(stack, mounted, directory)
+        wait_for_status(url, lambda status: status.state == "starting")
+        shutil.rmtree(mounted)
+        report_matched_intervals(IntervalClient(url), bundle)
+    history = HistoryStore(directory).read_history(is_published=True)
+    assert [item.step for item in history.record.archives] == [4, 8, 12]
+    assert history.manifests.keys() == {item.manifest_hash for item in history.record.archives}
+
+
+def test_progress_that_is_not_stored_gives_no_verdict(bundle, tmp_path):
+    command = sys.executable, "-c", FAILING_STORE_CODE, "coordinator", bundle, "--exit-when-done"
+    with subprocess.Popen([*command, "--run-dir", tmp_path, "--listen", "127.0.0.1:0"]) as process:
+        try:
+            url = wait_until(lambda: read_cluster_info(tmp_path), COMMAND_TIMEOUT_S).url
+            wait_for_status(url, lambda status: status.state == "starting")
+            with pytest.raises(UnavailableError):
+                report_matched_intervals(IntervalClient(url), bundle)
+            assert process.wait(COMMAND_TIMEOUT_S) == 1
+        finally:
+            process.kill()
+    assert not (tmp_path / RESULT_NAME).exists()

@@ -1,7 +1,7 @@
 """What an interval replay has established so far, and its files in the coordinator's directory."""
 
 import secrets
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from pathlib import Path
 
 import msgspec
@@ -180,7 +180,12 @@ class ProgressStore:
         saved = filter(None, (interval.saved for interval in progress.intervals))
         return {item for item in saved if not any(_is_intact(item, store) for store in stores)}
 
-    def store_progress(self, progress: Progress) -> None:
+    def store_progress(self, progress: Progress, snapshots: Iterable[Snapshot] = ()) -> None:
+        """snapshots are the newly reported ones. With their manifests, no bundle is needed."""
+        store, ends = self._history_store.checkpoints, {item.end for item in progress.intervals}
+        for snapshot in snapshots:
+            if CheckpointId(snapshot.step, hash_manifest(snapshot.manifest)) in ends:
+                store.write_manifest(snapshot.step, snapshot.manifest)
         if (content := _encode_progress(progress)) != self._stored_content:
             write_durably(self._path, content)
             self._stored_content = content
@@ -192,11 +197,17 @@ class ProgressStore:
         """No interval computes step 0, and `export` needs it."""
         store = self._history_store.checkpoints
         for item in self._warm_start:
-            manifest = self._bundle_store.read_manifest(0, item.manifest_hash) or b""
+            if manifest := self._read_manifest(item) or b"":
+                store.write_manifest(0, manifest)
             keys = list(enumerate(split_hashes(manifest)))
             if not all(store.read_chunks(0, keys)):
                 states = zip(keys, self._bundle_store.read_chunks(0, keys), strict=True)
                 store.write_chunks(0, (ChunkState(*key, state) for key, state in states if state))
+
+    def _read_manifest(self, checkpoint: CheckpointId) -> bytes | None:
+        key = checkpoint.step, checkpoint.manifest_hash
+        own_copy = self._history_store.checkpoints.read_manifest(*key)
+        return own_copy or self._bundle_store.read_manifest(*key)
 
     def _build_history(self, progress: Progress, head: CheckpointId) -> History:
         run, entries = self._run, list(self._run.expected_ledger[: head.step + 1])
@@ -209,9 +220,7 @@ class ProgressStore:
         }
         stored_step = self._stored_head.step if self._stored_head else -1
         for item in archives:
-            if item.step > stored_step and (
-                manifest := self._bundle_store.read_manifest(item.step, item.manifest_hash)
-            ):
+            if item.step > stored_step and (manifest := self._read_manifest(item)):
                 manifests[item.manifest_hash] = manifest
         record = CommitRecord(
             run_id=progress.run_id,

@@ -70,7 +70,7 @@ class _Server:
         self._step_counts: deque[tuple[float, int]] = deque()  # times and computed steps
         self._scheduler.advance_clock(time.monotonic())
         self._peer_directory = PeerDirectory(run.options.failure_timeout_s)
-        self._store_error: OSError | None = None
+        self._store_error: Exception | None = None
         self._is_interrupted = False  # by a signal, after which the machines wait for a successor
 
     async def serve_requests(self, listener: socket.socket) -> Status:
@@ -95,9 +95,11 @@ class _Server:
         while True:
             await asyncio.sleep(TICK_INTERVAL_S)
             async with self._lock:
-                if self._store_error is not None:
+                if isinstance(self._store_error, OSError):
                     directory = self._settings.run_directory
                     raise InputError(f"cannot write to --run-dir {directory}: {self._store_error}")
+                if self._store_error is not None:
+                    raise self._store_error
                 scheduler.advance_clock(time.monotonic())
                 if stop_signals:
                     self._is_interrupted |= not (scheduler.is_stopping or scheduler.is_done)
@@ -180,9 +182,11 @@ class _Server:
             now_s = time.monotonic()
             reply = self._scheduler.handle_report(report, now_s)
             if any(item.snapshot or item.mismatch for item in report.tasks):
+                progress = self._scheduler.progress
+                snapshots = [item.snapshot for item in report.tasks if item.snapshot]
                 try:
-                    await asyncio.to_thread(self._store.store_progress, self._scheduler.progress)
-                except OSError as error:
+                    await asyncio.to_thread(self._store.store_progress, progress, snapshots)
+                except Exception as error:  # no reader may see progress that is not stored
                     self._store_error = error
             self._check_store()
             self._step_counts.append((now_s, self._scheduler.computed_step_count))
