@@ -1,9 +1,11 @@
 """A replay whose workers, bundle or checkpoints are gone."""
 
+import errno
 import shutil
 import subprocess
 import sys
 from contextlib import ExitStack, suppress
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -14,13 +16,14 @@ from msgspec.structs import replace
 
 from exactring import files
 from exactring.audit.replay import RESULT_NAME, read_replay_result, replay_bundle
+from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.client import UnavailableError
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.run_directory import read_cluster_info
 from exactring.cluster.intervals.client import IntervalClient
 from exactring.cluster.intervals.messages import MachineReport, Snapshot, TaskReport
 from exactring.cluster.intervals.server import _Server
-from exactring.cluster.record import MachineId
+from exactring.cluster.record import CheckpointId, MachineId
 from exactring.cluster.status import Status
 from exactring.errors import InputError
 from tests.support.backups import flip_bit
@@ -70,6 +73,25 @@ def test_an_absent_bundle_is_an_outage(tmp_path, name, error):
     server._intervals = SimpleNamespace(checkpoints=(), checkpoint_directory=tmp_path / name)
     with pytest.raises(error):
         server._read_manifest(4)
+
+
+@pytest.mark.parametrize("suffix", [".chunks", ".manifest"])
+def test_a_failed_read_of_the_bundle_is_an_outage(bundle, monkeypatch, suffix):
+    [path] = bundle.glob("checkpoints/step-000000004/*.manifest")
+    server, directory, open_file = object.__new__(_Server), bundle / "checkpoints", Path.open
+    checkpoints = (CheckpointId(4, path.stem),)
+    server._intervals = SimpleNamespace(checkpoints=checkpoints, checkpoint_directory=directory)
+    server._bundle_store = CheckpointStore(directory, is_read_only=True)
+
+    def open_failing_file(path, *arguments, **options):
+        if path.suffix == suffix:
+            raise OSError(errno.EIO, "Input/output error")
+        return open_file(path, *arguments, **options)
+
+    with monkeypatch.context() as context, pytest.raises(web.HTTPServiceUnavailable):
+        context.setattr(Path, "open", open_failing_file)
+        server._read_chunks(4, 0)
+    assert server._read_chunks(4, 0)
 
 
 @pytest.mark.slow

@@ -67,9 +67,13 @@ class CheckpointStore:
 
     def read_manifest(self, step: int, manifest_hash: str) -> bytes | None:
         try:
-            manifest = (self._get_step_directory(step) / f"{manifest_hash}.manifest").read_bytes()
+            return self.read_manifest_or_raise(step, manifest_hash)
         except OSError:
             return None
+
+    def read_manifest_or_raise(self, step: int, manifest_hash: str) -> bytes | None:
+        """Return None if the manifest differs from manifest_hash. A failed read raises OSError."""
+        manifest = (self._get_step_directory(step) / f"{manifest_hash}.manifest").read_bytes()
         return manifest if hash_manifest(manifest) == manifest_hash else None
 
     def list_states(self) -> dict[int, list[tuple[int, bytes]]]:

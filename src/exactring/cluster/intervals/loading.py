@@ -64,7 +64,11 @@ class TrainerLoader:
         _logger.warning("the snapshot of step %d is damaged; restarting its interval", step)
         return None
 
-    def load_origin(self, client: IntervalClient) -> LocalTrainer:
+    def load_origin(
+        self,
+        client: IntervalClient,
+        retry: Callable[[Callable[[], bytes]], bytes] = retry_while_unavailable,
+    ) -> LocalTrainer:
         """Return the trainer at the interval's first step, from the bundle or the coordinator."""
         step, manifest = self._input.entries[0].step, self._input.origin_manifest
         if manifest is None:
@@ -77,7 +81,7 @@ class TrainerLoader:
         byte_counts = STATE_BYTES_PER_VALUE * Layout(self._input.job).chunk_value_counts
 
         def fetch_chunks(keys: list[tuple[int, bytes]]) -> Iterable[memoryview | None]:
-            rest = memoryview(retry_while_unavailable(lambda: client.read_chunks(step, keys[0][0])))
+            rest = memoryview(retry(lambda: client.read_chunks(step, keys[0][0])))
             for index, state_hash in keys:
                 state, rest = rest[: byte_counts[index]], rest[byte_counts[index] :]
                 yield state if hash_chunk_state(state) == state_hash else None

@@ -116,7 +116,7 @@ class IntervalRunner:
         bitmaps = self._retry_request(lambda: cache.load_bitmaps(job, dataset))
         loader = TrainerLoader(task_input, source, bitmaps, self._pool)
         trainer = loader.load_snapshot(self._store, snapshot_id) if snapshot_id else None
-        return trainer or loader.load_origin(self._client)
+        return trainer or loader.load_origin(self._client, self._retry_request)
 
     def _retry_request(self, request: Callable[[], Result]) -> Result:
         result = retry_while_unavailable(request, self._record_problem)

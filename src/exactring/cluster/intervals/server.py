@@ -37,6 +37,8 @@ from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.job.spec import hash_job
 from exactring.ledger.entry import encode_entries
+from exactring.object_store import StoreUnavailableError
+from exactring.transient_errors import is_transient_error
 
 TICK_INTERVAL_S = 0.02
 SPEED_WINDOW_S = 20.0
@@ -238,18 +240,23 @@ class _Server:
         return response
 
     def _read_manifest(self, step: int) -> bytes:
-        for item in self._intervals.checkpoints:
-            if item.step == step and (
-                manifest := self._bundle_store.read_manifest(step, item.manifest_hash)
-            ):
-                return manifest
+        for item in (item for item in self._intervals.checkpoints if item.step == step):
+            try:
+                if manifest := self._bundle_store.read_manifest_or_raise(step, item.manifest_hash):
+                    return manifest
+            except (OSError, StoreUnavailableError) as error:
+                if is_transient_error(error):
+                    raise _build_outage_error(step, str(error)) from error
         raise self._build_read_error(f"the bundle has no intact checkpoint manifest of step {step}")
 
     def _read_chunks(self, step: int, first_index: int) -> list[bytes]:
         keys = list(enumerate(split_hashes(self._read_manifest(step))))
         keys = keys[first_index : first_index + messages.CHUNKS_PER_REQUEST]
+        failed_read_count = self._bundle_store.failed_read_count
         states = list(self._bundle_store.read_chunks(step, keys))
         if None in states:
+            if self._bundle_store.failed_read_count != failed_read_count:
+                raise _build_outage_error(step, "a read of its chunks failed")
             index = first_index + states.index(None)
             raise self._build_read_error(
                 f"the checkpoint of step {step} has no intact chunk {index}"
@@ -298,6 +305,12 @@ class _Server:
         while not self._scheduler.is_done and time.monotonic() < deadline_s:
             await asyncio.sleep(TICK_INTERVAL_S)
         return await self._get_status(request)
+
+
+def _build_outage_error(step: int, cause: str) -> web.HTTPError:
+    """A failed read is not damage, so the runner waits."""
+    text = f"cannot read the bundle's checkpoint of step {step}: {cause}"
+    return web.HTTPServiceUnavailable(text=text)
 
 
 async def _decode_body(request: web.Request, body_type: type[Body]) -> Body:
