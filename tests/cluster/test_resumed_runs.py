@@ -63,6 +63,13 @@ def test_a_resumed_run_recomputes_the_damaged_archives_of_its_backup(backup, tmp
     assert api.export(tmp_path / "new", tmp_path / "bundle").checkpoint_steps == [0, 3, 6, 8, 12]
 
 
+def test_a_restart_with_the_advanced_backup_adds_no_archive(backup, tmp_path):
+    for until_step in (9, 10, 12):
+        train_job(backup, tmp_path / "new", "--backup", backup, "--until-step", until_step)
+    for source in (tmp_path / "new", backup):
+        assert api.export(source, f"{source}.bundle").checkpoint_steps == [0, 3, 6, 8, 12]
+
+
 @pytest.mark.parametrize("is_missing", [False, True])
 def test_a_resumed_run_restarts_without_its_backup(backup, tmp_path, is_missing):
     first = train_job(backup, tmp_path / "new", "--until-step", 8)

@@ -121,12 +121,12 @@ class ArchiveSchedule:
         return step in self.extra_steps or (step > 0 and step % self.interval == 0)
 
 
-def build_archive_schedule(run: RunSettings) -> ArchiveSchedule:
+def build_archive_schedule(run: RunSettings, archives_origin: bool = True) -> ArchiveSchedule:
     """Archive every interval, the last step, and a first step that cannot be recomputed."""
     job, steps = run.job, {run.job.steps}
     if job.model.warm_start_hash is not None:
         steps.add(0)
-    if run.origin and run.origin.step:
+    if archives_origin and run.origin and run.origin.step:
         steps.add(run.origin.step)
     default_interval = max(MIN_DEFAULT_ARCHIVE_INTERVAL, -(-job.steps // DEFAULT_ARCHIVE_COUNT))
     compared = run.replayed_bundle.checkpoints if run.replayed_bundle else ()

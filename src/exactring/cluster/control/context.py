@@ -20,6 +20,7 @@ class Context:
     started_at_s: float
     now_s: float
     head_step: int = 0  # of the last published record
+    archives_origin: bool = True  # False if run.origin is only a later backup of this same run
     epoch: int = 0  # 0 until the leader has chosen one
     retired_disk_ids: set[str] = field(default_factory=set)
     leaving_machines: frozenset[str] = frozenset()  # by name; they get no chunk, copy or vote
@@ -44,7 +45,7 @@ class Context:
 
     @cached_property
     def archives(self) -> ArchiveSchedule:
-        return build_archive_schedule(self.run)
+        return build_archive_schedule(self.run, self.archives_origin)
 
     @cached_property
     def external_checkpoints(self) -> ExternalCheckpoints:

@@ -33,6 +33,7 @@ from exactring.cluster.record import (
     find_first_missing_step,
     hash_content,
 )
+from exactring.cluster.settings import Origin
 from exactring.errors import CorruptionError, MismatchError
 from exactring.job.spec import hash_job
 from exactring.ledger.entry import LedgerEntry
@@ -67,6 +68,9 @@ class Publisher:
         if head.history:
             context.retired_disk_ids.update(head.history.record.retired_disk_ids)
             self._withhold_steps_before_origin()
+            context.archives_origin = not _has_passed_origin(
+                head.history.record, context.run.origin
+            )
         self._job_checksum = ValueChecksum("job", self.latest and self.latest.job)
         if self.latest and hash_job(self.latest.job) != self.latest.record.job_hashes[-1]:
             raise CorruptionError("the job in memory does not match the record's job hash")
@@ -353,6 +357,13 @@ def _index_by_name(machines: Iterable[MachineId]) -> dict[str, MachineId]:
     ordered = list(machines)
     by_disk_id = {machine.disk_id: machine for machine in ordered}
     return {machine.name: machine for machine in ordered if by_disk_id[machine.disk_id] == machine}
+
+
+def _has_passed_origin(record: CommitRecord, origin: Origin | None) -> bool:
+    """Return whether the run has saved origin.step, and has not made it an archive."""
+    if origin is None or record.step < origin.step:
+        return False
+    return all(item.step != origin.step for item in record.archives)
 
 
 def _has_stored(machine: Machine, record: CommitRecord) -> bool:

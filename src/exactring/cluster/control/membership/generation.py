@@ -120,7 +120,7 @@ class Generation:
         except (msgspec.DecodeError, ValueError):
             return False
         self.detours = plan.detours
-        if plan.archives in list_archive_schedules(self._context.run):
+        if plan.archives in list_archive_schedules(self._context):
             self._context.archives = plan.archives
         self._context.recomputed_steps = set(plan.recomputed_steps)
         self._context.failed_check_count = plan.failed_check_count
