@@ -120,11 +120,15 @@ def test_a_parallel_replay_repairs_its_checkpoints(
     )
 
 
+def write_signing_key(directory):
+    encoding = Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()
+    (directory / "key.pem").write_bytes(Ed25519PrivateKey.generate().private_bytes(*encoding))
+    return directory / "key.pem"
+
+
 @pytest.mark.slow
 def test_a_crash_leaves_no_result_with_a_bad_signature(bundle, tmp_path, monkeypatch):
-    key_path, directory = tmp_path / "key.pem", tmp_path / "audit"
-    encoding = Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()
-    key_path.write_bytes(Ed25519PrivateKey.generate().private_bytes(*encoding))
+    key_path, directory = write_signing_key(tmp_path), tmp_path / "audit"
     sync_file, signers = files.sync_file, []
 
     def read_signer_and_sync(file):
@@ -141,6 +145,16 @@ def test_a_crash_leaves_no_result_with_a_bad_signature(bundle, tmp_path, monkeyp
         result, signer = read_replay_result(directory)
         assert (result.saved_step, signer is None) == (until_step, path is None)
     assert None not in signers
+
+
+@pytest.mark.slow
+def test_an_unsigned_result_deletes_no_signed_one(bundle, tmp_path):
+    key_path, directory = write_signing_key(tmp_path), tmp_path / "audit"
+    replay_bundle(bundle, directory, until_step=4, signing_key_path=key_path, thread_count=1)
+    expected = [(directory / f"{RESULT_NAME}{suffix}").read_bytes() for suffix in ("", ".sig")]
+    assert replay_bundle(bundle, directory, thread_count=1) == read_replay_result(directory)[0]
+    kept_paths = sorted(directory.glob("replay-result.signed.json*"))
+    assert [path.read_bytes() for path in kept_paths] == expected
 
 
 def report_matched_intervals(client, bundle):

@@ -34,6 +34,7 @@ from exactring.files import sync_directory, write_durably
 from exactring.ledger.comparison import describe_differing_moments
 
 RESULT_NAME = "replay-result.json"
+SIGNED_RESULT_NAME = "replay-result.signed.json"
 
 Verdict = Literal["complete", "partial", "interrupted", "mismatch"]
 
@@ -144,8 +145,18 @@ def conclude_replay(
     if (kept := _find_kept_result(run_directory, result)) is not None:
         note = f"; {RESULT_NAME} keeps the earlier verdict {kept.verdict!r}"
         return result if kept.verdict == verdict else replace(result, message=message + note)
+    if signing_key is None:
+        _keep_signed_result(run_directory)
     _write_result(run_directory / RESULT_NAME, msgspec.json.encode(result), signing_key)
     return result
+
+
+def _keep_signed_result(run_directory: Path) -> None:
+    """Copy a signed result to SIGNED_RESULT_NAME, because only its signer could make it again."""
+    path, copy_path = run_directory / RESULT_NAME, run_directory / SIGNED_RESULT_NAME
+    if path.is_file() and get_signature_path(path).is_file():
+        write_durably(get_signature_path(copy_path), get_signature_path(path).read_bytes())
+        write_durably(copy_path, path.read_bytes())
 
 
 def _write_result(path: Path, content: bytes, signing_key: SigningKey | None) -> None:
