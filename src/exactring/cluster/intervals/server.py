@@ -1,6 +1,7 @@
 """The coordinator process of an interval replay: its HTTP routes, its signals and its exit."""
 
 import asyncio
+import logging
 import signal
 import socket
 import time
@@ -44,6 +45,7 @@ TICK_INTERVAL_S = 0.02
 SPEED_WINDOW_S = 20.0
 
 Body = TypeVar("Body")
+_logger = logging.getLogger(__name__)
 
 
 def run_interval_coordinator(
@@ -67,6 +69,8 @@ class _Server:
         self._store = ProgressStore(run, settings.run_directory)
         progress = self._store.open_progress()
         damaged = self._store.find_damaged_checkpoints(progress)
+        for step in sorted(item.step for item in damaged):
+            _logger.warning("the snapshot of step %d is damaged; restarting its interval", step)
         self._scheduler = Scheduler(run, progress, event_log.append, damaged)
         self._lock = asyncio.Lock()  # readers see no progress before it is stored
         self._step_counts: deque[tuple[float, int]] = deque()  # times and computed steps
