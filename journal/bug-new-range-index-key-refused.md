@@ -6,7 +6,7 @@
 
 **Cause.** pandas stores it only in its metadata, and `arrow_reader` built no column from that.
 
-**Fix.** The reader builds the column if an option or the model names it, no other column has its name, and its length is that of the table. Other input is read as before.
+**Fix.** The reader builds the column if an option or the model names it, no other column has its name, and its length is that of the table. Other input is read as before. For files and Arrow tables that was [undone](bug-new-stale-range-index.md).
 
 **Test.** `test_option_names_a_range_index` in `tests/data/test_data_frames.py`. The test of a model with only that feature showed that Arrow does not limit a slice of a table without columns.
 

@@ -189,10 +189,13 @@ def _slice_table(source: Source, request: ReadRequest, first_row: int) -> Iterat
         return
     columns = _select_columns(source, request, table.schema, table.num_rows)
     table = table.select(columns.stored_positions)
-    for name in filter(source.column_errors.__contains__, table.column_names):
+    errors = source.column_errors
+    if request.dialect.reader_version > 3:
+        errors = errors | source.altered_columns
+    for name in filter(errors.__contains__, table.column_names):
         raise InputError(
             f"{source.name}: the values of column {name!r} have no common type: "
-            f"{source.column_errors[name]}; convert them to strings, or ignore the column"
+            f"{errors[name]}; convert them to strings, or ignore the column"
         )
     byte_count = table.get_total_buffer_size()
     if byte_count > CHUNK_BYTES:  # that of a slice is its whole table's; nbytes is exact but slow
@@ -219,8 +222,15 @@ def _select_columns(
             header, index_names = [*header, range_index.name], [*index_names, range_index.name]
     selection = request.select_columns(source, header, index_names)
     positions = [position for position in selection.positions.values() if position < len(schema)]
-    is_index_read = len(positions) < len(selection.positions)
-    return _Columns(selection, positions, range_index if is_index_read else None)
+    if range_index is None or len(positions) == len(selection.positions):
+        return _Columns(selection, positions, None)
+    if not source.is_data_frame:
+        raise InputError(
+            f"{source.name} has no column {range_index.name!r}. Only its pandas metadata has such "
+            "an index, which is wrong if another tool has sorted the rows; save the data frame "
+            "with index=True, or call reset_index() first"
+        )
+    return _Columns(selection, positions, range_index)
 
 
 def _list_logical_types(schema: pa.Schema, parquet_columns: Iterable[Any]) -> dict[int, str | None]:

@@ -1,7 +1,10 @@
 """What Arrow's columns lack of a data frame: its RangeIndex, and the columns of mixed types."""
 
 import copy
+import itertools
 import sys
+from datetime import datetime, time
+from numbers import Number
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,22 +22,60 @@ class RangeIndex(NamedTuple):
         return pa.array(values.start + values.step * np.arange(row_count, dtype=np.int64))
 
 
+def is_data_frame(frame: object) -> bool:
+    pandas = sys.modules.get("pandas")  # it is imported if frame is one of its frames
+    return pandas is not None and isinstance(frame, pandas.DataFrame)
+
+
 def convert_to_table(frame: Any) -> tuple[pa.Table, dict[str, str]]:
     """Also return, by name, why Arrow cannot convert a column. Such a column has only nulls."""
     try:
         return (frame if isinstance(frame, pa.Table) else pa.table(frame)), {}
     except CONVERSION_ERRORS:
-        pandas = sys.modules.get("pandas")  # it is imported if frame is one of its frames
-        if not (isinstance(frame, dict) or (pandas and isinstance(frame, pandas.DataFrame))):
+        if not (isinstance(frame, dict) or is_data_frame(frame)):
             raise
-    converted, column_errors = copy.copy(frame), {}
-    for name, cells in frame.items():
+    converted, errors = copy.copy(frame), {}
+    for position, (name, cells) in enumerate(frame.items()):
         try:
             if not isinstance(cells, pa.Array | pa.ChunkedArray):
                 pa.array(cells)
         except CONVERSION_ERRORS as error:
-            converted[name], column_errors[str(name)] = [None] * len(cells), str(error)
-    return pa.table(converted), column_errors
+            converted[name], errors[position] = [None] * len(cells), str(error)
+    table = pa.table(converted)
+    return table, {table.column_names[position]: error for position, error in errors.items()}
+
+
+def find_altered_columns(frame: Any, table: pa.Table) -> dict[str, str]:
+    """Return by name the first value that Arrow silently cast to the type of the first cell.
+
+    Among dates it takes a number for a count of days or microseconds, and drops a time of day.
+    """
+    if isinstance(frame, dict):
+        columns = list(frame.values())
+    elif is_data_frame(frame):
+        columns = [cells for _, cells in frame.items()]
+        columns += map(frame.index.get_level_values, range(frame.index.nlevels))
+    else:
+        return {}
+    errors = {}
+    for index, (field, cells) in enumerate(zip(table.schema, columns, strict=False)):
+        data_type = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
+        if not pa.types.is_temporal(data_type) or isinstance(cells, pa.Array | pa.ChunkedArray):
+            continue
+        if getattr(getattr(cells, "dtype", None), "kind", "O") != "O":
+            continue
+        values = list(itertools.compress(cells, np.asarray(table[index].is_valid())))
+        for cell in values if len(set(map(type, values))) > 1 else ():
+            if _is_altered(cell, pa.types.is_date(data_type)):
+                errors[field.name] = f"{cell!r} is among values of type {data_type}"
+                break
+    return errors
+
+
+def _is_altered(cell: object, is_date_column: bool) -> bool:
+    if isinstance(cell, datetime):  # NaT is one too, and differs from itself
+        return is_date_column and bool(cell != cell or cell.time() != time() or cell.utcoffset())
+    return isinstance(cell, Number) and not isinstance(cell, np.timedelta64)
 
 
 def list_index_names(schema: pa.Schema) -> list[str]:

@@ -13,7 +13,12 @@ import pyarrow as pa
 
 from exactring.errors import InputError
 from exactring.ingest.tables.commit_logs import CommitLogs
-from exactring.ingest.tables.data_frames import CONVERSION_ERRORS, convert_to_table
+from exactring.ingest.tables.data_frames import (
+    CONVERSION_ERRORS,
+    convert_to_table,
+    find_altered_columns,
+    is_data_frame,
+)
 from exactring.ingest.tables.table_formats import check_table_formats
 from exactring.object_store import S3Path, parse_path
 
@@ -40,6 +45,9 @@ class Source:
     original_name: str | None = None  # of a renamed file; its suffix names the compression
     # By column of table, why its values could not be converted. Reading it is an error.
     column_errors: dict[str, str] = field(default_factory=dict)
+    # The same for those that the conversion altered, which reader versions 1 to 3 accept.
+    altered_columns: dict[str, str] = field(default_factory=dict)
+    is_data_frame: bool = False  # so the pandas metadata of table describes its present rows
 
     @property
     def suffix(self) -> str:
@@ -104,7 +112,14 @@ def _build_table_source(item: object, number: int) -> Source:
         table, column_errors = convert_to_table(item)
     except CONVERSION_ERRORS as error:
         raise InputError(f"input {number} is neither a path nor a table: {error}") from error
-    return Source(f"table {number}", "table", table, column_errors=column_errors)
+    return Source(
+        f"table {number}",
+        "table",
+        table,
+        column_errors=column_errors,
+        altered_columns=find_altered_columns(item, table),
+        is_data_frame=is_data_frame(item),
+    )
 
 
 def _list_files(path: Path, warn: Warn, accepts_any_file: bool = False) -> list[Source]:
