@@ -7,7 +7,7 @@
 **Cause.** Scoring converted canonical keys, in which `2.000` is already `2`, and only those with a comma.
 
 **Fix.** `released_categories.py` converts cells. Given decimal commas, a cell that is unknown as written becomes its number if that is known.
-`2.000` becomes 2000 even if 2 is known, if the training files showed a decimal point, or showed no mark and had 2000.
+`2.000` becomes 2000 even if 2 is known, if the training files showed a decimal point, or showed no mark and had 2000. That was [narrowed](bug-new-released-model-rescores-known-category.md).
 
 **What stays, and why.** If the training files had decimal commas, they stored one key for `2.000` and `2`, and no scoring can separate one embedding row.
 The model must also score its training files as it was trained, so `prepare --preprocessing` keeps the earlier reading.

@@ -40,11 +40,11 @@ def test_row_without_a_mark_has_its_category_of_every_file_or_is_refused(prepare
                     assert encode_first_row(preparer, cell, separator=separator) == expected[0]
 
 
-def encode_cells(preparer, cells, ages, separator):
+def encode_cells(preparer, cells, ages, separator, **options):
     """Return the categories of cells, each of which has one of ages."""
     rows = [f'"{cell}"{separator}"{age}"\n' for cell, age in zip(cells, ages, strict=True)]
     source = preparer.write_file(f"id{separator}age\n{''.join(rows)}")
-    return preparer.encode_inputs(source, with_labels=False).categories[:, 0].tolist()
+    return preparer.encode_inputs(source, with_labels=False, **options).categories[:, 0].tolist()
 
 
 def prepare_keys(preparer, keys, training_mark, **options):
@@ -95,7 +95,11 @@ def test_float_categories_need_no_mark_in_any_export(preparer, separator, patter
 def test_released_model_reads_grouped_categories_with_decimal_commas(preparer, training_mark):
     keys, cells = [2, 2000, 1234, 2500, 1234567], ["2", "2.000", "1.234", "2.500", "1.234.567"]
     expected = prepare_keys(preparer, keys, training_mark, dialect=RELEASED)
-    assert encode_cells(preparer, cells, ["21,5"] * 5, ";") == expected
+    for dialect in Dialect(decimal_mark=","), Dialect(column_decimal_marks={"ID": ","}):
+        assert encode_cells(preparer, cells, ["21,5"] * 5, ";", dialect=dialect) == expected
+    actual = encode_cells(preparer, cells, ["21,5"] * 5, ";")
+    assert actual == [expected[0], expected[1 if training_mark else 0], *expected[2:]]
+    assert any("--decimal-mark id=," in text for text in preparer.warnings) == (not training_mark)
     for age, separator in itertools.product(["21.5", "21"], ",;"):  # as the release read them
         actual = encode_cells(preparer, cells, [age] * 5, separator)
         assert actual == [expected[0]] * 2 + [OTHER_CATEGORY] * 3
@@ -106,6 +110,27 @@ def test_released_model_keeps_the_categories_of_its_training_file(preparer):
     source = preparer.write_file(format_table(cells, ";", rate=["1,5", "2,5"] * 7))
     preparer.prepare_inputs(source, categorical=["id"], dialect=RELEASED)
     assert_batches_equal(preparer.encode_inputs(source), preparer.read_records())
+
+
+def test_released_model_keeps_the_categories_of_training_files_with_both_marks(preparer):
+    sources = [
+        preparer.write_file(format_table([cell, "500"] * 2, separator, rate=[rate] * 4))
+        for cell, separator, rate in [("2000", ",", "1.5"), ("2.000", ";", "1,5")]
+    ]
+    preparer.prepare_inputs(sources, categorical=["id"], dialect=RELEASED)
+    assert_batches_equal(preparer.encode_inputs(sources), preparer.read_records())
+
+
+def test_released_model_keeps_a_known_code_beside_decimal_commas(preparer):
+    cells = ["100.000", "100.010", "A10"]
+    expected = prepare_keys(preparer, cells, ".", dialect=RELEASED)
+    assert encode_cells(preparer, cells, ["21,5"] * 3, ";") == expected
+
+
+@pytest.mark.xfail(strict=True, reason="the known key 2 may be that of the code 2.000")
+def test_released_model_reads_an_unknown_grouped_category_as_unknown(preparer):
+    prepare_keys(preparer, [2, 7], ".", dialect=RELEASED)
+    assert encode_cells(preparer, ["2.000"], ["21,5"], ";") == [OTHER_CATEGORY]
 
 
 @pytest.mark.xfail(strict=True, reason="training stored one key for 2.000 and 2")

@@ -253,14 +253,23 @@ class InputEncoder:
             refuse_undecided_categories(chunk, categorical, rules, encoder.find_categories)
             if not self._notation.applies_mark_to_keys:
                 features = apply_decimal_commas(
-                    features, chunk, categorical, rules, self._notation, encoder.find_categories
+                    features,
+                    chunk,
+                    categorical,
+                    rules,
+                    self._notation,
+                    encoder.find_categories,
+                    request,
                 )
             batch = encoder.encode_features(features)
             training_check.add_rows(chunk.first_index, batch)
             for name in label:
                 column = chunk.get_column(name, rules)
                 batch.labels[:], _ = parse_labels(
-                    column, preprocessing.positive_labels, drift_check.negative_labels
+                    column,
+                    preprocessing.positive_labels,
+                    drift_check.negative_labels,
+                    drift_check.distinct_labels,
                 )
             for name in weight:
                 batch.weights[:] = parse_weights(chunk.get_column(name, rules))

@@ -201,6 +201,7 @@ def _write_dataset(
             stored.preprocessing.positive_labels,
         ):
             data.negative_labels = drift_check.negative_labels
+            data.distinct_labels = drift_check.distinct_labels
     checkpoints.track_state("drift", drift_check)
     passes, fitted = _run_first_pass(data, schema, stored, checkpoints, root)
     schema.report_inferences()

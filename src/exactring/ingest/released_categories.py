@@ -9,8 +9,10 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import OTHER_CATEGORY, ValueRules
 from exactring.datasets.stored_notation import StoredNotation
 from exactring.ingest.features import Features
+from exactring.ingest.options import normalize_name
 from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import Chunk, convert_to_mask, convert_to_numpy
+from exactring.ingest.tables.request import ReadRequest
 from exactring.ingest.tables.values.key_shapes import may_have_marks, split_by_shape
 from exactring.ingest.tables.values.numbers import match_pattern
 from exactring.ingest.tables.values.text import (
@@ -32,12 +34,16 @@ def apply_decimal_commas(
     rules: ValueRules,
     stored: StoredNotation,
     find_categories: FindCategories,
+    request: ReadRequest,
 ) -> Features:
     """Replace keys of the categorical columns names by their numbers, given decimal commas.
 
-    Training may have stored any known key for the same cell, so only unknown keys are replaced.
-    The exception is 2.000, whose key was 2, if the training files had no decimal commas.
+    Training may have stored any known key for the same cell, so only unknown keys are replaced,
+    and only by known ones. The exception is 2.000, whose key was 2, if the training files had
+    decimal points. If stored has no mark they may have had both, so only an option decides.
     """
+    dialect = request.dialect
+    marked_names = set(map(normalize_name, dialect.column_decimal_marks))
     for index, name in enumerate(names):
         cells = chunk.get_column(name, rules).cells
         if not (has_text_type(cells) and may_have_marks(cells)):
@@ -55,14 +61,21 @@ def apply_decimal_commas(
         is_known = find_categories(numbers, columns) != OTHER_CATEGORY
         is_candidate = is_known & (find_categories(keys, columns) == OTHER_CATEGORY)
         is_thousand = match_pattern(texts, f"^{THOUSANDS_OR_INTEGER.pattern}$")
-        is_thousand = is_thousand & convert_to_mask(pc.not_equal(keys, ""))
+        is_thousand = is_thousand & is_known & convert_to_mask(pc.not_equal(keys, ""))
         training_mark = (stored.column_decimal_marks or {}).get(name) or stored.decimal_mark
-        is_thousand &= (training_mark == ".") | (is_known & (training_mark is None))
+        is_thousand &= training_mark != ","
         is_converted = np.zeros(len(texts), np.bool_)
         for shape, mask in split_by_shape(texts).items():
             mask = mask & (is_candidate | is_thousand)
             if mask.any() and chunk.notation.find_text_mark(name, shape) == ",":
                 is_converted |= mask
+        is_decided = training_mark or dialect.decimal_mark or name in marked_names
+        if not is_decided and (is_converted & ~is_candidate).any():
+            request.warn(
+                f"column {name!r} has categories like 2.000, which this model's training read as "
+                f"2; pass --decimal-mark {name}=, to read them as 2000"
+            )
+            is_converted &= is_candidate
         if is_converted.any():
             features = _replace_keys(
                 features, index, pc.if_else(is_converted, numbers, keys), codes

@@ -107,6 +107,10 @@ class DriftCheck:
         labels = preprocessing.negative_labels
         allows_labels = preprocessing.label in map(normalize_name, allowed_names or ())
         self.negative_labels = labels if isinstance(labels, tuple) and not allows_labels else None
+        # Negative although they resemble a positive label. Format 1 did not store them.
+        self.distinct_labels = (
+            labels if isinstance(labels, tuple) else None if allows_labels else ()
+        )
         self._histograms = allocate_histograms(preprocessing)
         numeric_count = self._numeric_count = self._histograms.numeric_count
         self._statistics = allocate_statistics(numeric_count)

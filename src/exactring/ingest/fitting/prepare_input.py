@@ -62,6 +62,7 @@ class PrepareInput:
         self.reader_version, self.weight_rounding = dialect.reader_version, WeightRounding()
         self.seen_labels: set[str] = set()
         self.negative_labels: Sequence[str] | None = None  # if set, other labels are refused
+        self.distinct_labels: Sequence[str] | None = ()  # see parse_labels
         self._index_names: set[str] = set()
         self._request = ReadRequest(
             required_columns=[
@@ -143,7 +144,9 @@ class PrepareInput:
     def parse_targets(self, chunk: Chunk) -> tuple[Bytes, Int32Array]:
         """Return labels and weights, and add the labels' texts to seen_labels."""
         column = chunk.get_column(self.label, self.rules)
-        labels, texts = parse_labels(column, self.positive_labels, self.negative_labels)
+        labels, texts = parse_labels(
+            column, self.positive_labels, self.negative_labels, self.distinct_labels
+        )
         self.seen_labels.update(texts)
         if len(self.seen_labels) > MAX_LABEL_COUNT:
             raise InputError(

@@ -21,22 +21,26 @@ _NOT_A_RECORD = (
 
 
 def parse_labels(
-    column: Column, positive_labels: Sequence[str], negative_labels: Sequence[str] | None = None
+    column: Column,
+    positive_labels: Sequence[str],
+    negative_labels: Sequence[str] | None = None,
+    distinct_labels: Sequence[str] | None = (),
 ) -> tuple[Bytes, list[str]]:
     """Return the label of each row, and the texts that occur.
 
     negative_labels are those of the training data; None takes every other text as negative.
+    Another spelling of a positive label is refused unless distinct_labels has it, or is None.
     """
     encoded_texts, codes = encode_texts(column)
     texts = encoded_texts.to_pylist()
     if "1000" in texts and not positive_labels and _has_only_fixed_point_labels(column):
         texts = ["1" if text == "1000" else text for text in texts]
     classes = [_classify_label(text, positive_labels, negative_labels) for text in texts]
-    if positive_labels and column.notation.reader_version > 3:
-        folded_labels = set(map(_fold_label, positive_labels))
+    if positive_labels and distinct_labels is not None and column.notation.reader_version > 3:
+        positive_forms = {form for text in positive_labels for form in _list_label_forms(text)}
         for index, text in enumerate(texts):
-            is_new_negative = classes[index] == 0 and text not in (negative_labels or ())
-            if is_new_negative and _fold_label(text) in folded_labels:
+            is_new_negative = classes[index] == 0 and text not in distinct_labels
+            if is_new_negative and positive_forms & _list_label_forms(text):
                 classes[index] = _RESPELLED
     labels: Bytes = np.array(classes, np.uint8)[codes]
     if max(classes, default=0) > 1:
@@ -44,9 +48,11 @@ def parse_labels(
     return labels, texts
 
 
-def _fold_label(text: str) -> str:
-    """Return text as a writer of integers spells it: 3 for 03, and 1 for true."""
-    return {"false": "0", "true": "1"}.get(text) or re.sub(r"^\+?0*(\d+)$", r"\1", text)
+def _list_label_forms(text: str) -> set[str]:
+    """Return 3 for 03, and 1 and t for true. F and N share no form, since they may be codes."""
+    if (text := text.lower()) in ("false", "true", "no", "yes"):
+        return {str(_BINARY_LABELS[text]), text[0]}
+    return {re.sub(r"^\+?0*(\d+)$", r"\1", text)}
 
 
 def _has_only_fixed_point_labels(column: Column) -> bool:
@@ -76,7 +82,8 @@ def _refuse_labels(column: Column, labels: Bytes, positive_labels: Sequence[str]
     column.refuse_rows(
         labels == _RESPELLED,
         f"which is another spelling of one of the positive labels {list(positive_labels)}; pass "
-        "it with --positive-label too, or correct it",
+        "it to `prepare` with --positive-label too, or correct it. If a model of format 1 trained "
+        f"on it as negative, pass --allow-unknown {column.spelling}",
     )
     column.refuse_rows(labels == _TOTAL, "so the line is a total and not a record; remove it")
     column.refuse_rows(

@@ -177,7 +177,9 @@ class _Diagnosis:
         parsers: list[tuple[str, Callable[[Column], object]]] = [
             (
                 data.label,
-                lambda item: parse_labels(item, data.positive_labels, data.negative_labels),
+                lambda item: parse_labels(
+                    item, data.positive_labels, data.negative_labels, data.distinct_labels
+                ),
             )
         ]
         parsers += [] if data.weight is None else [(data.weight, parse_weights)]

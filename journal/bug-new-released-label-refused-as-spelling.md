@@ -1,0 +1,16 @@
+# A released model's negative label `3` was refused beside `03`
+
+**Found by.** The independent test of the clients and connectors.
+
+**Symptom.** `evaluate` refused the training file of a model with the positive label `03` and the negative label `3`, in format 1 or with `--allow-unknown LABEL`.
+Conversely, `t` beside the positive `true`, and `Yes` beside `Y`, silently counted as negative.
+
+**Cause.** The [check of spellings](bug-new-respelled-positive-label.md) lost the stored negative labels with that option, and knew only `true` and `false`.
+
+**Fix.** Stored negative labels are always accepted. The words `true`, `false`, `yes` and `no` are also spellings of their first letter and of 1 or 0. Single letters like `F` and `N` stay apart, since they may be status codes.
+
+**What stays, and why.** Format 1 stored no negative labels, so it cannot tell this model from one whose `03` was respelled. It needs `--allow-unknown LABEL`, which the error names; accepting it would give the other model wrong metrics.
+
+**Test.** `tests/data/test_respelled_labels.py`.
+
+**Cost.** That upgrade step.

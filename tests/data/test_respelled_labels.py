@@ -1,0 +1,35 @@
+"""Labels that resemble a --positive-label."""
+
+import pyarrow as pa
+import pytest
+
+from exactring.errors import InputError
+from exactring.ingest.options import Dialect
+
+
+def build_table(*labels):
+    return pa.table({"age": range(4 * len(labels)), "default": labels * 4})
+
+
+@pytest.mark.parametrize("labels", [("true", "t"), ("Y", "Yes"), ("yes", "true"), ("0", "no")])
+def test_other_spelling_of_a_positive_flag_is_refused(preparer, labels):
+    with pytest.raises(InputError, match="another spelling of one of the positive labels"):
+        preparer.prepare_inputs(build_table(*labels, "open"), positive_labels=labels[:1])
+
+
+def test_letters_that_may_be_codes_are_other_labels(preparer):
+    result = preparer.prepare_inputs(build_table("F", "N", "0"), positive_labels=["F"])
+    assert result.manifest.positive_count == 4
+
+
+@pytest.mark.parametrize("options", [{"format_version": 1}, {"dialect": Dialect(reader_version=3)}])
+def test_released_model_keeps_a_negative_label_that_resembles_a_positive_one(preparer, options):
+    table, allowed = build_table("03", "3", "1"), {"allow_unknown": ["default"]}
+    preparer.prepare_inputs(table, positive_labels=["03"], **options)
+    assert preparer.encode_inputs(table, **allowed).labels.tolist() == [1, 0, 0] * 4
+    with pytest.raises(InputError, match="another spelling"):
+        preparer.encode_inputs(
+            build_table("003"), **({} if "format_version" in options else allowed)
+        )
+    result = preparer.prepare_inputs(table, preprocessing=preparer.output, **allowed)
+    assert result.manifest.positive_count == 4
