@@ -7,7 +7,7 @@ Conversely, `t` beside the positive `true`, and `Yes` beside `Y`, silently count
 
 **Cause.** The [check of spellings](bug-new-respelled-positive-label.md) lost the stored negative labels with that option, and knew only `true` and `false`.
 
-**Fix.** Stored negative labels are always accepted. The words `true`, `false`, `yes` and `no` are also spellings of their first letter and of 1 or 0. Single letters like `F` and `N` stay apart, since they may be status codes.
+**Fix.** Stored negative labels are always accepted. `true`, `yes`, `t`, `y` and 1 are spellings of each other, and so are their opposites. The exception is a positive `F` or `N`, which is usually a status code; only its own word is its spelling.
 
 **What stays, and why.** Format 1 stored no negative labels, so it cannot tell this model from one whose `03` was respelled. It needs `--allow-unknown LABEL`, which the error names; accepting it would give the other model wrong metrics.
 

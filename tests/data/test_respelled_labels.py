@@ -11,7 +11,19 @@ def build_table(*labels):
     return pa.table({"age": range(4 * len(labels)), "default": labels * 4})
 
 
-@pytest.mark.parametrize("labels", [("true", "t"), ("Y", "Yes"), ("yes", "true"), ("0", "no")])
+@pytest.mark.parametrize(
+    "labels",
+    [
+        ("true", "t"),
+        ("Y", "Yes"),
+        ("yes", "true"),
+        ("0", "no"),
+        ("1", "t"),
+        ("1", "Y"),
+        ("Y", "1"),
+        ("0", "f"),
+    ],
+)
 def test_other_spelling_of_a_positive_flag_is_refused(preparer, labels):
     with pytest.raises(InputError, match="another spelling of one of the positive labels"):
         preparer.prepare_inputs(build_table(*labels, "open"), positive_labels=labels[:1])

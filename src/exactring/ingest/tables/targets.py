@@ -37,7 +37,9 @@ def parse_labels(
         texts = ["1" if text == "1000" else text for text in texts]
     classes = [_classify_label(text, positive_labels, negative_labels) for text in texts]
     if positive_labels and distinct_labels is not None and column.notation.reader_version > 3:
-        positive_forms = {form for text in positive_labels for form in _list_label_forms(text)}
+        positive_forms = {
+            form for text in positive_labels for form in _list_label_forms(text, is_positive=True)
+        }
         for index, text in enumerate(texts):
             is_new_negative = classes[index] == 0 and text not in distinct_labels
             if is_new_negative and positive_forms & _list_label_forms(text):
@@ -48,9 +50,11 @@ def parse_labels(
     return labels, texts
 
 
-def _list_label_forms(text: str) -> set[str]:
-    """Return 3 for 03, and 1 and t for true. F and N share no form, since they may be codes."""
-    if (text := text.lower()) in ("false", "true", "no", "yes"):
+def _list_label_forms(text: str, is_positive: bool = False) -> set[str]:
+    """Return 3 for 03, and 1 and t for true."""
+    if is_positive and text.lower() in ("f", "n"):  # a status code, beside which 0 is another
+        return {text.lower()}
+    if (text := text.lower()) in _BINARY_LABELS:
         return {str(_BINARY_LABELS[text]), text[0]}
     return {re.sub(r"^\+?0*(\d+)$", r"\1", text)}
 
