@@ -9,6 +9,7 @@
 **Fix.** Reader version 4 refuses a feature of at least 16 distinct durations, and suggests `--categorical`. A `--key` keeps them as text.
 
 **What stays, and why.** Durations below a day have the bytes of times of day, which are categories. Fewer than 16 are categories too, as `36 months` is.
+The first version also refused lists of tenors like `30 days`, `6 months` and `5 years`, which the independent test of this fix found. They stay categories.
 
 **Test.** `test_many_durations_are_refused_unless_they_are_declared_as_keys`.
 

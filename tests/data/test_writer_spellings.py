@@ -105,8 +105,10 @@ def test_many_durations_are_refused_unless_they_are_declared_as_keys(preparer, c
         [f"{hours:02}:00:00" for hours in range(1, 25)],
         [f"{code}:45:{code}" for code in range(40, 80)],
         ["720:00:00", "1440:00:00"] * 10,
+        [f"{count} {unit}" for count in range(2, 8) for unit in ("days", "months", "years")],
+        [f"{years} years {months} months" for years in range(2, 8) for months in (3, 6, 9)],
     ],
 )
-def test_times_of_day_codes_and_few_durations_are_categories(preparer, cells):
+def test_times_of_day_codes_tenors_and_few_durations_are_categories(preparer, cells):
     result = preparer.prepare_text(format_table(cells))
     assert len(result.manifest.preprocessing.categorical_columns) == 1

@@ -48,6 +48,7 @@ _QUANTITIES = (
 )
 _MINUTES_AND_SECONDS = r":[0-5]\d:[0-5]\d(?:\.\d+)?"
 _CLOCK = rf"(?:[01]?\d|2[0-4]){_MINUTES_AND_SECONDS}"
+_TENOR = r"\d+ (?:day|month|year)s?|\d+ years?,? \d+ months?"
 # As DuckDB and PostgreSQL print them. One below a day is also a time of day.
 _DURATION = (
     rf"-?\d+{_MINUTES_AND_SECONDS}"
@@ -165,7 +166,9 @@ class KindProfiles:
             self._add_counts("fraction", columns[_find_exponent_fractions(texts)])
             if (is_duration := _match_texts(texts, _DURATION)).any():
                 self._add_counts("duration", columns[is_duration])
-                self._add_counts("clock", columns[_match_texts(texts, _CLOCK)])
+                self._add_counts(
+                    "clock or tenor", columns[_match_texts(texts, f"{_CLOCK}|{_TENOR}")]
+                )
         for pattern, count_names in _list_classes(self._reader_version):
             is_match = _match_texts(texts, pattern)
             for name in count_names:
@@ -224,9 +227,9 @@ class KindProfiles:
         return counts["code"] > 0 or counts["round long"] == counts["all"] > 0
 
     def has_durations(self, name: str) -> bool:
-        """Return whether the column has many durations and nothing else, and not only times."""
+        """Return whether the column has only durations, many, and not only times or tenors."""
         counts = self.get_counts(name)
-        return counts["clock"] < counts["duration"] == counts["all"] >= _MIN_QUANTITY_COUNT
+        return counts["clock or tenor"] < counts["duration"] == counts["all"] >= _MIN_QUANTITY_COUNT
 
     def is_doubtful_date(self, name: str) -> bool:
         """Return whether the column is one of dates only by spellings that codes have too."""
