@@ -1,5 +1,6 @@
 """Machines that restart and leave between two jobs, while no coordinator runs."""
 
+import signal
 import sys
 
 import pytest
@@ -88,3 +89,33 @@ def test_machine_that_gets_sigterm_during_its_start_asks_the_coordinator(
         assert weeks.start_machines(names="a")[0].wait(TIMEOUT_S) == 0
     for name in "cd":
         assert list((tmp_path / name).glob("checkpoints/step-*12/*.chunks"))
+
+
+@pytest.mark.parametrize(
+    "coordinator_signal",
+    [
+        signal.SIGKILL,
+        signal.SIGSTOP,
+        pytest.param(
+            signal.SIGTERM,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is a shutdown"),
+        ),
+    ],
+)
+def test_machines_are_not_released_beside_replacements_that_no_leader_has_seen(
+    tmp_path,
+    weeks,  # noqa: F811
+    coordinator_signal,
+):
+    machines = weeks.start_machines("--threads", 1)
+    job = write_job_file(tmp_path / "1.toml", commands.ENDLESS_STEP_COUNT)
+    with weeks.start_week(job, "first") as coordinator:
+        commands.wait_for_progress(weeks.url)
+        coordinator.send_signal(coordinator_signal)
+        if coordinator_signal != signal.SIGSTOP:
+            coordinator.wait(TIMEOUT_S)
+        weeks.start_machines(names="cd")
+        wait_until(lambda: len(list(tmp_path.glob("[cd]/history/state.json"))) == 2, TIMEOUT_S)
+        for machine in machines:
+            machine.terminate()
+        assert [machine.wait(TIMEOUT_S) for machine in machines] == [5, 5]

@@ -148,3 +148,17 @@ def test_silent_peers_with_another_coordinator_url_are_no_shutdown(tmp_path):
             assert other.peer_book.send_notices(peer, [leaver.peer], 60) == []
         with pytest.raises(IncompleteCopyError):
             finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("staying_count", [0, 1, 2])
+def test_only_two_copies_release_a_machine_that_has_lost_its_leader(tmp_path, staying_count):
+    with ExitStack() as stack:
+        leaver, *others = (DataDirectory(tmp_path / name, None, stack) for name in "abc")
+        leaver.write_chunk(1, 0)
+        leaver.peer_book.store_leader_list(Peers([other.peer for other in others], 0, 60.0))
+        for other in others[staying_count:]:
+            other.receiver.is_leaving = True
+        if staying_count < 2:
+            stack.enter_context(pytest.raises(IncompleteCopyError, match="lost without notice"))
+        finish_handover(leaver.path, None, time.monotonic(), has_lost_leader=True)
+    assert all(other.has_chunk(1, 0) for other in others[:staying_count])

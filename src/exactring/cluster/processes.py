@@ -19,6 +19,7 @@ FAILURE_EXIT_CODE = 1
 INTERVAL_REPLAY_EXIT_CODE = 5  # of a worker whose coordinator assigns intervals instead
 UNRELEASED_EXIT_CODE = 6  # of a worker after SIGTERM, if no leader has finished its handover
 HANDED_OVER_EXIT_CODE = 7  # and if one has
+LEADER_LOST_EXIT_CODE = 8  # and if the leader that it trained for has vanished without notice
 BLOCKED_LOOP_TIMEOUT_FACTOR = 6  # failure timeouts, after which a worker or coordinator restarts
 STABLE_UPTIME_S = 1.0  # a child that lived this long is not in a crash loop
 MIN_BACKOFF_S = 0.1

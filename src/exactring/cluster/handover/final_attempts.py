@@ -39,10 +39,13 @@ def attempt_handover(directory: Path, tls: TlsContexts | None) -> bool:
     return result.is_complete
 
 
-def finish_handover(directory: Path, tls: TlsContexts | None, noticed_at_s: float) -> None:
+def finish_handover(
+    directory: Path, tls: TlsContexts | None, noticed_at_s: float, has_lost_leader: bool = False
+) -> None:
     """Return once the copies are confirmed, or the whole cluster shuts down.
 
     A shutdown of one machine after the other ends with one peer, which then gets everything.
+    With has_lost_leader, replacements may have started that no peer knows of.
     """
     peers, sender = read_peers(directory), CopySender(directory, tls)
     retired = read_retired_disk_ids(directory)
@@ -67,6 +70,12 @@ def finish_handover(directory: Path, tls: TlsContexts | None, noticed_at_s: floa
         is_isolated = peers.is_incomplete or 0 < unknown_count == len(peers.machines)
         running_count = result.staying_count + unknown_count
         is_shutdown = running_count < REQUIRED_COPY_COUNT and not (is_isolated or awaits_restart)
+        is_final = result.staying_count == 0 or not result.list_parts(1)
+        if is_shutdown and is_final and has_lost_leader:
+            raise IncompleteCopyError(
+                "the coordinator was lost without notice, so machines that have started since are "
+                f"unknown, and {describe_shortfall(result)}. Keep {directory}"
+            )
         if is_shutdown and result.staying_count == 0:
             _logger.warning(
                 "no other machine runs; keep %s, which has %s",

@@ -31,6 +31,7 @@ from exactring.cluster.network.credentials import (
 from exactring.cluster.processes import (
     HANDED_OVER_EXIT_CODE,
     INTERVAL_REPLAY_EXIT_CODE,
+    LEADER_LOST_EXIT_CODE,
     Child,
     ProcessGroup,
     raise_open_file_limit,
@@ -95,14 +96,17 @@ def run_supervisor(settings: WorkerSettings) -> None:
             exit_codes = {child.exit_code for child in group.children}
             is_exiting = not is_interval_replay or group.stop_signals
             if is_exiting and exit_codes.isdisjoint((0, HANDED_OVER_EXIT_CODE)):
-                _finish_handover(settings, noticed_at_s)
+                _finish_handover(settings, noticed_at_s, LEADER_LOST_EXIT_CODE in exit_codes)
             if is_exiting or _replay_intervals(settings, read_timeout_s):
                 return
 
 
-def _finish_handover(settings: WorkerSettings, noticed_at_s: float) -> None:
+def _finish_handover(
+    settings: WorkerSettings, noticed_at_s: float, has_lost_leader: bool = False
+) -> None:
     signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGINT})  # another Ctrl-C interrupts it
-    finish_handover(settings.data_directory, load_tls_contexts(settings.credentials), noticed_at_s)
+    tls = load_tls_contexts(settings.credentials)
+    finish_handover(settings.data_directory, tls, noticed_at_s, has_lost_leader)
 
 
 def _leave_before_start(settings: WorkerSettings) -> None:

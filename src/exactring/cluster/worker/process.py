@@ -21,6 +21,7 @@ from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.processes import (
     BLOCKED_LOOP_TIMEOUT_FACTOR,
     HANDED_OVER_EXIT_CODE,
+    LEADER_LOST_EXIT_CODE,
     UNRELEASED_EXIT_CODE,
 )
 from exactring.cluster.record import MachineId
@@ -119,6 +120,8 @@ class _WorkerProcess:
             raise InputError(f"{self._resources.settings.data_directory}: {self._refusal}")
         if self._is_done:
             return 0
+        if self._departure.has_lost_leader:
+            return LEADER_LOST_EXIT_CODE
         return HANDED_OVER_EXIT_CODE if self._departure.is_handed_over else UNRELEASED_EXIT_CODE
 
     async def _wait_for_exit(self) -> None:
@@ -240,7 +243,7 @@ class _WorkerProcess:
                 self._link_reports.surveyed_number = number
                 self._training.survey(number, send)
             case protocol.Start():
-                self._training.job_end.has_trained = True
+                self._training.job_end.has_trained = self._departure.is_job_running = True
                 self._training.start(message, send)
             case protocol.Prepare():
                 self._training.prepare_generation(message, send)
@@ -284,6 +287,7 @@ class _WorkerProcess:
                 disk_id = self._machine.disk_id
                 self._history_thread.submit(lambda: restart_for_switch(resources, disk_id, message))
             case protocol.CoordinatorStopped():
+                self._departure.is_job_running = False
                 self._history_thread.submit(lambda: record_job_end(resources))
             case protocol.Done():
                 send(protocol.DoneReceived())
@@ -299,7 +303,7 @@ class _WorkerProcess:
     def _end_job(self) -> None:
         resources = self._resources
         self._history_thread.submit(lambda: record_job_end(resources))
-        self._departure.is_leader_exit_planned = True
+        self._departure.is_leader_exit_planned, self._departure.is_job_running = True, False
         if resources.settings.exit_when_done and not self._exit_requested.is_set():
             self._is_done = True
             self._departure.receive_release(protocol.Release(is_handed_over=False))

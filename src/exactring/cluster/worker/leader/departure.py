@@ -42,6 +42,7 @@ class Departure:
         self._directory = resources.settings.data_directory
         self.is_announced = False  # each leader is sent a Leaving message
         self.is_leader_exit_planned = False
+        self.is_job_running = False  # a leader has had it train, and none has announced an end
         self._is_released = False
         self._started_at_s = time.monotonic()
         self._is_handed_over = asyncio.Event()
@@ -65,6 +66,13 @@ class Departure:
     @property
     def is_handed_over(self) -> bool:
         return self._is_handed_over.is_set()
+
+    @property
+    def has_lost_leader(self) -> bool:
+        """Machines may then have started that no list of peers names."""
+        is_absent = not self._resources.is_connected or self._training.job_end.is_leader_silent()
+        has_notice = self._is_released or self.is_leader_exit_planned
+        return self.is_job_running and is_absent and not has_notice
 
     def announce(self, send: Send) -> None:
         """A worker that exits because the job is done is released already."""

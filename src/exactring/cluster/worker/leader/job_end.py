@@ -35,12 +35,12 @@ class JobEndExchange:
         """Return once this process has lost its leader, and a peer has been sent Done."""
         while True:
             await asyncio.sleep(self._resources.failure_timeout_s)
-            if self.has_trained and self._is_leader_silent():
+            if self.has_trained and self.is_leader_silent():
                 future = start_daemon_call(self._ask_peers, "job-end")
-                if await asyncio.wrap_future(future) and self._is_leader_silent():
+                if await asyncio.wrap_future(future) and self.is_leader_silent():
                     return
 
-    def _is_leader_silent(self) -> bool:
+    def is_leader_silent(self) -> bool:
         timeout_s = INTERVALS_PER_LEADER_TIMEOUT * self._resources.heartbeat_interval_s
         return time.monotonic() > self.heard_at_s + timeout_s
 
