@@ -2,9 +2,9 @@
 
 **Found by.** A lead of the independent test of the clients and connectors.
 
-**Symptom.** With `1.6E7` excluded by an earlier release, a file that also had `1.25E9` was accepted after the upgrade, and refused a week later.
+**Symptom.** With `1.6e+07` excluded by an earlier release, a file that also had `1.25e+09` was accepted after the upgrade, and refused a week later.
 
-**Cause.** Only the selected cells were recorded. `1.6E7` was recorded as an exact long key, and the rounded cells beside it were not.
+**Cause.** Only the selected cells were recorded. `1.6e+07` was recorded as an exact long key, and the rounded cells beside it were not.
 
 **Fix.** The rounded cells of every accepted chunk are recorded, so later inputs may have them too.
 

@@ -126,8 +126,19 @@ def test_exact_keys_with_a_zero_fraction_stay_excluded(preparer, step):
 
 
 def test_file_with_rounded_cells_beside_an_excluded_one_stays_accepted(preparer):
-    cells, options = ["1.6E7", "1.25E9", "2.75E9"], {"dialect": api.Dialect(reader_version=3)}
+    cells, options = ["1.6e+07", "1.25e+09", "2.75e+09"], {"dialect": api.Dialect(reader_version=3)}
     exclusion = exclude_values("id", cells[0])
     assert select_rows(preparer, cells, exclusion, ignore=["id"], **options) == [0]
     for _ in range(3):
         assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
+
+
+@pytest.mark.parametrize("reader_version", [3, 4])
+@pytest.mark.parametrize(
+    "cells",
+    [["2.5E7", "500000.0", "1.25E8"], ["2.5E7", "1.25E9"], ["2.5e+07", "750000", "1.25e+08"]],
+)
+def test_exact_round_amounts_are_accepted(preparer, reader_version, cells):
+    options = {"categorical": ["id"], "dialect": api.Dialect(reader_version=reader_version)}
+    assert select_rows(preparer, cells, exclude_values("id", "25000000"), **options) == [0]
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]

@@ -32,6 +32,7 @@ _LONG_INTEGER_PATTERNS = {"2^24": r"^[-+]?(?:\d[ ,']?){8}", "2^53": r"^[-+]?\d+(
 _LONG_INTEGER_PATTERNS["10^7"] = _LONG_INTEGER_PATTERNS["2^24"]
 # _ROUNDED_TEXT has the exponents 16 to 19. Without a point or a plus sign, 1E12 is a code.
 _EXPONENT_TEXT = r"^\s*-?[1-9](?:[.,]\d+[eE]\+?|[eE]\+)0*(?P<exponent>[7-9]|1[0-5]|[2-9]\d)\s*$"
+_JAVA_TEXT = r"\.\d+E(?:[7-9]|1[0-5])\s*$"  # the shortest exact digits of a float
 _SPREADSHEET_TEXT = r"^\s*-?[1-9](?:[.,]\d{1,5})?E\+1[1-5]\s*$"
 _ROUNDED_TEXT = r"^-?\d(?:[.,]\d+)?[eE]\+1[6-9]$"  # a 64-bit key, as the text of a float
 _INTEGRAL_FLOAT_TEXT = r"^(?:[1-9]\d{7,14}\.0|[1-9]\.\d+[eE]\+?0*(?:[7-9]|1[0-4]))$"
@@ -231,11 +232,14 @@ def _find_short_mantissas(cells: pa.Array) -> Mask:
     digit_counts = _count_mantissa_digits(cells)
     texts = pc.struct_field(pc.extract_regex(cells, _EXPONENT_TEXT), "exponent")
     exponents = convert_to_numpy(texts.cast(pa.int64()).fill_null(-1))
-    # Java writes no plus sign, and its exact 1.234567E7 may be beside keys of one digit less.
+    # Without a plus sign, an exact 1.234567e7 may be beside keys of one digit less.
     exponents = exponents - ~match_pattern(cells, r"\+")
+    exponents = np.where(match_pattern(cells, _JAVA_TEXT), -1, exponents)
     # 1e+09 is also an exact placeholder beside shorter keys, unless no cell has more digits.
     min_digit_count = 1 if digit_counts.max() < 3 and len(cells) > 1 else 3
     is_short = (exponents >= digit_counts.max()) & (digit_counts >= min_digit_count)
+    # A writer that rounds 1.25e+08 to so few digits would not write 750000.
+    is_short &= digit_counts[has_exponent].max() >= min(digit_counts.max(), 5)
     # Beside intact keys, few exact ones have a long mantissa and still end in several zeros.
     is_suspect = (exponents > digit_counts[has_exponent].max()) & (digit_counts >= 5)
     is_short |= is_suspect & (is_suspect.sum() > 1 + len(cells) // 100)
