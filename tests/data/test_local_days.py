@@ -64,3 +64,16 @@ def test_infinite_timestamp_or_unknown_zone_is_accepted(preparer, zone, expected
     cells = pa.array(ticks, pa.timestamp("ns", zone))
     table = pa.table({"id": cells, "age": range(6), "default": [0, 1] * 3})
     assert list_excluded(preparer.prepare_inputs(table, preprocessing=preparer.output)) == expected
+
+
+@pytest.mark.parametrize("offset", ["+01:00", "-05:00"])
+def test_exclusion_with_an_offset_selects_its_instants_after_whole_days(preparer, offset):
+    select_rows(preparer, DAYS, exclude_values("id", f"{DAYS[0]} 00:00:00"), keys=["id"])
+    first, cells = preparer.output, [f"{day}T00:00:00{offset}" for day in DAYS]
+    for exclusion, expected in [
+        (exclude_values("id", cells[2]), [0, 2]),
+        (exclude_range("id", cells[1], cells[2]), [0, 1, 2]),
+        (exclude_range("id", cells[2], f"{DAYS[2]}T23:59:59{offset}"), [0, 2]),
+    ]:
+        assert select_rows(preparer, cells, exclusion, preprocessing=first) == expected
+        assert select_rows(preparer, cells, preprocessing=preparer.output) == expected

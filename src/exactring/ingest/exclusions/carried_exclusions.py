@@ -27,6 +27,7 @@ from exactring.ingest.exclusions.filters import (
     floor_to_days,
     parse_date_values,
 )
+from exactring.ingest.exclusions.local_days import restore_days
 from exactring.ingest.exclusions.option_values import list_ambiguous_numbers, list_filter_texts
 from exactring.ingest.exclusions.ranges import ValueRange
 from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
@@ -117,8 +118,11 @@ def append_fractions(tokens: pa.Array, fractions: pa.Array) -> pa.Array:
 
 def encode_date_tokens(column: Column) -> Iterator[tuple[pa.Array, Int64Array]]:
     """Yield (tokens, codes) for the days, the seconds and the instants of the rows of column."""
-    seconds = _parse_named_dates(column)
-    for prefix, values in ("day", floor_to_days(seconds)), ("time", seconds):
+    seconds, restored = _parse_named_dates(column), restore_days(column)
+    local_seconds = seconds if restored is column else _parse_named_dates(restored)
+    pairs = [("day", floor_to_days(local_seconds))]
+    pairs += [("time", local_seconds)] * (restored is not column)
+    for prefix, values in *pairs, ("time", seconds):
         distinct, codes = np.unique(values, return_inverse=True)
         yield (tokens := _format_tokens(prefix, distinct)), codes
     fractions = parse_second_fractions(column)

@@ -36,13 +36,13 @@ from exactring.ingest.exclusions.carried_exclusions import (
     match_valid_cells,
 )
 from exactring.ingest.exclusions.cell_readings import list_key_readings
+from exactring.ingest.exclusions.day_readings import list_day_readings
 from exactring.ingest.exclusions.filters import is_compared_inexactly
 from exactring.ingest.exclusions.job_values import (
     JobValueCheck,
     check_date_values,
     check_number_strings,
 )
-from exactring.ingest.exclusions.local_days import list_day_readings
 from exactring.ingest.exclusions.matchers import FilterMatcher, build_matcher
 from exactring.ingest.exclusions.range_variants import build_range_variant_matchers
 from exactring.ingest.exclusions.selected_records import SelectedRecords

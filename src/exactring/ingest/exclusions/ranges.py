@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.errors import InputError
 from exactring.ingest.exclusions.filters import compare_dates, compare_texts, is_date_bound
+from exactring.ingest.exclusions.local_days import restore_days
 from exactring.ingest.exclusions.option_values import (
     build_value_column,
     list_filter_texts,
@@ -46,6 +47,7 @@ from exactring.ingest.tables.values.text import build_text_array
 _NUMBER = r"^[-+]?(?:\d+(?:\.\d+)?(?:[eE][-+]?\d{1,3})?|(?i:inf|infinity))$"
 # A fiscal year sorts as text, and no date has 00 or over 31 in the middle, as a sort code may.
 _SORTABLE_CODE = re.compile(r"(?i:[fc]y ?\d+)|\d\d-(?:00|3[2-9]|[4-9]\d)-\d\d")
+_ZONED_TIME = r"(?i):\d\d.*(?:z|utc|gmt|[-+]\d\d)"
 _OPERATORS = {"greater_equal": operator.ge, "less_equal": operator.le}
 
 
@@ -171,7 +173,12 @@ def _build_code_pattern(ends: list[str]) -> str | None:
 
 
 def _compare_instants(column: Column, name: str, end: str) -> Mask:
-    """An end without a fraction of a second includes its whole second."""
+    """An end without a fraction of a second includes its whole second.
+
+    Only an end with a time zone compares a local midnight as an instant in a column of days.
+    """
+    if not re.search(_ZONED_TIME, end):
+        column = restore_days(column)
     is_match = compare_dates(column, name, end)
     if fraction := re.search(FRACTION_PATTERN, end):
         is_tied = np.logical_and.reduce([compare_dates(column, item, end) for item in _OPERATORS])

@@ -10,6 +10,7 @@ from exactring.datasets.stored_exclusions import StoredExclusion
 from exactring.ingest.exclusions.carried_exclusions import parse_valid_dates
 from exactring.ingest.exclusions.date_spellings import find_date_texts
 from exactring.ingest.exclusions.filters import floor_to_days
+from exactring.ingest.exclusions.local_days import restore_days
 from exactring.ingest.exclusions.option_values import read_date
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.tables.chunk import Column, Mask
@@ -34,7 +35,10 @@ class ReleasedDateMatcher:
                 texts = find_date_texts(self.item, list_date_formats(column.rules, name))
         if not texts:
             return np.zeros(len(column.cells), np.bool_)
-        days, order = floor_to_days(parse_valid_dates(column)), notation.find_date_order(name)
+        days, order = (
+            floor_to_days(parse_valid_dates(restore_days(column))),
+            notation.find_date_order(name),
+        )
         orders = (order,) if order else _ORDERS
         masks = [np.isin(days, _list_days(column, texts, item)) for item in orders]
         column.refuse_rows(

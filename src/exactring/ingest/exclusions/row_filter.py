@@ -28,7 +28,7 @@ from exactring.ingest.exclusions.cell_readings import (
     list_value_readings,
     record_selection,
 )
-from exactring.ingest.exclusions.local_days import record_selected_days, restore_days
+from exactring.ingest.exclusions.day_readings import record_selected_days
 from exactring.ingest.exclusions.matchers import build_matcher
 from exactring.ingest.exclusions.option_values import build_value_column, list_filter_texts
 from exactring.ingest.exclusions.range_variants import build_range_variant_matchers
@@ -259,4 +259,4 @@ def match_in_any_notation(
 
 def _cache_columns(chunk: Chunk, rules: ValueRules, notation: Notation) -> Callable[[str], Column]:
     chunk = replace(chunk, notation=notation)
-    return functools.cache(lambda name: restore_days(chunk.get_column(name, rules)))
+    return functools.cache(lambda name: chunk.get_column(name, rules))
