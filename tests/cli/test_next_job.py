@@ -165,6 +165,22 @@ def test_machine_that_returns_after_the_next_job_has_finished_switches_and_train
         assert [machine.poll() for machine in machines] == [None] * 3
 
 
+def export_first_job(directory, coordinators, lost_machine):
+    """Return the last status of a run of a, b and c, whose end c misses."""
+    url = coordinators.url
+    with coordinators.start_job(1, ENDLESS_STEP_COUNT, min_workers=2):
+        wait_for_status(url, lambda status: status.machine_count == 3)
+        wait_until(HistoryStore(directory / "c").read_published_record, COMMAND_TIMEOUT_S)
+        lost_machine.kill()
+        wait_for_status(url, lambda status: status.machine_count == 2)
+        wait_for_progress(url)
+        first = open_run(url).stop_job(600)
+        run_command("export", url, "--output", directory / "bundle")
+        for name in "ab":
+            wait_until(functools.partial(inactive_runs.is_run_exported, directory / name))
+    return first
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("has_deletion_records", [True, False])
 def test_machine_that_missed_the_end_of_a_deleted_run_answers_no_older_step_of_it(
@@ -173,16 +189,7 @@ def test_machine_that_missed_the_end_of_a_deleted_run_answers_no_older_step_of_i
     url = coordinators.url
     with contextlib.ExitStack() as stack:
         machines = [start_machine(stack, url, tmp_path / name, "--workers", 1) for name in "abc"]
-        with coordinators.start_job(1, ENDLESS_STEP_COUNT, min_workers=2):
-            wait_for_status(url, lambda status: status.machine_count == 3)
-            wait_until(HistoryStore(tmp_path / "c").read_published_record, COMMAND_TIMEOUT_S)
-            machines[2].kill()
-            wait_for_status(url, lambda status: status.machine_count == 2)
-            wait_for_progress(url)
-            first = open_run(url).stop_job(600)
-            run_command("export", url, "--output", tmp_path / "bundle")
-            for name in "ab":
-                wait_until(functools.partial(inactive_runs.is_run_exported, tmp_path / name))
+        first = export_first_job(tmp_path, coordinators, lost_machine=machines[2])
         start_machine(stack, url, tmp_path / "c", "--workers", 1)
         for seed in (2, 3):
             with coordinators.start_job(seed, 12, min_workers=3):
@@ -263,3 +270,30 @@ def test_machine_that_returns_after_its_run_was_deleted_joins_the_next_job(
             assert (machine.poll(), coordinator.poll()) == (None, None)
             assert wait_for_end().machine_count == 3
         assert [run.run_id for run in describe_runs(tmp_path / "c").inactive] == [first.run_id]
+
+
+@pytest.mark.slow
+def test_copy_of_a_deleted_run_does_not_displace_a_later_run_of_its_job(tmp_path, coordinators):
+    url = coordinators.url
+    with contextlib.ExitStack() as stack:
+        machines = [start_machine(stack, url, tmp_path / name, "--workers", 1) for name in "abc"]
+        first = export_first_job(tmp_path, coordinators, lost_machine=machines.pop())
+        for seed in (2, 3):
+            with coordinators.start_job(seed, 12, min_workers=2):
+                wait_for_status(url, lambda status: status.state == "finished")
+        shutil.rmtree(tmp_path / "job-1")
+        with coordinators.start_job(1, ENDLESS_STEP_COUNT, min_workers=2):
+            wait_for_progress(url)
+            later = open_run(url).stop_job(600)
+        for machine in machines:
+            machine.kill()
+        shutil.rmtree(tmp_path / "job-1")
+        with coordinators.start_job(1, ENDLESS_STEP_COUNT, min_workers=3):
+            start_machine(stack, url, tmp_path / "c", "--workers", 1)
+            wait_for_status(url, lambda status: status.missing_machines)
+            for name in "ab":
+                start_machine(stack, url, tmp_path / name, "--workers", 1)
+            resumed = wait_for_status(url, lambda status: status.saved_step is not None)
+            assert resumed.run_id == later.run_id != first.run_id
+            assert resumed.saved_step >= later.saved_step
+            wait_for_status(url, lambda status: status.machine_count == 3)

@@ -13,6 +13,7 @@ class ForeignRuns:
         self._settings_hash, self._job_hash = context.run.hash_settings(), hash_job(context.run.job)
         self._ended_runs: set[tuple[str, str | None]] = set()  # settings hash and run id
         self._deleted_steps: dict[str, int] = {}  # the last step of each deleted run, by id
+        self._same_settings_run_ids: set[str] = set()
         self._other_job_run_ids: set[str | None] = set()  # they finished without this revision
         self._run_id_sets: set[frozenset[str | None]] = set()  # the runs of each machine
         self._first_seen_at_s: dict[MachineId, float] = {}
@@ -20,8 +21,12 @@ class ForeignRuns:
     def record_runs(self, state: protocol.MachineState) -> None:
         """One machine that saw a job end speaks for those that were down at the time."""
         runs = (state.runs.current, *state.runs.inactive)
-        run_ids = [run.run_id for run in runs if run and run.run_id]
-        self._run_id_sets.add(frozenset((*run_ids, *state.runs.deleted)))
+        self._run_id_sets.add(frozenset(run.run_id for run in runs if run and run.run_id))
+        self._same_settings_run_ids.update(
+            run.run_id
+            for run in runs
+            if run and run.run_id and run.settings_hash == self._settings_hash
+        )
         for run in (run for run in runs if run and run.has_ended):
             self._ended_runs |= {(run.settings_hash, run.run_id), (run.settings_hash, None)}
             self._record_finished_run(run.run_id, run.finished_job_hashes)
@@ -36,8 +41,14 @@ class ForeignRuns:
         return run.run_id == run_id or not self.is_previous_job(run.run_id)
 
     def is_previous_job(self, run_id: str | None) -> bool:
-        """Return whether a machine has reported that run_id finished without this job revision."""
-        return run_id in self._other_job_run_ids and not self._context.run.expected_machines
+        """Return whether run_id finished without this job revision, or another run replaced it."""
+        if self._context.run.expected_machines:
+            return False
+        kept_run_ids = self._same_settings_run_ids.difference(
+            self._other_job_run_ids, self._deleted_steps
+        )
+        is_replaced = run_id in self._deleted_steps and bool(kept_run_ids)
+        return run_id in self._other_job_run_ids or is_replaced
 
     def switch_back(
         self, machine: Machine, state: protocol.MachineState, run_id: str | None
@@ -66,9 +77,10 @@ class ForeignRuns:
         waited_s = context.now_s - self._first_seen_at_s.setdefault(machine.id, context.now_s)
         # Two runs of one job are of one cluster only if some machine has served both.
         is_shared = any({run_id, current.run_id} <= run_ids for run_ids in self._run_id_sets)
-        is_other_cluster = self.is_own_run(current, run_id) and not is_shared
+        is_deleted = self._has_deleted_run(state)
+        is_other_cluster = self.is_own_run(current, run_id) and not (is_shared or is_deleted)
         has_ended = (current.settings_hash, current.run_id) in self._ended_runs
-        if (runs or has_ended or self._has_deleted_run(state)) and not is_other_cluster:
+        if (runs or has_ended or is_deleted) and not is_other_cluster:
             self._request_switch(machine, state, runs[0].name if runs else None)
         elif waited_s > context.timeout_s:
             suffix = "" if is_other_cluster else ", which has neither finished nor been stopped"
