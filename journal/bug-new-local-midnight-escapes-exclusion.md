@@ -6,16 +6,16 @@
 
 **Cause.** Exclusions compare instants in UTC, where that cell is on March 14.
 
-**Fix.** The first dataset in which the column is a key, or has a selected date, records whether those dates are whole days. If so, later exclusions compare a local midnight as the day that it names.
+**Fix.** The first dataset in which the column is a key, or has an exclusion, records whether its dates are whole days. If so, later exclusions compare a local midnight as the day that it names.
 A packed key always does.
 
 | Rejected option | Why |
 |---|---|
 | Always use the local day | One instant would be on two days, by its writer's zone, and a released exclusion would select other records |
-| Decide by the selected cells alone | Built. With local midnights in another file of that input, `rebuild` selected them and refused the honest bundle |
+| Decide by the selected cells alone | Built. With local midnights in another file of that input, `rebuild` selected them and refused the honest bundle. The independent test of this fix also found that an excluded 00:00 made an hourly column one of days (`test_instant_at_midnight_does_not_make_a_column_one_of_days`) |
 
 **Limit.** If the first input has times or local midnights, days are those of UTC, as in a job. The manual now says so.
 
 **Test.** `tests/data/test_local_days.py`, and `test_days_beside_local_midnights_rebuild` in `tests/audit/test_rebuild.py`.
 
-**Cost.** One more pattern for each text of a column with exclusions; not measured.
+**Cost.** That dataset parses the dates of a column with exclusions once more; not measured.

@@ -11,7 +11,7 @@ If the order of day and month is unknown, a day that only one order excludes is 
 
 **Rejected.** Storing the dates that are found: an exclusion of dates refuses each invalid cell of an ignored column, which the earlier release accepted. Learning the date from the selected cells: the first input after the upgrade may already have ISO dates.
 
-**Limits.** Times and other spellings are not found, and `04/03/2020` follows the column's current order. The changelog asks to give such exclusions again.
+**Limits.** Times and other spellings are not found. In a column that is no feature, that release stored no order, so `04/03/2020` follows the current one. The changelog asks to give such exclusions again.
 
 **Test.** `tests/data/test_released_dates.py`.
 

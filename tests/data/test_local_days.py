@@ -77,3 +77,10 @@ def test_exclusion_with_an_offset_selects_its_instants_after_whole_days(preparer
     ]:
         assert select_rows(preparer, cells, exclusion, preprocessing=first) == expected
         assert select_rows(preparer, cells, preprocessing=preparer.output) == expected
+
+
+def test_instant_at_midnight_does_not_make_a_column_one_of_days(preparer):
+    cells = ["2020-03-14T23:00:00Z", "2020-03-15T00:00:00Z"]
+    assert select_rows(preparer, cells, exclude_values("id", cells[1]), ignore=["id"]) == [1]
+    cells = [MIDNIGHTS[1], "2020-03-15T01:00:00+01:00"]
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == [1]

@@ -43,3 +43,13 @@ def test_released_date_accepts_the_invalid_cells_of_an_ignored_column(preparer):
     options = {"ignore": ["id"], "dialect": Dialect(reader_version=3)}
     assert select_rows(preparer, cells, exclude_values("id", cells[2]), **options) == [2]
     assert select_rows(preparer, cells, preprocessing=preparer.output) == [2]
+
+
+@pytest.mark.parametrize("date_format", ["%m/%d/%Y", "%-m/%-d/%Y"])
+def test_released_date_is_not_read_in_a_later_order(preparer, date_format):
+    exclude_released_date(preparer, "%d/%m/%Y", 1)
+    cells = list(DAYS.strftime(date_format))
+    for _ in range(3):
+        with pytest.raises(InputError, match="order of day and month"):
+            select_rows(preparer, cells, preprocessing=(parent := preparer.output))
+        assert select_rows(preparer, cells[::2], preprocessing=parent) == []

@@ -17,6 +17,7 @@ from exactring.datasets.stored_notation import CellReading
 from exactring.ingest.exclusions.carried_exclusions import match_valid_cells
 from exactring.ingest.tables.arrow_types import has_text_type
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_numpy
+from exactring.ingest.tables.lines import get_text_buffers
 from exactring.ingest.tables.values.key_decisions import ROUNDED_SHAPES
 from exactring.ingest.tables.values.key_shapes import AMBIGUOUS_PATTERNS, split_by_shape
 from exactring.ingest.tables.values.notation import FixedNotation, Notation, NumberFormat
@@ -151,10 +152,9 @@ class ReadingMatcher:
             # Only the other rows show whether a text like 1.23457e+11 is rounded.
             selected = {item for item in selected if item.shape not in ROUNDED_SHAPES}
             record_selection(notation, name, selected, self.is_range)
-        if has_text_type(column.cells) or pa.types.is_floating(column.cells.type):
-            kind = notation.get_kind(name)  # the next input may have the same rounded cells
-            rounded = [CellReading(kind=kind, shape=x) for x in _find_rounded_cells(column)]
-            record_selection(notation, name, rounded, self.is_range)
+        kind = notation.get_kind(name)  # the next input may have the same rounded cells
+        rounded = [CellReading(kind=kind, shape=x) for x in _find_rounded_cells(column)]
+        record_selection(notation, name, rounded, self.is_range)
         for reading, mask in self._find_differences(column, readings):
             if len(rows := np.flatnonzero(mask & ~is_match)) > 0:
                 part = replace(column.take_rows(rows), notation=build_notation(reading))
@@ -214,10 +214,16 @@ def _find_rounded_cells(column: Column) -> dict[str, Mask]:
         values = abs(convert_to_numpy(column.cells))
         is_rounded = (values > 2 << np.finfo(values.dtype).nmant) & np.isfinite(values)
         return {values.dtype.name: is_rounded} if is_rounded.any() else {}
-    texts, codes = encode_texts(column)
-    masks = {"float64": match_pattern(texts, _ROUNDED_TEXT)[codes]}
-    if has_text_type(column.cells) and column.notation.get_feature_kind(column.name) != "number":
-        masks["rounded number"] = _find_short_mantissas(column.cells)
+    if not has_text_type(column.cells):
+        return {}
+    content, masks = get_text_buffers(column.cells.cast(pa.large_string()))[1], {}
+    is_key = column.notation.get_feature_kind(column.name) != "number"
+    if ord("e") in content or ord("E") in content:
+        texts, codes = encode_texts(column)
+        masks["float64"] = match_pattern(texts, _ROUNDED_TEXT)[codes]
+        if is_key:
+            masks["rounded number"] = _find_short_mantissas(column.cells)
+    if is_key and ord(".") in content:
         masks["float32"] = _find_float32_texts(column.cells)
     return {shape: mask for shape, mask in masks.items() if mask.any()}
 
@@ -257,16 +263,22 @@ def _find_float32_texts(cells: pa.Array) -> Mask:
 
     A cell is evidence of that only if it has more digits than a float32 can choose.
     """
+    # The first cells rule out most columns.
+    if _measure_float32_evidence(cells[:64])[1] >= 0:
+        is_float, evidence_bits = _measure_float32_evidence(cells)
+        if evidence_bits >= _MIN_FLOAT32_EVIDENCE_BITS:
+            return is_float
+    return np.zeros(len(cells), np.bool_)
+
+
+def _measure_float32_evidence(cells: pa.Array) -> tuple[Mask, float]:
+    """Return the integral floats above 2^24, and their bits of evidence; -1 if one refutes it."""
     is_float = match_pattern(cells, _INTEGRAL_FLOAT_TEXT).copy()
     values = convert_to_numpy(cells.filter(is_float).cast(pa.float64()))
     is_float[is_float] = values > 2**24
     values = np.unique(values[values > 2**24])
-    if len(values) == 0:
-        return is_float
-    integers = values.astype(np.int64)
+    integers, floats = values.astype(np.int64), values.astype(np.float32)
     units = 10 ** np.sum([integers % 10**exponent == 0 for exponent in range(1, 15)], axis=0)
-    floats = values.astype(np.float32)
-    evidence_bits = np.log2(np.maximum(np.spacing(floats) / units, 1)).sum()
-    has_float_digits = (abs(floats - values) <= units / 2).all()
-    is_rounded: Mask = is_float & has_float_digits & (evidence_bits >= _MIN_FLOAT32_EVIDENCE_BITS)
-    return is_rounded
+    if (abs(floats - values) > units / 2).any():
+        return is_float, -1
+    return is_float, float(np.log2(np.maximum(np.spacing(floats) / units, 1)).sum())

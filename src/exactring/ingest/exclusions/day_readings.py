@@ -7,14 +7,13 @@ from exactring.ingest.exclusions.carried_exclusions import parse_valid_dates
 from exactring.ingest.exclusions.local_days import (
     DAY_READING,
     TIME_READING,
-    remove_midnight_offsets,
 )
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY, has_text_type
-from exactring.ingest.tables.chunk import Column, Mask
+from exactring.ingest.tables.chunk import Column
 from exactring.ingest.tables.values.numbers import FloatArray, match_pattern
 from exactring.ingest.tables.values.text import has_date_type
 
-_DATE_START = r"^\s*\d{1,4}[-./ ]\w+[-./ ]\d"
+_DATE_START = r"^\s*\d{4}-\d\d-\d\d(?:[T ]|$)"
 
 
 def list_day_readings(column: Column, seconds: FloatArray) -> list[CellReading]:
@@ -25,24 +24,17 @@ def list_day_readings(column: Column, seconds: FloatArray) -> list[CellReading]:
     return [DAY_READING] * bool(is_day.any()) + [TIME_READING] * (not is_day.all())
 
 
-def record_selected_days(column: Column, is_selected: Mask) -> None:
-    """Record whether the dates that an exclusion selected are whole days, unless that is stored.
-
-    A local midnight counts although it is not selected, or `rebuild` would select it.
-    """
-    notation, name = column.notation, column.name
+def record_days(column: Column) -> None:
+    """Record whether the dates of column are whole days, unless that is stored."""
     if _is_decided(column):
         return
-    if remove_midnight_offsets(column) is not column:
-        notation.record_selection(name, [TIME_READING])
-    elif is_selected.any():
-        selected = column.take_rows(np.flatnonzero(is_selected))
-        cells = selected.cells
-        has_dates = has_date_type(cells) or notation.get_kind(name) == "date"
-        if has_dates or (has_text_type(cells) and match_pattern(cells, _DATE_START).any()):
-            notation.record_selection(
-                name, list_day_readings(selected, parse_valid_dates(selected))
-            )
+    if not (has_date_type(column.cells) or column.notation.get_kind(column.name) == "date"):
+        if not has_text_type(column.cells):
+            return
+        column = column.take_rows(np.flatnonzero(match_pattern(column.cells, _DATE_START)))
+    if len(column.cells) > 0:
+        readings = list_day_readings(column, parse_valid_dates(column))
+        column.notation.record_selection(column.name, readings)
 
 
 def _is_decided(column: Column) -> bool:

@@ -2,16 +2,17 @@
 
 import math
 import threading
-from dataclasses import dataclass
+from collections.abc import Sequence
 
 import numpy as np
 
-from exactring.datasets.stored_exclusions import StoredExclusion
+from exactring.datasets.stored_exclusions import StoredExclusion, subtract_items
 from exactring.ingest.exclusions.carried_exclusions import parse_valid_dates
 from exactring.ingest.exclusions.date_spellings import find_date_texts
 from exactring.ingest.exclusions.filters import floor_to_days
 from exactring.ingest.exclusions.local_days import restore_days
 from exactring.ingest.exclusions.option_values import read_date
+from exactring.ingest.exclusions.released_items import digest_date_order
 from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.tables.chunk import Column, Mask
 from exactring.ingest.tables.values.dates import count_period_days, list_date_formats
@@ -20,11 +21,19 @@ _ORDERS = "day-first", "month-first"
 _SEARCH_LOCK = threading.Lock()  # one thread fills the cache of find_date_texts
 
 
-@dataclass(frozen=True)
 class ReleasedDateMatcher:
     """Selects each day that a text of the "released" item names, in a column of dates."""
 
-    item: StoredExclusion
+    def __init__(self, item: StoredExclusion, carried: Sequence[StoredExclusion]) -> None:
+        self._item = item
+        self._released_orders = {
+            order
+            for order in _ORDERS
+            if not subtract_items(
+                [digest_date_order(item.column, order)],
+                [x for x in carried if x.kind == "distinct"],
+            )
+        }
 
     def match_rows(self, column: Column) -> Mask:
         """Raises CellError for a day that only one possible order of day and month excludes."""
@@ -32,18 +41,18 @@ class ReleasedDateMatcher:
         texts: tuple[str, ...] = ()
         if notation.get_kind(name) == "date":
             with _SEARCH_LOCK:
-                texts = find_date_texts(self.item, list_date_formats(column.rules, name))
+                texts = find_date_texts(self._item, list_date_formats(column.rules, name))
         if not texts:
             return np.zeros(len(column.cells), np.bool_)
         days, order = (
             floor_to_days(parse_valid_dates(restore_days(column))),
             notation.find_date_order(name),
         )
-        orders = (order,) if order else _ORDERS
+        orders = self._released_orders.union(filter(None, [order])) or _ORDERS
         masks = [np.isin(days, _list_days(column, texts, item)) for item in orders]
         column.refuse_rows(
             masks[0] != masks[-1],
-            "which an earlier release may have excluded, in an unknown order of day and month; "
+            "which an earlier release may have excluded, in another order of day and month; "
             f"pass --lift-exclusion {name}=DATE as it was written, and exclude it as an ISO date",
         )
         return masks[0]

@@ -61,12 +61,19 @@ def upgrade_items(
         upgraded.append(
             _convert_range(item, rules, mark) if item.kind == "range" and mark else item
         )
+        if item.kind == "text" and (order := notation.date_orders.get(item.column)):
+            upgraded.append(digest_date_order(item.column, order))
         if item.kind == "text" and mark != "." and rules.canonical_form:
             upgraded += _digest_grouped_spellings(item)
     texts = [item for item in upgraded if item.kind == "text"]
     if sum(len(item.digest_array) for item in texts) <= MAX_RELEASED_DIGEST_COUNT:
         upgraded += [msgspec.structs.replace(item, kind="released") for item in texts]
     return merge_exclusions(upgraded)
+
+
+def digest_date_order(name: str, order: str) -> StoredExclusion:
+    """Return the record of the order of day and month in the texts. No key has a tab."""
+    return digest_tokens(name, "distinct", build_text_array([f"\t{order}"]))
 
 
 def _convert_range(item: StoredExclusion, rules: ValueRules, mark: str) -> StoredExclusion:

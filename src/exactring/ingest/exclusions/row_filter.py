@@ -28,7 +28,7 @@ from exactring.ingest.exclusions.cell_readings import (
     list_value_readings,
     record_selection,
 )
-from exactring.ingest.exclusions.day_readings import record_selected_days
+from exactring.ingest.exclusions.day_readings import record_days
 from exactring.ingest.exclusions.matchers import build_matcher
 from exactring.ingest.exclusions.option_values import build_value_column, list_filter_texts
 from exactring.ingest.exclusions.range_variants import build_range_variant_matchers
@@ -122,7 +122,7 @@ class RowFilter:
             match_released = functools.partial(by_name[name].match_released_keys, match)
             self._matchers.append((name, match_released, False))
         self._matchers += [
-            (item.column, ReleasedDateMatcher(item).match_rows, False)
+            (item.column, ReleasedDateMatcher(item, carried).match_rows, False)
             for item in carried
             if item.kind == "released"
         ]
@@ -172,8 +172,6 @@ class RowFilter:
         for name, match_cells, is_range in self._matchers:
             is_match, is_invalid = match_valid_cells(get_column(name), match_cells)
             match_counts += is_match
-            if is_exact:
-                record_selected_days(get_column(name), is_match)
             has_value[name if is_exact else ""] |= is_match & (not is_range)
             if is_range or is_invalid.any():
                 is_code = is_invalid & (is_exact and is_range and name not in self._key_names)
@@ -181,6 +179,8 @@ class RowFilter:
                     keys = find_hidden_keys(get_column(name), list_global_codes(self._rules, name))
                     is_code &= convert_to_mask(keys.is_valid())
                 unchecked.append((name, match_cells, is_match, is_code))
+        for name in {name for name, _, _ in self._matchers} if is_exact and checks_cells else ():
+            record_days(get_column(name))
         for variants in self._variant_matchers if chunk.notation.reader_version > 2 else ():
             rows = np.flatnonzero(~has_value[variants.name if is_exact else ""])
             column = get_column(variants.name).take_rows(rows)
