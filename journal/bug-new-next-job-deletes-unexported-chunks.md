@@ -15,7 +15,7 @@
 at the job's end, and for a history that a handover brings. A directory with chunks and a damaged history is described by it, until it has a record again.
 Directories of earlier releases have none at their first start. There the job file names the job, and the run counts as ended, so the machine moves it to `runs/` for any other job.
 The machines of `train` and a local `replay` skip that: they never switch, and a replay's settings hash is not its job's. Requiring `history.done` instead missed the first two releases, and refused a finished replay.
-In such a directory nothing names the run, so a next job that differs only in its exclusions still takes its chunks as its own. That disk then counts as one lost copy.
+The independent test of this fix showed that a next job with other exclusions still took such chunks as its own. So any revision but those of the job files counts as another job; after an edit, that machine starts empty.
 
 **Rejected.** Letting the leader recognize chunks by their hashes: a machine that was down has no retained step, and two jobs can share step 0.
 

@@ -210,7 +210,10 @@ def test_machine_that_missed_the_end_of_a_deleted_run_answers_no_older_step_of_i
 
 @pytest.mark.slow
 @pytest.mark.parametrize("exclusion", ["", "[[data.exclusions]]\nstart = 0\nstop = 500\n"])
-def test_next_job_keeps_the_chunks_of_machines_with_a_damaged_state(tmp_path, exclusion):
+@pytest.mark.parametrize("has_summary", [True, False])
+def test_next_job_keeps_the_chunks_of_machines_with_a_damaged_state(
+    tmp_path, exclusion, has_summary
+):
     def list_chunk_names():
         return {path.name for path in tmp_path.glob("[ab]/**/step-000000012/*.chunks")}
 
@@ -222,6 +225,8 @@ def test_next_job_keeps_the_chunks_of_machines_with_a_damaged_state(tmp_path, ex
         chunk_names = list_chunk_names()
         for name in "ab":
             (tmp_path / name / "history/state.json").write_bytes(b"")
+            if not has_summary:  # as in an earlier release
+                (tmp_path / name / "history.summary").unlink()
         weeks.start_machines()
         job = write_job_file(tmp_path / "2.toml", seed=7 if exclusion else 8, extra=exclusion)
         weeks.run_week(job, "second")

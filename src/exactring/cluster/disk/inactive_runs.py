@@ -31,7 +31,7 @@ from exactring.cluster.disk.run_summary import (
 from exactring.cluster.protocol import DeletedRun, MachineRuns, StoredRun
 from exactring.decoding import DECODE_ERRORS
 from exactring.files import create_directory, open_output, sync_directory, write_durably
-from exactring.job.spec import hash_job_settings
+from exactring.job.spec import hash_job, hash_job_settings
 
 RUNS_DIRECTORY = "runs"
 _HISTORY_DIRECTORY = "history"  # the last part of a run that a switch moves
@@ -338,5 +338,7 @@ def _summarize_job_file(path: Path) -> RunSummary | None:
 
     A local cluster never switches runs, and the settings hash of a replay is not that of its job.
     """
-    job = None if is_local_machine(path) else next(HistoryStore(path).read_job_files(), None)
-    return RunSummary(hash_job_settings(job), has_ended=True) if job else None
+    if is_local_machine(path) or not (jobs := list(HistoryStore(path).read_job_files())):
+        return None
+    job_hashes = tuple(sorted(map(hash_job, jobs)))
+    return RunSummary(hash_job_settings(jobs[0]), has_ended=True, finished_job_hashes=job_hashes)

@@ -14,7 +14,7 @@ class ForeignRuns:
         self._ended_runs: set[tuple[str, str | None]] = set()  # settings hash and run id
         self._deleted_steps: dict[str, int] = {}  # the last step of each deleted run, by id
         self._same_settings_run_ids: set[str] = set()
-        self._other_job_run_ids: set[str | None] = set()  # they finished without this revision
+        self._other_job_run_ids: set[str] = set()  # they finished without this revision
         self._run_id_sets: set[frozenset[str | None]] = set()  # the runs of each machine
         self._first_seen_at_s: dict[MachineId, float] = {}
 
@@ -38,6 +38,8 @@ class ForeignRuns:
         """A finished run accepts no edit, so a job with other exclusions is the next job."""
         if run.settings_hash != self._settings_hash:
             return False
+        if run.run_id is None and run.finished_job_hashes:  # only its job files are left
+            return self._job_hash in run.finished_job_hashes
         return run.run_id == run_id or not self.is_previous_job(run.run_id)
 
     def is_previous_job(self, run_id: str | None) -> bool:
@@ -94,7 +96,7 @@ class ForeignRuns:
                 self._disconnect_workers(machine)
 
     def _record_finished_run(self, run_id: str | None, job_hashes: tuple[str, ...]) -> None:
-        if job_hashes and self._job_hash not in job_hashes:
+        if run_id and job_hashes and self._job_hash not in job_hashes:
             self._other_job_run_ids.add(run_id)
 
     def _has_deleted_run(self, state: protocol.MachineState) -> bool:
