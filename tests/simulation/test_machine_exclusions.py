@@ -10,9 +10,9 @@ from tests.simulation.world import run_for
 COORDINATOR = "coordinator-0"
 
 
-def create_world(machine_count, seed):
+def create_world(machine_count, seed, zones=""):
     """Return a training world with exactly machine_count machines, and the first one's name."""
-    world = create_large_world(machine_count, seed, timeout_s=1.0, step_count=1200)
+    world = create_large_world(machine_count, seed, timeout_s=1.0, step_count=1200, zones=zones)
     for name in sorted(world.workers)[machine_count:]:
         kill_machines(world, [name])
         del world.workers[name], world.disks[name]

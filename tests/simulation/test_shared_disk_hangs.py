@@ -62,6 +62,20 @@ def test_quarantined_machines_with_working_disks_count_against_a_majority():
     assert set(names[2:4]) <= set(get_status(world).quarantined_machines)
 
 
+@pytest.mark.parametrize("hung_zones", ["a", "ab"])
+def test_the_job_continues_without_a_larger_zone_whose_disks_hang(hung_zones):
+    world, _ = create_world(6, 0, zones="aab")
+    names = sorted(name for name in world.workers if world.zones[name] in hung_zones)
+    assert len(names) == (4 if hung_zones == "a" else 6)
+    stall_disks(world, names, 1000)
+    run_for(world, 6)
+    if hung_zones == "a":
+        run_until_event(world, "saved")
+    status = get_status(world)
+    expected = ("running", tuple(names)) if hung_zones == "a" else ("paused", ())
+    assert (status.state, status.quarantined_machines) == expected
+
+
 def test_a_stop_does_not_wait_for_a_hang_of_all_disks():
     world, _ = create_world(3, 0)
     stall_disks(world, world.workers, 1000)

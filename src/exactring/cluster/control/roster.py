@@ -388,8 +388,8 @@ class Roster:
                 stalls_s[key] = max(stall_s, stalls_s.get(key, 0.0))
         machines = self.machines.values() if stalls_s and not is_ending else ()
         # A disk that is already quarantined must not make the next single hang a majority.
-        counted_ids = {m.id for m in machines if not (m.id in stalls_s and self.find_quarantine(m))}
-        for finding in self.disk_stalls.find_hung_disks(stalls_s, counted_ids):
+        counted = (m for m in machines if not (m.id in stalls_s and self.find_quarantine(m)))
+        for finding in self.disk_stalls.find_hung_disks(stalls_s, {m.id: m.zone for m in counted}):
             self.report_finding(finding)
         return silent_workers
 

@@ -1,9 +1,10 @@
 """Telling one machine's hung disk from a hang of a file system that most machines share."""
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.record import MachineId
 
@@ -29,18 +30,28 @@ class DiskStalls:
         return self._context.now_s < self._shared_until_s
 
     def find_hung_disks(
-        self, stalls_s: Mapping[MachineId, float], counted_ids: Collection[MachineId]
+        self, stalls_s: Mapping[MachineId, float], zones: Mapping[MachineId, str | None]
     ) -> list[Finding]:
-        """Return a finding for each hung disk, but none for counted_ids if most of them stall.
+        """Return a finding for each hung disk, but none for the keys of zones if most stall.
 
         stalls_s has the stalls above suspect_stall_s.
         """
         context = self._context
-        if 2 * sum(key in counted_ids for key in stalls_s) > len(counted_ids):
+        stalled_zones = [zones[key] for key in stalls_s if key in zones]
+        if 2 * len(stalled_zones) > len(zones) and not _is_zone_failure(stalled_zones, zones):
             self._shared_until_s = context.now_s + MAX_STALL_SKEW * context.timeout_s
         limit_s = self._stall_limit * context.timeout_s
         hung_ids = [key for key, stall_s in stalls_s.items() if stall_s > limit_s]
-        waiting_ids = {key for key in hung_ids if self.is_shared and key in counted_ids}
+        waiting_ids = {key for key in hung_ids if self.is_shared and key in zones}
         self.waiting_names = [key.name for key in waiting_ids]
         blamed_ids = (key for key in hung_ids if key not in waiting_ids)
         return [Finding(key, "hung", DISK_STALL_REASON) for key in blamed_ids]
+
+
+def _is_zone_failure(
+    stalled_zones: list[str | None], zones: Mapping[MachineId, str | None]
+) -> bool:
+    """Return whether all stalls are in one zone, without which the job can still save."""
+    zone, *other_zones = set(stalled_zones)
+    outside_count = sum(item != zone for item in zones.values())
+    return zone is not None and not other_zones and outside_count >= MIN_HOLDER_COUNT
