@@ -14,7 +14,7 @@ ran over 4,000 trials on an overloaded host:
 | `near "PRAEMA": syntax error` | 1 | [A damaged statement](bug-new-damaged-statement-stalls.md); fixed |
 | `train` ends with an error | 1 | The injected crashes reached its limit of restarts, as documented |
 
-Wherever a restart followed, it ended the stall.
+Wherever a restart followed, it ended the stall. As a control, 5,000 trials of that variant without flips, of which about 1,000 killed the coordinator, had no stall.
 
 **Considered, and not built.** Ending the term after any long save would cover the first two rows. But a slow link or disk looks the same, a new leader needs a larger quorum than
 a running one, and a new term does not repair damaged code. It would trade a rare stall for pauses of healthy clusters.
