@@ -3,6 +3,7 @@
 import signal
 import sys
 
+import psutil
 import pytest
 
 from exactring.cluster.disk.history import HistoryStore
@@ -119,3 +120,18 @@ def test_machines_are_not_released_beside_replacements_that_no_leader_has_seen(
         for machine in machines:
             machine.terminate()
         assert [machine.wait(TIMEOUT_S) for machine in machines] == [5, 5]
+
+
+def test_restarted_worker_knows_that_its_leader_was_lost(tmp_path, weeks):  # noqa: F811
+    machines = weeks.start_machines("--workers", 1, "--threads", 1)
+    job = write_job_file(tmp_path / "1.toml", commands.ENDLESS_STEP_COUNT)
+    with weeks.start_week(job, "first"):
+        commands.wait_for_progress(weeks.url)
+    supervisor = psutil.Process(machines[0].pid)
+    [worker] = supervisor.children()
+    worker.kill()
+    [worker] = wait_until(lambda: [p for p in supervisor.children() if p != worker], TIMEOUT_S)
+    wait_until(lambda: any(c.status == "LISTEN" for c in worker.net_connections()), TIMEOUT_S)
+    for machine in machines:
+        machine.terminate()
+    assert [machine.wait(TIMEOUT_S) for machine in machines] == [5, 5]

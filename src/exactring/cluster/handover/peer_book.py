@@ -32,6 +32,7 @@ _PEERS_FILE, _LOCK_FILE = "peers.json", "peers.lock"
 # One byte for each peer, at the hash of its name. The supervisor shares it with its forks. Unlike a
 # file it works on a full disk, and it lapses when the machine stops, and so may miss a notice.
 _peer_states = mmap.mmap(-1, 1 << 22)
+_job_running_flag = mmap.mmap(-1, 1)  # shared likewise, so that it outlives a worker's restart
 
 
 class PeerState(enum.IntEnum):
@@ -56,6 +57,15 @@ def read_peers(directory: Path) -> Peers:
 
 def is_other_cluster(peers: Peers, coordinator_urls: Iterable[str]) -> bool:
     return bool(peers.coordinator_urls) and set(peers.coordinator_urls).isdisjoint(coordinator_urls)
+
+
+def is_job_running() -> bool:
+    """Return whether a leader has had this machine train, and none has announced an end since."""
+    return bool(_job_running_flag[0])
+
+
+def set_job_running(is_running: bool) -> None:
+    _job_running_flag[0] = is_running
 
 
 def get_peer_state(directory: Path, name: str) -> PeerState:

@@ -17,6 +17,7 @@ from exactring.cluster.disk.inactive_runs import (
     store_run_summary,
 )
 from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
+from exactring.cluster.handover.peer_book import set_job_running
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.processes import (
     BLOCKED_LOOP_TIMEOUT_FACTOR,
@@ -243,7 +244,8 @@ class _WorkerProcess:
                 self._link_reports.surveyed_number = number
                 self._training.survey(number, send)
             case protocol.Start():
-                self._training.job_end.has_trained = self._departure.is_job_running = True
+                self._training.job_end.has_trained = True
+                set_job_running(True)
                 self._training.start(message, send)
             case protocol.Prepare():
                 self._training.prepare_generation(message, send)
@@ -287,7 +289,7 @@ class _WorkerProcess:
                 disk_id = self._machine.disk_id
                 self._history_thread.submit(lambda: restart_for_switch(resources, disk_id, message))
             case protocol.CoordinatorStopped():
-                self._departure.is_job_running = False
+                set_job_running(False)
                 self._history_thread.submit(lambda: record_job_end(resources))
             case protocol.Done():
                 send(protocol.DoneReceived())
@@ -303,7 +305,8 @@ class _WorkerProcess:
     def _end_job(self) -> None:
         resources = self._resources
         self._history_thread.submit(lambda: record_job_end(resources))
-        self._departure.is_leader_exit_planned, self._departure.is_job_running = True, False
+        self._departure.is_leader_exit_planned = True
+        set_job_running(False)
         if resources.settings.exit_when_done and not self._exit_requested.is_set():
             self._is_done = True
             self._departure.receive_release(protocol.Release(is_handed_over=False))

@@ -15,7 +15,12 @@ from exactring.cluster.handover.final_attempts import (
     compute_handover_timeout_s,
     describe_shortfall,
 )
-from exactring.cluster.handover.peer_book import confirm_addresses, is_other_cluster, read_peers
+from exactring.cluster.handover.peer_book import (
+    confirm_addresses,
+    is_job_running,
+    is_other_cluster,
+    read_peers,
+)
 from exactring.cluster.handover.peer_client import PeerClient
 from exactring.cluster.handover.sender import CopySender
 from exactring.cluster.handover.votes import balance_votes
@@ -42,7 +47,6 @@ class Departure:
         self._directory = resources.settings.data_directory
         self.is_announced = False  # each leader is sent a Leaving message
         self.is_leader_exit_planned = False
-        self.is_job_running = False  # a leader has had it train, and none has announced an end
         self._is_released = False
         self._started_at_s = time.monotonic()
         self._is_handed_over = asyncio.Event()
@@ -72,7 +76,7 @@ class Departure:
         """Machines may then have started that no list of peers names."""
         is_absent = not self._resources.is_connected or self._training.job_end.is_leader_silent()
         has_notice = self._is_released or self.is_leader_exit_planned
-        return self.is_job_running and is_absent and not has_notice
+        return is_job_running() and is_absent and not has_notice
 
     def announce(self, send: Send) -> None:
         """A worker that exits because the job is done is released already."""
