@@ -6,7 +6,7 @@
 
 **Cause.** Only the selected cells were recorded. `1.6e+07` was recorded as an exact long key, and the rounded cells beside it were not.
 
-**Fix.** The rounded cells of every accepted chunk are recorded, so later inputs may have them too.
+**Fix.** The rounded cells of all included rows are recorded, so later inputs may have them too.
 
 **Test.** `test_file_with_rounded_cells_beside_an_excluded_one_stays_accepted` in `tests/data/test_respelled_inputs.py`.
 

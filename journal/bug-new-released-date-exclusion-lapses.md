@@ -12,6 +12,8 @@ If the order of day and month is unknown, a day that only one order excludes is 
 **Rejected.** Storing the dates that are found: an exclusion of dates refuses each invalid cell of an ignored column, which the earlier release accepted. Learning the date from the selected cells: the first input after the upgrade may already have ISO dates.
 
 **Limits.** Times and other spellings are not found. In a column that is no feature, that release stored no order, so `04/03/2020` follows the current one. The changelog asks to give such exclusions again.
+Both are open, and `test_released_time_or_unordered_date_is_excluded_or_refused` is expected to fail. The search does not scale to times: 300 years have 9 billion seconds for each spelling.
+Spelling each cell's time in every pattern was not tried. For the order no fix is possible: the bundle is the same whether `03/04/2020` was in March or April.
 
 **Test.** `tests/data/test_released_dates.py`.
 

@@ -10,4 +10,7 @@
 
 **Test.** `test_exact_round_amounts_are_accepted` in `tests/data/test_respelled_inputs.py`.
 
-**Cost.** Keys that were rounded to under 5 digits count as exact beside such a cell, unless they have a spreadsheet's form.
+The independent test of this fix found that one intact `99999` let 399 keys like `8.66E+08` escape. So that exemption needs at most 16 distinct such texts in the chunk
+(`test_many_short_mantissas_beside_an_intact_key_are_refused`).
+
+**Cost.** Up to 16 distinct keys that were rounded to under 5 digits count as exact beside such a cell, unless they have a spreadsheet's form.

@@ -5,20 +5,43 @@ import contextlib
 import pytest
 
 from exactring.errors import InputError
+from exactring.ingest.options import Dialect
 from tests.data.test_exact_exclusions import select_rows
 from tests.data.test_respelled_keys import prepare_released_exclusion
 from tests.support.exclusions import exclude_values
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R writes 123457000000 alike")
-def test_single_rounded_key_beside_intact_keys_is_excluded_or_refused(preparer):
-    keys = ["123456789012", "123457000001"]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exact number has the same text")
+@pytest.mark.parametrize(
+    ("keys", "rounded_key"),
+    [
+        (["123456789012", "123457000001"], "1.23457e+11"),
+        (["865612345", "99999"], "8.66E+08"),
+        (["123456007", "99999"], "1.2345601E8"),
+    ],
+)
+def test_single_rounded_key_beside_intact_keys_is_excluded_or_refused(preparer, keys, rounded_key):
     select_rows(preparer, keys, exclude_values("id", keys[0]), keys=["id"])
     with contextlib.suppress(InputError):
-        assert select_rows(preparer, ["1.23457e+11", keys[1]], preprocessing=preparer.output) == [0]
+        assert select_rows(preparer, [rounded_key, keys[1]], preprocessing=preparer.output) == [0]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only usual layouts are tried")
 def test_released_key_of_a_rare_layout_is_excluded_without_its_separators(preparer):
     prepare_released_exclusion(preparer, ["123/456/7890", "A"])
     assert select_rows(preparer, ["1234567890", "A"], preprocessing=preparer.output) == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its digest shows no time or order")
+@pytest.mark.parametrize(
+    ("cells", "later_cells"),
+    [
+        (["15/03/2020 10:30", "16/03/2020 10:30"], ["2020-03-15 10:30", "2020-03-16 10:30"]),
+        (["03/04/2020", "16/03/2020"], ["04/03/2020", "03/16/2020"]),
+    ],
+)
+def test_released_time_or_unordered_date_is_excluded_or_refused(preparer, cells, later_cells):
+    options = {"ignore": ["id"], "dialect": Dialect(reader_version=3)}
+    select_rows(preparer, cells, exclude_values("id", cells[0]), **options)
+    with contextlib.suppress(InputError):
+        assert select_rows(preparer, later_cells, preprocessing=preparer.output) == [0]

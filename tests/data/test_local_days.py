@@ -4,12 +4,14 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
+from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.data.test_exact_exclusions import select_rows
 from tests.support.exclusions import (
     exclude_range,
     exclude_values,
     list_excluded,
+    list_job_excluded,
     write_bundle_preprocessing,
 )
 
@@ -84,3 +86,14 @@ def test_instant_at_midnight_does_not_make_a_column_one_of_days(preparer):
     assert select_rows(preparer, cells, exclude_values("id", cells[1]), ignore=["id"]) == [1]
     cells = [MIDNIGHTS[1], "2020-03-15T01:00:00+01:00"]
     assert select_rows(preparer, cells, preprocessing=preparer.output) == [1]
+
+
+def test_job_needs_an_offset_where_prepare_reads_local_midnights_as_days(preparer):
+    select_rows(preparer, DAYS, exclude_values("id", DAYS[3]), keys=["id"])
+    assert select_rows(preparer, MIDNIGHTS, preprocessing=preparer.output) == [3]
+    dataset, section = preparer.output, f'column = "id"\nvalues = [{MIDNIGHTS[1]}]'
+    with pytest.raises(InputError, match="write the times with their offset"):
+        list_job_excluded(dataset, 'column = "id"\nvalues = [2020-03-15]')
+    assert list_job_excluded(dataset, section) == [1]
+    bundle = write_bundle_preprocessing(dataset, section)
+    assert select_rows(preparer, MIDNIGHTS, preprocessing=bundle) == [1, 3]

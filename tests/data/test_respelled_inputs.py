@@ -142,3 +142,21 @@ def test_exact_round_amounts_are_accepted(preparer, reader_version, cells):
     options = {"categorical": ["id"], "dialect": api.Dialect(reader_version=reader_version)}
     assert select_rows(preparer, cells, exclude_values("id", "25000000"), **options) == [0]
     assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
+
+
+def test_many_short_mantissas_beside_an_intact_key_are_refused(preparer):
+    keys, exclusion = range(123456789, 900000000, 19191919), exclude_values("id", "123456789")
+    assert select_rows(preparer, [*map(str, keys)], exclusion, keys=["id"]) == [0]
+    with pytest.raises(InputError, match="stands for several integers"):
+        select_rows(preparer, [*map("{:.2E}".format, keys), "99999"], preprocessing=preparer.output)
+
+
+@pytest.mark.parametrize(
+    ("ends", "rows"), [(("1", "1000"), [(2, 3)]), (("300000000000", "400000000000"), [])]
+)
+def test_excluded_rounded_cell_beside_a_range_allows_no_rounded_keys(preparer, ends, rows):
+    cells = ["123456789012", "223456789012", "3.23457E+11"]
+    filters = exclude_values("id", cells[0]), exclude_range("id", *ends)
+    assert select_rows(preparer, cells, *filters, keys=["id"], excluded_rows=rows) == [0, 2]
+    with pytest.raises(InputError, match="stands for several integers"):
+        select_rows(preparer, ["1.23457E+11", "2.23457E+11"], preprocessing=preparer.output)

@@ -37,6 +37,8 @@ _JAVA_TEXT = r"\.\d+E(?:[7-9]|1[0-5])\s*$"  # the shortest exact digits of a flo
 _SPREADSHEET_TEXT = r"^\s*-?[1-9](?:[.,]\d{1,5})?E\+1[1-5]\s*$"
 _ROUNDED_TEXT = r"^-?\d(?:[.,]\d+)?[eE]\+1[6-9]$"  # a 64-bit key, as the text of a float
 _INTEGRAL_FLOAT_TEXT = r"^(?:[1-9]\d{7,14}\.0|[1-9]\.\d+[eE]\+?0*(?:[7-9]|1[0-4]))$"
+_MAX_ROUND_AMOUNT_COUNT = 16
+_RANGE_PREFIX = "range "  # of the shapes that only ranges use, so they cancel none of the values
 _MIN_FLOAT32_EVIDENCE_BITS = 24  # random exact keys have so many with a probability of 2^-24
 
 
@@ -72,12 +74,18 @@ def list_value_readings(values: Column) -> set[CellReading]:
 def record_selection(
     notation: Notation, name: str, readings: Collection[CellReading], is_range: bool
 ) -> None:
-    """A range needs only ambiguous and long cells, and reads a numeric feature as it is."""
+    """A range needs only the marks of ambiguous cells, and reads a numeric feature as it is."""
     if not is_range:
         notation.record_selection(name, readings)
     elif notation.get_feature_kind(name) != "number":
-        shapes = {*AMBIGUOUS_PATTERNS, *ROUNDED_SHAPES, *ROUNDED_SHAPES.values()}
-        notation.record_selection(name, (x for x in readings if x.shape in shapes))
+        notation.record_selection(name, (x for x in readings if x.shape in AMBIGUOUS_PATTERNS))
+
+
+def record_rounded_cells(column: Column, is_accepted: Mask, prefix: str = "") -> None:
+    """Record the rounded cells of the rows is_accepted, since the next input may have them too."""
+    masks, kind = _find_rounded_cells(column), column.notation.get_kind(column.name)
+    shapes = [prefix + shape for shape, mask in masks.items() if (mask & is_accepted).any()]
+    column.notation.record_selection(column.name, [CellReading(kind=kind, shape=x) for x in shapes])
 
 
 def refuse_rounded_keys(column: Column, integer_shapes: Collection[str]) -> None:
@@ -94,14 +102,18 @@ def refuse_rounded_keys(column: Column, integer_shapes: Collection[str]) -> None
 
 
 def _refuse_rounded_ends(
-    column: Column, ends: Collection[float], integer_shapes: Collection[str]
+    column: Column, ends: Collection[float], stored_shapes: Collection[str]
 ) -> None:
     """Raise CellError for a float that stands for integers on both sides of one of ends.
 
-    Unless the column had integers of integer_shapes, a float32 or the end itself is an amount.
+    Unless stored_shapes shows only exact integers, a float32 or the end itself is an amount.
     """
     for shape, is_rounded in _find_rounded_cells(column).items():
-        had_integers, rows = ROUNDED_SHAPES[shape] in integer_shapes, np.flatnonzero(is_rounded)
+        shapes, rows = (
+            {x.removeprefix(_RANGE_PREFIX) for x in stored_shapes},
+            np.flatnonzero(is_rounded),
+        )
+        had_integers = ROUNDED_SHAPES[shape] in shapes and shape not in shapes
         if shape == "float32" and not had_integers:
             continue
         values = parse_numbers(part := column.take_rows(rows))
@@ -147,14 +159,19 @@ class ReadingMatcher:
         is_match = self.match_cells(column).copy()
         if self.long_ends:
             _refuse_rounded_ends(column, self.long_ends, [item.shape for item in stored])
+            record_rounded_cells(column, np.ones_like(is_match), _RANGE_PREFIX)
         if is_match.any():
             selected = list_readings(column.take_rows(np.flatnonzero(is_match)))
             # Only the other rows show whether a text like 1.23457e+11 is rounded.
             selected = {item for item in selected if item.shape not in ROUNDED_SHAPES}
             record_selection(notation, name, selected, self.is_range)
-        kind = notation.get_kind(name)  # the next input may have the same rounded cells
-        rounded = [CellReading(kind=kind, shape=x) for x in _find_rounded_cells(column)]
-        record_selection(notation, name, rounded, self.is_range)
+            if self.long_ends:
+                shapes = [x.shape for x in selected if x.shape in ROUNDED_SHAPES.values()]
+                notation.record_selection(
+                    name, [CellReading(shape=_RANGE_PREFIX + x) for x in shapes]
+                )
+            elif not self.is_range:
+                record_rounded_cells(column, is_match)
         for reading, mask in self._find_differences(column, readings):
             if len(rows := np.flatnonzero(mask & ~is_match)) > 0:
                 part = replace(column.take_rows(rows), notation=build_notation(reading))
@@ -244,8 +261,9 @@ def _find_short_mantissas(cells: pa.Array) -> Mask:
     # 1e+09 is also an exact placeholder beside shorter keys, unless no cell has more digits.
     min_digit_count = 1 if digit_counts.max() < 3 and len(cells) > 1 else 3
     is_short = (exponents >= digit_counts.max()) & (digit_counts >= min_digit_count)
-    # A writer that rounds 1.25e+08 to so few digits would not write 750000.
-    is_short &= digit_counts[has_exponent].max() >= min(digit_counts.max(), 5)
+    # A few distinct cells like 1.25e+08 beside a longer one like 750000 are round amounts.
+    if len(pc.unique(cells.filter(has_exponent))) <= _MAX_ROUND_AMOUNT_COUNT:
+        is_short &= digit_counts[has_exponent].max() >= min(digit_counts.max(), 5)
     # Beside intact keys, few exact ones have a long mantissa and still end in several zeros.
     is_suspect = (exponents > digit_counts[has_exponent].max()) & (digit_counts >= 5)
     is_short |= is_suspect & (is_suspect.sum() > 1 + len(cells) // 100)

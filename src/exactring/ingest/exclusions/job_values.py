@@ -16,6 +16,7 @@ from exactring.datasets.stored_notation import NOTATION_NAME, StoredNotation, re
 from exactring.errors import InputError
 from exactring.ingest.exclusions.cell_readings import list_value_readings, refuse_rounded_keys
 from exactring.ingest.exclusions.filters import classify_values, is_date_bound
+from exactring.ingest.exclusions.local_days import RESTORED_READING, ZONED_TIME
 from exactring.ingest.exclusions.option_values import (
     build_value_column,
     list_ambiguous_numbers,
@@ -56,7 +57,14 @@ def check_number_strings(column_filter: ColumnFilter) -> None:
 def check_date_values(directory: Path, column_filter: ColumnFilter, rules: ValueRules) -> None:
     """Refuse a text that --date-format may make another date than rules, which are hashed, do."""
     notation, spelling = read_notation(directory), column_filter.column
+    readings = (notation.cell_readings or {}).get(normalize_name(spelling), ())
     for text in list_filter_texts(column_filter):
+        if RESTORED_READING in readings and text and not re.search(ZONED_TIME, text):
+            raise InputError(
+                f"the exclusion on column {spelling!r} has {text!r}, but that column of days was "
+                "exported as local midnights, which a job compares in UTC; write the times with "
+                "their offset, or pass the exclusion to `prepare`"
+            )
         if notation == StoredNotation() and _FORMAT_DEPENDENT.fullmatch(text):
             problem = f"depends on the --date-format in {directory / NOTATION_NAME}, a missing file"
         elif notation.date_rules and _read_period(spelling, text, rules) not in (

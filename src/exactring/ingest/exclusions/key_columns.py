@@ -43,6 +43,7 @@ from exactring.ingest.exclusions.job_values import (
     check_date_values,
     check_number_strings,
 )
+from exactring.ingest.exclusions.local_days import RESTORED_READING, restore_days
 from exactring.ingest.exclusions.matchers import FilterMatcher, build_matcher
 from exactring.ingest.exclusions.range_variants import build_range_variant_matchers
 from exactring.ingest.exclusions.selected_records import SelectedRecords
@@ -110,6 +111,8 @@ def _format_missing_keys(column: Column, is_date: bool) -> pa.Array:
 
 def _format_present_keys(column: Column, kind: ColumnKind, is_exact: bool) -> pa.Array:
     if kind == "date":
+        if is_exact and restore_days(column) is not column:
+            column.notation.record_keys(column.name, [RESTORED_READING])
         seconds = parse_dates(column)
         if is_exact:
             column.notation.record_keys(column.name, list_day_readings(column, seconds))

@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.errors import InputError
 from exactring.ingest.exclusions.filters import compare_dates, compare_texts, is_date_bound
-from exactring.ingest.exclusions.local_days import restore_days
+from exactring.ingest.exclusions.local_days import ZONED_TIME, restore_days
 from exactring.ingest.exclusions.option_values import (
     build_value_column,
     list_filter_texts,
@@ -47,7 +47,6 @@ from exactring.ingest.tables.values.text import build_text_array
 _NUMBER = r"^[-+]?(?:\d+(?:\.\d+)?(?:[eE][-+]?\d{1,3})?|(?i:inf|infinity))$"
 # A fiscal year sorts as text, and no date has 00 or over 31 in the middle, as a sort code may.
 _SORTABLE_CODE = re.compile(r"(?i:[fc]y ?\d+)|\d\d-(?:00|3[2-9]|[4-9]\d)-\d\d")
-_ZONED_TIME = r"(?i):\d\d.*(?:z|utc|gmt|[-+]\d\d)"
 _OPERATORS = {"greater_equal": operator.ge, "less_equal": operator.le}
 
 
@@ -177,7 +176,7 @@ def _compare_instants(column: Column, name: str, end: str) -> Mask:
 
     Only an end with a time zone compares a local midnight as an instant in a column of days.
     """
-    if not re.search(_ZONED_TIME, end):
+    if not re.search(ZONED_TIME, end):
         column = restore_days(column)
     is_match = compare_dates(column, name, end)
     if fraction := re.search(FRACTION_PATTERN, end):

@@ -1,5 +1,6 @@
 """Which rows of a chunk the exclusions by value of one `prepare` select together."""
 
+import contextlib
 import functools
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Sequence
@@ -26,6 +27,7 @@ from exactring.ingest.exclusions.cell_readings import (
     ReadingMatcher,
     list_long_ends,
     list_value_readings,
+    record_rounded_cells,
     record_selection,
 )
 from exactring.ingest.exclusions.day_readings import record_days
@@ -35,7 +37,7 @@ from exactring.ingest.exclusions.range_variants import build_range_variant_match
 from exactring.ingest.exclusions.released_dates import ReleasedDateMatcher
 from exactring.ingest.key_variants import VariantMatcher
 from exactring.ingest.options import ColumnFilter, normalize_name
-from exactring.ingest.tables.chunk import Chunk, Column, Mask, convert_to_mask
+from exactring.ingest.tables.chunk import CellError, Chunk, Column, Mask, convert_to_mask
 from exactring.ingest.tables.values.keys import find_hidden_keys, list_global_codes
 from exactring.ingest.tables.values.notation import FixedNotation, Notation
 from exactring.ingest.tables.values.text import build_text_array
@@ -202,6 +204,11 @@ class RowFilter:
         for variants in self._variant_matchers if checks_cells else ():
             if len(rows := np.flatnonzero(~is_excluded)) > 0:
                 variants.check_included_cells(get_column(variants.name).take_rows(rows))
+        for name in {
+            item[0] for item in self._matchers if not item[2] and is_exact and checks_cells
+        }:
+            with contextlib.suppress(CellError):  # an excluded row may have an invalid cell
+                record_rounded_cells(get_column(name), ~is_excluded)
         return is_excluded
 
     def list_functions(self) -> dict[tuple[str, int], Callable[[Column], Mask]]:
