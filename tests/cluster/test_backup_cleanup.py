@@ -65,6 +65,19 @@ def test_an_interrupted_cleanup_is_completed(train_until, tmp_path, is_newest_da
     assert list_shards(tmp_path, 10) and list_shards(tmp_path, 15)
 
 
+def test_a_damaged_step_does_not_displace_an_intact_one(train_until, tmp_path):
+    earlier = shutil.copytree(tmp_path / "backup", tmp_path / "earlier")
+    train_until(10)
+    train_until(15)
+    shutil.copytree(earlier, backup := tmp_path / "backup", dirs_exist_ok=True)
+    flip_bit(list_shards(tmp_path, 10)[0])
+    for _ in range(2):
+        BackupStore(backup).delete_old_steps(15, ())
+        assert [bool(list_shards(tmp_path, step)) for step in (5, 10, 15)] == [True, False, True]
+    flip_bit(list_shards(tmp_path, 15)[0])
+    assert BackupStore(backup).read_history().record.step == 5
+
+
 def test_a_failed_upload_keeps_the_same_step_of_an_earlier_leader(train_until, tmp_path):
     train_until(10)
     manifests = {path: path.read_bytes() for path in tmp_path.glob("backup/manifests/step-*10-*")}

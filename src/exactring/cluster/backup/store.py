@@ -276,16 +276,20 @@ class BackupStore:
             write_file(self.directory / MANIFESTS_NAME / name, msgspec.json.encode(manifest))
 
     def delete_old_steps(self, head_step: int, retained_steps: Collection[int]) -> None:
-        """Delete what precedes the newest manifests up to head_step, except retained_steps."""
+        """Delete all but the newest intact steps up to head_step, except retained_steps.
+
+        A damaged step among those keeps its manifest, which may have an edit.
+        """
         steps = {step for step, _, _ in self._list_manifests() if step <= head_step}
         # A manifest may lack its shards: see MANIFEST_TIMEOUT_S.
-        uploaded_steps = filter(self.checkpoints.list_step_files, sorted(steps, reverse=True))
-        first_step = min(itertools.islice(uploaded_steps, RETAINED_MANIFEST_COUNT), default=0)
+        uploaded_steps = list(filter(self.checkpoints.list_step_files, sorted(steps, reverse=True)))
+        kept_steps = self._choose_kept_steps(uploaded_steps)
+        first_step, other_steps = min(kept_steps, default=0), {*uploaded_steps} - {*kept_steps}
         for step, path in (*self._list_steps(MANIFESTS_NAME), *self._list_steps(_LEDGERS_NAME)):
             if step < first_step:
                 self.checkpoints.delete_file(path)
         for step, _ in self._list_steps(CHECKPOINTS_NAME):
-            if step < first_step and step not in retained_steps:
+            if (step < first_step or step in other_steps) and step not in retained_steps:
                 with suppress(OSError):  # a worker of another user may own the directory
                     self.checkpoints.delete_step(step)
 
@@ -339,6 +343,21 @@ class BackupStore:
                 self.checkpoints.delete_unindexed_uploads(
                     step, state_byte_count, owner.is_from_exited_process
                 )
+
+    def _choose_kept_steps(self, steps: list[int]) -> list[int]:
+        """Return the first of steps and the next intact ones; the first ones if too few are."""
+
+        def is_step_intact(step: int) -> bool:
+            with suppress(OSError):  # an unreadable step is no fallback
+                return any(map(self.is_intact, self.read_manifests(step)))
+            return False
+
+        if len(steps) > RETAINED_MANIFEST_COUNT:
+            intact_steps = filter(is_step_intact, steps[1:])
+            kept_steps = [steps[0], *itertools.islice(intact_steps, RETAINED_MANIFEST_COUNT - 1)]
+            if len(kept_steps) == RETAINED_MANIFEST_COUNT:
+                return kept_steps
+        return steps[:RETAINED_MANIFEST_COUNT]
 
     def _is_newest_intact(self, manifest: BackupManifest, manifests: list[BackupManifest]) -> bool:
         """A damaged one of a later step may have been written before manifest's edit."""
