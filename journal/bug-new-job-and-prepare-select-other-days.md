@@ -6,7 +6,9 @@
 
 **Cause.** The key file has instants in UTC, and a job's selection must depend only on the dataset hash.
 
-**Fix.** Such a dataset records that, and a job on it or its successors is refused unless its times have an offset.
+**Fix.** Such a dataset records that, and a job on it is refused unless its times have an offset.
+The independent test of this fix found that later datasets of plain days were refused too, as was `+00:00`. The record now needs a changed instant, and does not carry over
+(`test_job_needs_no_offset_on_a_dataset_whose_keys_are_whole_days`).
 
 **Rejected.** Writing the days to the key file was built. It makes the dataset hash depend on which readings were carried over, which `rebuild` would have to repeat.
 

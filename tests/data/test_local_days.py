@@ -97,3 +97,11 @@ def test_job_needs_an_offset_where_prepare_reads_local_midnights_as_days(prepare
     assert list_job_excluded(dataset, section) == [1]
     bundle = write_bundle_preprocessing(dataset, section)
     assert select_rows(preparer, MIDNIGHTS, preprocessing=bundle) == [1, 3]
+
+
+@pytest.mark.parametrize("exports", [[MIDNIGHTS, DAYS], [[f"{x}T00:00:00+00:00" for x in DAYS]]])
+def test_job_needs_no_offset_on_a_dataset_whose_keys_are_whole_days(preparer, exports):
+    select_rows(preparer, DAYS, exclude_values("id", DAYS[3]), keys=["id"])
+    for cells in exports:
+        assert select_rows(preparer, cells, preprocessing=preparer.output) == [3]
+    assert list_job_excluded(preparer.output, 'column = "id"\nvalues = [2020-03-15]') == [1]

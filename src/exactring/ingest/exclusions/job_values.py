@@ -16,7 +16,7 @@ from exactring.datasets.stored_notation import NOTATION_NAME, StoredNotation, re
 from exactring.errors import InputError
 from exactring.ingest.exclusions.cell_readings import list_value_readings, refuse_rounded_keys
 from exactring.ingest.exclusions.filters import classify_values, is_date_bound
-from exactring.ingest.exclusions.local_days import RESTORED_READING, ZONED_TIME
+from exactring.ingest.exclusions.local_days import ZONED_TIME
 from exactring.ingest.exclusions.option_values import (
     build_value_column,
     list_ambiguous_numbers,
@@ -32,6 +32,7 @@ from exactring.ingest.tables.values.dates import (
     list_date_formats,
     parse_date,
 )
+from exactring.ingest.tables.values.key_decisions import RESTORED_READING
 from exactring.ingest.tables.values.notation import FixedNotation, Notation
 from exactring.ingest.tables.values.text import (
     build_text_array,

@@ -34,6 +34,7 @@ from exactring.ingest.exclusions.carried_exclusions import (
     convert_valid_cells,
     digest_tokens,
     match_valid_cells,
+    parse_valid_dates,
 )
 from exactring.ingest.exclusions.cell_readings import list_key_readings
 from exactring.ingest.exclusions.day_readings import list_day_readings
@@ -43,7 +44,7 @@ from exactring.ingest.exclusions.job_values import (
     check_date_values,
     check_number_strings,
 )
-from exactring.ingest.exclusions.local_days import RESTORED_READING, restore_days
+from exactring.ingest.exclusions.local_days import restore_days
 from exactring.ingest.exclusions.matchers import FilterMatcher, build_matcher
 from exactring.ingest.exclusions.range_variants import build_range_variant_matchers
 from exactring.ingest.exclusions.selected_records import SelectedRecords
@@ -58,6 +59,7 @@ from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.tables.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.tables.lines import split_lines
 from exactring.ingest.tables.values.dates import parse_dates
+from exactring.ingest.tables.values.key_decisions import RESTORED_READING
 from exactring.ingest.tables.values.keys import (
     clear_missing_values,
     encode_keys,
@@ -111,11 +113,12 @@ def _format_missing_keys(column: Column, is_date: bool) -> pa.Array:
 
 def _format_present_keys(column: Column, kind: ColumnKind, is_exact: bool) -> pa.Array:
     if kind == "date":
-        if is_exact and restore_days(column) is not column:
-            column.notation.record_keys(column.name, [RESTORED_READING])
         seconds = parse_dates(column)
         if is_exact:
-            column.notation.record_keys(column.name, list_day_readings(column, seconds))
+            readings, restored = list_day_readings(column, seconds), restore_days(column)
+            days = seconds if restored is column else parse_valid_dates(restored)
+            readings += [RESTORED_READING] * (not np.array_equal(days, seconds, equal_nan=True))
+            column.notation.record_keys(column.name, readings)
         ticks = np.nan_to_num(seconds, posinf=2**53, neginf=-(2**53)).astype("datetime64[s]")
         stamps = pa.array(ticks, mask=np.isnan(seconds))
         if is_exact and (fractions := parse_second_fractions(column)).null_count < len(stamps):

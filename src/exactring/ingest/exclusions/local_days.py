@@ -15,7 +15,6 @@ from exactring.ingest.tables.chunk import Column
 from exactring.ingest.tables.values.numbers import match_pattern
 
 DAY_READING, TIME_READING = CellReading(shape="day"), CellReading(shape="time")
-RESTORED_READING = CellReading(shape="local midnight")  # a key file has those as instants
 ZONED_TIME = r"(?i):\d\d.*(?:z|utc|gmt|[-+]\d\d)"
 _MIDNIGHT = r"^\s*(\d{4}-\d\d-\d\d)[T ]00:00(?::00(?:[.,]0+)?)? ?[-+]\d\d(?::?\d\d)?\s*$"
 

@@ -8,6 +8,8 @@ from exactring.datasets.stored_notation import CellReading, ShapeMarks, StoredNo
 
 # The shape of the floats that may be rounded integers, and that of those integers.
 ROUNDED_SHAPES = {"float32": "2^24", "float64": "2^53", "rounded number": "10^7"}
+# Of a key file with instants that `prepare` reads as days. It does not carry over.
+RESTORED_READING = CellReading(shape="local midnight")
 
 
 class ReadingSet:
@@ -44,7 +46,10 @@ class KeyDecisions:
         self, stored: StoredNotation, selected: ReadingSet, overridden_names: Collection[str]
     ) -> StoredNotation:
         """Add the decisions to stored. Its own remain, except those of overridden_names."""
-        readings = {name: set(items) for name, items in (stored.cell_readings or {}).items()}
+        readings = {
+            name: set(items) - {RESTORED_READING}
+            for name, items in (stored.cell_readings or {}).items()
+        }
         for added in (self.keys, selected):
             for name, items in added.decode_readings().items():
                 readings.setdefault(name, set()).update(items)
