@@ -12,6 +12,7 @@ The independent review of this fix showed that a restarted worker forgot its tra
 **Tests.** `test_machines_are_not_released_beside_replacements_that_no_leader_has_seen` and `test_only_two_copies_release_a_machine_that_has_lost_its_leader`. The tester's script passes, also with `--pause`.
 
 **Cost.** A real shutdown after the crash of a running job's last coordinator exits with 5, where the last release exited with 0. The old machines cannot tell the two apart.
+So does a machine that was paused or cut off during the coordinator's planned exit.
 
 **Open, and no fix is possible.** The same happens if the coordinator's exit was planned or the job had ended, or if the old `worker` commands have not trained since their own start.
 A new machine knows only the coordinator's URL, so the old ones have the same files and get the same messages as in an ordinary shutdown, which the released manual lets exit with 0.

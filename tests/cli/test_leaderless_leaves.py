@@ -135,3 +135,21 @@ def test_restarted_worker_knows_that_its_leader_was_lost(tmp_path, weeks):  # no
     for machine in machines:
         machine.terminate()
     assert [machine.wait(TIMEOUT_S) for machine in machines] == [5, 5]
+
+
+def test_shutdown_after_a_recomputation_of_a_stopped_job_exits_with_0(tmp_path, weeks):  # noqa: F811
+    machines = weeks.start_machines("--threads", 1)
+    job = write_job_file(tmp_path / "1.toml", commands.ENDLESS_STEP_COUNT)
+    with weeks.start_week(job, "first") as coordinator:
+        commands.wait_for_progress(weeks.url)
+        step = commands.run_json_command("stop", weeks.url)["saved_step"]
+        wait_until(lambda: len(list(tmp_path.glob("[ab]/history.done"))) == 2, TIMEOUT_S)
+        for path in tmp_path.glob(f"[ab]/checkpoints/step-{step:09d}/*.chunks"):
+            path.unlink()
+        commands.run_command("export", weeks.url, "--output", tmp_path / "bundle")
+        machines += weeks.start_machines("--threads", 1, names="c")
+        wait_until(
+            lambda: all(len(read_peers(tmp_path / n).machines) == 2 for n in "abc"), TIMEOUT_S
+        )
+        terminate_machines([coordinator])
+    terminate_machines(machines)

@@ -245,7 +245,7 @@ class _WorkerProcess:
                 self._training.survey(number, send)
             case protocol.Start():
                 self._training.job_end.has_trained = True
-                set_job_running(True)
+                set_job_running(not self._training.job_end.has_received_done)  # Done is sent once
                 self._training.start(message, send)
             case protocol.Prepare():
                 self._training.prepare_generation(message, send)
