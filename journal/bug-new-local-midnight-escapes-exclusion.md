@@ -19,3 +19,7 @@ A packed key always does.
 **Test.** `tests/data/test_local_days.py`, and `test_days_beside_local_midnights_rebuild` in `tests/audit/test_rebuild.py`.
 
 **Cost.** That dataset parses the dates of a column with exclusions once more; not measured.
+
+**Still open.** The day stays that of UTC if the first input had a single time, or if local midnights directly follow an earlier release's dataset or a lift of the column.
+The two rejected options above were the attempts. An earlier release stored nothing that tells whole days from the instants of `test_instants_keep_their_day_in_utc`.
+`test_day_is_excluded_as_a_local_midnight_without_a_record_of_days` is expected to fail.

@@ -14,3 +14,6 @@ So if an edited Parquet file with a column of bytes fails, `rebuild` tries again
 **Test.** `test_erasure_may_save_a_uuid_as_bytes` in `tests/audit/test_erased_sources.py`, with Polars. Reordered UUIDs are still refused.
 
 **Cost.** A `rebuild` of such a file makes up to twice as many attempts.
+
+**Still open.** If another used column has texts of exactly 16 bytes as plain bytes, the second attempt reads those as UUIDs too, and `rebuild` exits with 4. Trying each subset of such columns was not built.
+`test_erasure_may_save_a_uuid_as_bytes_beside_texts_of_16_bytes` is expected to fail.

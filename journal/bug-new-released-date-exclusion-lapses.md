@@ -20,3 +20,5 @@ For the order no fix is possible: the bundle is the same whether `03/04/2020` wa
 **Test.** `tests/data/test_released_dates.py`.
 
 **Cost.** Under 10 s once for each `prepare` with such an exclusion on a column of dates (busy host).
+
+The fix needs the item of the kind `released`, which an upgrade with over 1,000,000 text digests omits.

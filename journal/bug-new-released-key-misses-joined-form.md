@@ -16,3 +16,5 @@ and each cell would need all of their hashes. `test_released_key_of_a_rare_layou
 
 **Cost.** Only in such a column: 6.7 s of processor time for each million distinct keys of 8 digits, and 3.6 s with 12 digits (one run of 200,000 keys, busy host). A regular expression for each key and layout took 11.6 s
 with 8 digits, so the separators are inserted by index. Lifting the column and giving its exclusions again ends the cost.
+
+The fix needs the item of the kind `released`, which an upgrade with over 1,000,000 text digests omits.

@@ -1,6 +1,7 @@
 """Edits that no hash of the ledger covers. An expected failure is an open limit."""
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from exactring import api
@@ -36,3 +37,14 @@ def test_chain_hash_covers_an_exclusion_after_the_last_step(tmp_path):
     forge_job(bundle, exclusions=())
     with pytest.raises(MismatchError):
         verify_bundle(bundle, chain_hash)
+
+
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="both columns are read as UUIDs")
+def test_erasure_may_save_a_uuid_as_bytes_beside_texts_of_16_bytes(tmp_path):
+    keys = pa.array([bytes([200 + index] * 16) for index in range(ROW_COUNT)], pa.uuid())
+    codes = pa.array([b"%016d" % index for index in range(ROW_COUNT)])
+    rows = build_rows(0).drop_columns("id").append_column("code", codes)
+    pq.write_table(rows.append_column("id", keys), source := tmp_path / "loans.parquet")
+    bundle = build_bundle(tmp_path, source, keys=["id", "code"], excluded_rows=[(0, 1)])
+    pq.write_table(rows.append_column("id", keys.storage.cast(pa.large_binary()))[1:], source)
+    rebuild_dataset(bundle, source, tmp_path / "rebuilt")

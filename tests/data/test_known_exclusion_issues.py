@@ -7,8 +7,9 @@ import pytest
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.data.test_exact_exclusions import select_rows
+from tests.data.test_local_days import DAYS, MIDNIGHTS
 from tests.data.test_respelled_keys import prepare_released_exclusion
-from tests.support.exclusions import exclude_values
+from tests.support.exclusions import exclude_values, write_bundle_preprocessing
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exact number has the same text")
@@ -45,3 +46,42 @@ def test_released_time_or_unordered_date_is_excluded_or_refused(preparer, cells,
     select_rows(preparer, cells, exclude_values("id", cells[0]), **options)
     with contextlib.suppress(InputError):
         assert select_rows(preparer, later_cells, preprocessing=preparer.output) == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="round amounts have the same texts")
+@pytest.mark.parametrize("pattern", ["{:.5E}", "{:.1f}"])
+def test_rounded_keys_that_a_tool_rewrote_are_excluded_or_refused(preparer, pattern):
+    keys = range(123456789012, 900000000000, 19191919191)
+    select_rows(preparer, [*map(str, keys)], exclude_values("id", str(keys[0])), keys=["id"])
+    cells = [pattern.format(round(key, -6)).replace("+", "") for key in keys]
+    with contextlib.suppress(InputError):
+        assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record shows only whole days")
+@pytest.mark.parametrize(("reader_version", "other_cells"), [(3, []), (4, ["2020-01-01 10:30"])])
+def test_day_is_excluded_as_a_local_midnight_without_a_record_of_days(
+    preparer, reader_version, other_cells
+):
+    options = {"keys": ["id"], "dialect": Dialect(reader_version=reader_version)}
+    select_rows(preparer, [*DAYS, *other_cells], exclude_values("id", DAYS[1]), **options)
+    assert select_rows(preparer, MIDNIGHTS, preprocessing=preparer.output) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="it may be a date or a rounded key")
+@pytest.mark.parametrize(
+    "cells", [["202003", "20200301"], ["201103", "28-03-11", "A", "B"], ["L1", "1.5E25", "A", "B"]]
+)
+def test_code_that_resembles_a_respelled_key_is_accepted(preparer, cells):
+    options = {"ignore": ["id"], "dialect": Dialect(reader_version=3)}
+    select_rows(preparer, cells, exclude_values("id", cells[0]), **options)
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the key file lacks the excluded rows")
+def test_range_of_a_job_accepts_a_key_that_was_excluded_by_index(preparer):
+    cells = ["L100", "L15", "A", "B"]
+    select_rows(preparer, cells, keys=["id"], excluded_rows=[(1, 2)])
+    section = 'column = "id"\nminimum = "L100"\nmaximum = "L199"'
+    bundle = write_bundle_preprocessing(preparer.output, section)
+    assert select_rows(preparer, cells, preprocessing=bundle) == [0, 1]
