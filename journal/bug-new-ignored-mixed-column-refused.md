@@ -12,3 +12,5 @@ Reading such a column as text was rejected: pandas has already turned `007` into
 **Test.** `test_only_a_column_that_is_read_needs_one_type` in `tests/data/test_data_frames.py`.
 
 **Cost.** Such a frame is converted three times (not timed).
+
+**Regression.** The check used `column_names`, which the generated table of `benchmarks/prepare_stream.py` lacks, so `test_the_stream_gives_the_dataset_of_its_table` failed. It now reads the schema.

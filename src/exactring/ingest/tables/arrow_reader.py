@@ -192,7 +192,7 @@ def _slice_table(source: Source, request: ReadRequest, first_row: int) -> Iterat
     errors = source.column_errors
     if request.dialect.reader_version > 3:
         errors = errors | source.altered_columns
-    for name in filter(errors.__contains__, table.column_names):
+    for name in filter(errors.__contains__, table.schema.names):
         raise InputError(
             f"{source.name}: the values of column {name!r} have no common type: "
             f"{errors[name]}; convert them to strings, or ignore the column"
