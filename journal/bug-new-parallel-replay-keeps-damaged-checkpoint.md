@@ -6,6 +6,8 @@
 
 **Fix.** A replay on one host hashes them at its start, and runs each interval with a damaged one again. The interval stays matched meanwhile, so `saved_step` does not move back.
 
+At first this hid the damage from the operator, because no runner loaded the snapshot any more. `test_a_damaged_snapshot_restarts_only_its_interval` showed that, and the coordinator now logs it.
+
 **Rejected.** A copy from the bundle is faster, but the state at an `--until-step` between two checkpoints is in no bundle.
 
 **Cost.** Each resumed `replay` reads its stored checkpoints once.
