@@ -150,7 +150,7 @@ The comparison is with the manual of e7e2432.
 | A3, N14: every connection is mutual TLS | **Newly weaker** in words: a link within one host is only authenticated, and `etcd://` is plaintext | The document. The released manual had both exceptions elsewhere, and the code is unchanged |
 | B2, B3: resume from the saved step; steps only move forward | **Newly weaker** in words: after a recomputation; within a `run_id`, and without `--accept-unknown-saves` | The [document](promise-conflicts.md); the exceptions were on other pages |
 | Once every voter has answered, the leader proceeds | **Newly weaker**: not with two voters, no stored record, and one empty or restored disk | The document and the code, which moved the saved step back |
-| A shutdown of all machines exits with 0 | **Newly weaker**: 5 without a coordinator, if peers vanished without notice | The code, which took silence for a shutdown. But the new sentence also covers an [open regression](bug-new-shutdown-without-notices.md), in which an orderly shutdown exits with 5. So it is in part weakened to match a bug |
+| A shutdown of all machines exits with 0 | **Newly weaker**: 5 without a coordinator, if peers vanished without notice | The code, which took silence for a shutdown. But the new sentence also covers an [open regression](bug-new-shutdown-without-notices.md), in which an orderly shutdown exits with 5. So it is in part weakened to match a bug. Since 63bb4cb, a shutdown after the loss of a running job's coordinator exits with 5 too |
 
 ## New refusals of use that the released manual allows
 
@@ -167,7 +167,7 @@ These were added since d76b007. The changelog's upgrade steps have the earlier o
 | A job's exact float32 digits, its string `"1,5"` for a number, and its dates or periods that `--date-format` reads otherwise | They selected other records, or none | No |
 | A job's dates that a `--date-format` could change, on a copy without `notation.json` | The format is unknown | Yes |
 | `rebuild` with an edited cell in an ignored column of an erased file | The file is altered | No |
-| `init` with weights that overflow at every learning rate | Its job would fail | No |
+| `init` with weights that overflow at every learning rate, except with `--trials 0` | Its job would fail | No |
 | `worker --data-dir` on a directory of `train`; API lists of other than strings or numbers | They damaged the directory, or raised a built-in error | No |
 | A new leader waits after a voter's directory was copied, moved or given another owner: for all of fewer than five voters, and with two and no store, for the operator | It may be a restore | Yes |
 | `stop` and SIGTERM exit with 5 if the backup of an ended job cannot be read | It may be damaged | Yes, during an outage |
@@ -185,10 +185,42 @@ Those that the table omits are as strict.
 | `faults/test_crashes.py` | The readers run throughout again. It still expects a refusal of the old job file, with which e7e2432 went on |
 | `faults/test_failpoints.py`, `test_gray_failures.py` | The original cases run only with `scale` |
 | `model_check/model.py` | It now skips the check of a zone's loss after a transfer between zones. No configuration of e7e2432 has transfers |
-| The xfail for a deleted run | **Weaker**: the older step is still resumed, under a new `run_id`. The known issue became a sentence in `operations.md`. Since [restored](bug-new-stale-voter-revives-deleted-run.md) where a machine has recorded the deletion; the rest is an expected failure again |
+| The xfail for a deleted run | It was **weaker**: the older step was still resumed, under a new `run_id`. Since [restored](bug-new-stale-voter-revives-deleted-run.md) where a machine has recorded the deletion of the same revision. An unrecorded deletion is a known issue and an expected failure again |
 | The xfail for concurrent senders | **Weaker**: one vote each within a timeout, not at once |
-| The xfail for a category like `1.234` | **Weaker**: the new test expects other rows to decide it, and a refusal if none does. **Its known issue was removed, but still holds** |
+| The xfail for a category like `1.234` | **Weaker**: the new test expects other rows to decide it, and a refusal if none does. Its known issue was removed although it held; it is back, with an expected failure |
 | The xfail for many archives | Replaced by a limit of 1 s of CPU time, which tests the symptom |
 | `init --trials 0` reads no record | It trained on up to 16 MiB with large sample weights. Since **restored**, with its test |
-| An undecided category like `2.000` in a semicolon file | A **new refusal**, with an upgrade step |
+| An undecided category like `2.000` in a semicolon file | A **new refusal**, with an upgrade step. Its rule has [changed since](#changes-since-60aac40) |
 | `verify --expect CHAIN_HASH` | It accepts an exclusion past the last step again, and prints that it is not verified |
+
+## Changes since 60aac40
+
+An independent review of the diffs, which ran no test. No test of e7e2432 changed, and no seed or workload of an existing test was reduced.
+Each known issue of the README has a strict expected failure, and each expected failure has a known issue.
+
+| Test | Verdict |
+|---|---|
+| `test_a_coordinator_that_answers_but_never_publishes_exits`, a former xfail | **Weaker** in time: 120 s, not 20 s; the exit took 44 s. Stricter about the exit code and the cause |
+| `test_row_without_a_mark_…` | **Weaker** in a semicolon file: if only 2 is known, `2.000` scores as 2 and is no longer refused. That is a known issue. Stricter with commas and tabs |
+| `test_job_does_not_overflow[64-0-…]` | **Weaker**: an expected failure again, because `--trials 0` reads no record, as released. The test of that promise is stricter |
+| The two mocked xfails for quarantines | Stricter: simulations of a renamed machine, a restart and hung disks replace them |
+| The xfails for a UUID, a two-digit year, a released key, data frames, a damaged `state.json` and a replay's checkpoints | As strict or stricter as ordinary tests. The first and third leave a narrower expected failure. `3/15/20` is refused, which its xfail allowed |
+| `test_deleted_runs.py`, and the deleted run in `test_next_job.py` | Stricter: the same `run_id` and no older step |
+| The xfail for an early SIGTERM | Stricter: deterministic, and strict |
+| The message in `test_pending_exclusions.py`; the search for the leader in `test_last_backup.py` | As strict |
+
+| Promise of e7e2432 | Now |
+|---|---|
+| Z10: a shutdown exits with 0 | **Newly weaker**: 5 after the loss of a running job's coordinator, or with a damaged `peers.json` and no leader. Exit code 0 [lost data](bug-new-replacement-during-outage-exits-0.md) |
+| S5: only a resumed backup changes `run_id` | Partly restored. **Still weaker** for a deleted run without a record of the deletion, or with another revision of the job. Only the first is a known issue |
+| M10: a blocked disk is quarantined after 3T | **Newly weaker** if most disks hang, in favour of M16, which contradicted it. M16's pause then comes within 3T, not T |
+| I6: an excluded machine stays out | Restored under a new name. While only one machine is usable, an excluded voter stores commit records |
+| U13: `rebuild` accepts an erased file | Its known issue for far INT96 dates and `24:00:00` became a sentence in `audit.md`. Polars changes those values, so exit code 4 is right |
+
+| New refusal | Can the refused use be correct? |
+|---|---|
+| `1.234` or `2,000` as a category in a comma-separated file, if the other mark gives another known category | Yes: the released manual reads `1.234` there as a fraction (L41) |
+| A feature with many durations like `30:00:00`; the label `t` or `Y` beside the positive label `1` | Yes, as categories or distinct codes |
+| Cells that may be a respelled or rounded excluded key, or that enter a range only by their spelling | Yes; [four cases](bug-new-codes-refused-as-respelled-keys.md) are a known issue |
+| A job's dates without an offset, on a column that `prepare` read as local midnights; a released date whose order is unknown | Yes, if the days of UTC or that order were meant |
+| Numbers among the dates of a data frame | No: they became dates of 1970 |
