@@ -1,5 +1,6 @@
 """What a leader deletes of the interrupted backups of its predecessors, before it has room."""
 
+import errno
 import os
 import shutil
 import time
@@ -76,6 +77,23 @@ def test_a_damaged_step_does_not_displace_an_intact_one(train_until, tmp_path):
         assert [bool(list_shards(tmp_path, step)) for step in (5, 10, 15)] == [True, False, True]
     flip_bit(list_shards(tmp_path, 15)[0])
     assert BackupStore(backup).read_history().record.step == 5
+
+
+def test_a_failed_read_deletes_no_recent_step(train_until, tmp_path, monkeypatch):
+    earlier = shutil.copytree(tmp_path / "backup", tmp_path / "earlier")
+    train_until(10)
+    train_until(15)
+    shutil.copytree(earlier, backup := tmp_path / "backup", dirs_exist_ok=True)
+    has_intact_chunks = ShardStore.has_intact_chunks
+
+    def fail_for_step_10(store, checkpoint):
+        if checkpoint.step == 10:
+            raise OSError(errno.EIO, "Input/output error")
+        return has_intact_chunks(store, checkpoint)
+
+    monkeypatch.setattr(ShardStore, "has_intact_chunks", fail_for_step_10)
+    BackupStore(backup).delete_old_steps(15, ())
+    assert [bool(list_shards(tmp_path, step)) for step in (5, 10, 15)] == [False, True, True]
 
 
 def test_a_failed_upload_keeps_the_same_step_of_an_earlier_leader(train_until, tmp_path):

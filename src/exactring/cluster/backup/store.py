@@ -347,13 +347,13 @@ class BackupStore:
     def _choose_kept_steps(self, steps: list[int]) -> list[int]:
         """Return the first of steps and the next intact ones; the first ones if too few are."""
 
-        def is_step_intact(step: int) -> bool:
-            with suppress(OSError):  # an unreadable step is no fallback
+        def may_be_intact(step: int) -> bool:
+            with suppress(OSError):  # a failed read is not damage
                 return any(map(self.is_intact, self.read_manifests(step)))
-            return False
+            return True
 
         if len(steps) > RETAINED_MANIFEST_COUNT:
-            intact_steps = filter(is_step_intact, steps[1:])
+            intact_steps = filter(may_be_intact, steps[1:])
             kept_steps = [steps[0], *itertools.islice(intact_steps, RETAINED_MANIFEST_COUNT - 1)]
             if len(kept_steps) == RETAINED_MANIFEST_COUNT:
                 return kept_steps
