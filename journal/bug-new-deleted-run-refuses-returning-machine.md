@@ -12,4 +12,4 @@ took the job file for an invalid edit, and exited with 2 itself.
 
 **Test.** `test_machine_that_returns_after_its_run_was_deleted_joins_the_next_job`.
 
-**Limit.** Earlier releases recorded no deletion. Such a machine needs an empty data directory.
+**Limit.** Earlier releases recorded no deletion. Nothing then tells its run from another cluster's unfinished one, so such a machine needs an empty data directory. That case of the test is an expected failure.

@@ -235,9 +235,22 @@ def test_next_job_keeps_the_chunks_of_machines_with_a_damaged_state(
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("difference", ["seed", "exclusions"])
+@pytest.mark.parametrize(
+    ("difference", "has_deletion_records"),
+    [
+        ("seed", True),
+        ("exclusions", True),
+        pytest.param(
+            "seed",
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="no machine knows the run"
+            ),
+        ),
+    ],
+)
 def test_machine_that_returns_after_its_run_was_deleted_joins_the_next_job(
-    tmp_path, monkeypatch, difference
+    tmp_path, monkeypatch, difference, has_deletion_records
 ):
     def write_job(index):
         exclusion = f"[[data.exclusions]]\nstart = 0\nstop = {index + 1}\n"
@@ -266,6 +279,8 @@ def test_machine_that_returns_after_its_run_was_deleted_joins_the_next_job(
         assert first.run_id in describe_runs(tmp_path / "a").deleted
         assert not describe_runs(tmp_path / "c").current.has_ended
         failpoint.unlink()
+        for name in () if has_deletion_records else "ab":  # as after an earlier release
+            (tmp_path / name / "deleted-runs.json").unlink()
         [machine] = weeks.start_machines(names="c")
         with weeks.start_week(write_job(3), "3", "--min-workers", 3) as coordinator:
             wait_until(
