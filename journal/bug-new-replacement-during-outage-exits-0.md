@@ -8,6 +8,7 @@ They exited with 0 after 21 s, and no other disk had a chunk.
 **Fix.** A worker that has trained, and whose leader then vanished without a release, the job's end or its own planned exit, tells its supervisor so with its exit code.
 The machine then exits with 0 only if two others have confirmed everything, and otherwise with 5.
 The independent review of this fix showed that a restarted worker forgot its training, so that flag is now in memory that the supervisor shares (`test_restarted_worker_knows_that_its_leader_was_lost`).
+The independent test then showed the same with a paused worker, which the supervisor kills. If no worker reports, the supervisor reads the flag itself (`test_machine_whose_worker_is_killed_knows_that_its_leader_was_lost`).
 
 **Tests.** `test_machines_are_not_released_beside_replacements_that_no_leader_has_seen` and `test_only_two_copies_release_a_machine_that_has_lost_its_leader`. The tester's script passes, also with `--pause`.
 

@@ -153,3 +153,15 @@ def test_shutdown_after_a_recomputation_of_a_stopped_job_exits_with_0(tmp_path, 
         )
         terminate_machines([coordinator])
     terminate_machines(machines)
+
+
+def test_machine_whose_worker_is_killed_knows_that_its_leader_was_lost(tmp_path, weeks):  # noqa: F811
+    machines = weeks.start_machines("--workers", 1, "--threads", 1)
+    job = write_job_file(tmp_path / "1.toml", commands.ENDLESS_STEP_COUNT)
+    with weeks.start_week(job, "first"):
+        commands.wait_for_progress(weeks.url)
+    [worker] = psutil.Process(machines[0].pid).children()
+    worker.suspend()  # its supervisor kills it after SIGTERM
+    for machine in machines:
+        machine.terminate()
+    assert [machine.wait(TIMEOUT_S) for machine in machines] == [5, 5]

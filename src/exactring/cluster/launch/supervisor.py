@@ -16,7 +16,7 @@ from pathlib import Path
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY, MACHINES_DIRECTORY
 from exactring.cluster.handover.final_attempts import attempt_handover, finish_handover
-from exactring.cluster.handover.peer_book import read_peers
+from exactring.cluster.handover.peer_book import is_job_running, read_peers
 from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
 from exactring.cluster.launch.kernel_pages import copy_kernel_pages_at_fork
 from exactring.cluster.launch.paused_workers import PauseMonitor
@@ -32,6 +32,7 @@ from exactring.cluster.processes import (
     HANDED_OVER_EXIT_CODE,
     INTERVAL_REPLAY_EXIT_CODE,
     LEADER_LOST_EXIT_CODE,
+    UNRELEASED_EXIT_CODE,
     Child,
     ProcessGroup,
     raise_open_file_limit,
@@ -96,7 +97,10 @@ def run_supervisor(settings: WorkerSettings) -> None:
             exit_codes = {child.exit_code for child in group.children}
             is_exiting = not is_interval_replay or group.stop_signals
             if is_exiting and exit_codes.isdisjoint((0, HANDED_OVER_EXIT_CODE)):
-                _finish_handover(settings, noticed_at_s, LEADER_LOST_EXIT_CODE in exit_codes)
+                # A worker that was killed, or that awaited its restart, has reported nothing.
+                may_have_lost_leader = UNRELEASED_EXIT_CODE not in exit_codes and is_job_running()
+                has_lost_leader = LEADER_LOST_EXIT_CODE in exit_codes or may_have_lost_leader
+                _finish_handover(settings, noticed_at_s, has_lost_leader)
             if is_exiting or _replay_intervals(settings, read_timeout_s):
                 return
 
