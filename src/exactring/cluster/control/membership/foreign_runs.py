@@ -13,6 +13,7 @@ class ForeignRuns:
         self._settings_hash, self._job_hash = context.run.hash_settings(), hash_job(context.run.job)
         self._ended_runs: set[tuple[str, str | None]] = set()  # settings hash and run id
         self._deleted_steps: dict[str, int] = {}  # the last step of each deleted run, by id
+        self._revived_run_ids: set[str] = set()  # a machine has deleted them, and has them again
         self._same_settings_run_ids: set[str] = set()
         self._other_job_run_ids: set[str] = set()  # they finished without this revision
         self._run_id_sets: set[frozenset[str | None]] = set()  # the runs of each machine
@@ -21,7 +22,9 @@ class ForeignRuns:
     def record_runs(self, state: protocol.MachineState) -> None:
         """One machine that saw a job end speaks for those that were down at the time."""
         runs = (state.runs.current, *state.runs.inactive)
-        self._run_id_sets.add(frozenset(run.run_id for run in runs if run and run.run_id))
+        run_ids = frozenset(run.run_id for run in runs if run and run.run_id)
+        self._run_id_sets.add(run_ids)
+        self._revived_run_ids |= run_ids.intersection(state.runs.deleted)
         self._same_settings_run_ids.update(
             run.run_id
             for run in runs
@@ -46,10 +49,9 @@ class ForeignRuns:
         """Return whether run_id finished without this job revision, or another run replaced it."""
         if self._context.run.expected_machines:
             return False
-        kept_run_ids = self._same_settings_run_ids.difference(
-            self._other_job_run_ids, self._deleted_steps
-        )
-        is_replaced = run_id in self._deleted_steps and bool(kept_run_ids)
+        deleted_run_ids = self._deleted_steps.keys() - self._revived_run_ids
+        kept_run_ids = self._same_settings_run_ids - self._other_job_run_ids - deleted_run_ids
+        is_replaced = run_id in deleted_run_ids and bool(kept_run_ids)
         return run_id in self._other_job_run_ids or is_replaced
 
     def switch_back(
