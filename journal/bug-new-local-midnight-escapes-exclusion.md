@@ -23,3 +23,5 @@ A packed key always does.
 **Still open.** The day stays that of UTC if the first input had a single time, or if local midnights directly follow an earlier release's dataset or a lift of the column.
 The two rejected options above were the attempts. An earlier release stored nothing that tells whole days from the instants of `test_instants_keep_their_day_in_utc`.
 `test_day_is_excluded_as_a_local_midnight_without_a_record_of_days` is expected to fail.
+
+An excluded `2020-03-15T00:00+01:00` carries over as an instant, and misses a later plain `2020-03-15`. No fix was tried, for lack of time. `test_excluded_local_midnight_selects_its_later_plain_day` is expected to fail.

@@ -10,4 +10,7 @@
 
 **Test.** `test_excluded_rounded_cell_beside_a_range_allows_no_rounded_keys` in `tests/data/test_respelled_inputs.py`.
 
+The independent test of this fix found that a range's shape counted as a record of the column's keys, so an earlier release's long key escaped as a rounded text.
+It no longer does (`test_range_does_not_end_the_rounding_check_of_a_released_key`).
+
 **Cost.** None.

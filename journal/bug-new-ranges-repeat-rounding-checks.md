@@ -8,4 +8,4 @@
 
 **Fix.** The search for exponents needs an `e` among the column's bytes, and that for float32 texts stops if the first 64 cells refute it. Days are recorded once for each column.
 
-**Test.** That test's script took 7.4 s, and 7.5 s without those two fixes (one run each, busy host). No test asserts a time.
+**Test.** This bug has none in `tests/`, since a time depends on the host's load. The independent script took 7.4 s, and 7.5 s without those two fixes (one run each, busy host).

@@ -14,3 +14,6 @@ Texts like `1.2345601E8` and `123456010.0` count as float32 if all those of a ch
 **Test.** `test_key_that_rounds_across_the_end_of_a_range_is_refused`, `test_text_of_a_float32_key_is_refused` and their two counterparts in `tests/data/test_respelled_inputs.py`.
 
 **Cost.** One more pattern for each text of a column with excluded long keys; not measured. A chunk with only a few distinct float32 texts has too little evidence, and counts as exact.
+
+**Still open.** After one accepted input of float32 keys far from the ends, the column counts as amounts, and a later float32 near an end is not refused. Recording only the cells near an end
+was not tried, for lack of time; alone, it would refuse a column of float32 amounts in a later week. `test_range_checks_its_ends_after_an_input_of_distant_float32_keys` is expected to fail.

@@ -2,14 +2,16 @@
 
 import contextlib
 
+import numpy as np
 import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.data.test_exact_exclusions import select_rows
 from tests.data.test_local_days import DAYS, MIDNIGHTS
+from tests.data.test_range_ends import count_excluded
 from tests.data.test_respelled_keys import prepare_released_exclusion
-from tests.support.exclusions import exclude_values, write_bundle_preprocessing
+from tests.support.exclusions import exclude_range, exclude_values, write_bundle_preprocessing
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exact number has the same text")
@@ -85,3 +87,18 @@ def test_range_of_a_job_accepts_a_key_that_was_excluded_by_index(preparer):
     section = 'column = "id"\nminimum = "L100"\nmaximum = "L199"'
     bundle = write_bundle_preprocessing(preparer.output, section)
     assert select_rows(preparer, cells, preprocessing=bundle) == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it carries over as an instant")
+def test_excluded_local_midnight_selects_its_later_plain_day(preparer):
+    select_rows(preparer, MIDNIGHTS, exclude_values("id", MIDNIGHTS[1]), keys=["id"])
+    assert select_rows(preparer, DAYS, preprocessing=preparer.output) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the column now counts as amounts")
+def test_range_checks_its_ends_after_an_input_of_distant_float32_keys(preparer):
+    keys, bounds = np.arange(123456000, 123456400), exclude_range("k", "123456098", "123456206")
+    expected = count_excluded(preparer, keys, keys=["k"], excluded_filters=[bounds])
+    count_excluded(preparer, np.float32(keys + 10000), preprocessing=preparer.output)
+    with contextlib.suppress(InputError):
+        assert count_excluded(preparer, np.float32(keys), preprocessing=preparer.output) == expected

@@ -160,3 +160,13 @@ def test_excluded_rounded_cell_beside_a_range_allows_no_rounded_keys(preparer, e
     assert select_rows(preparer, cells, *filters, keys=["id"], excluded_rows=rows) == [0, 2]
     with pytest.raises(InputError, match="stands for several integers"):
         select_rows(preparer, ["1.23457E+11", "2.23457E+11"], preprocessing=preparer.output)
+
+
+def test_range_does_not_end_the_rounding_check_of_a_released_key(preparer):
+    cells = ["756547123456", "100000000001", "300000000001"]
+    filters = exclude_values("id", cells[0]), exclude_range("id", "100000000000", "110000000000")
+    options = {"ignore": ["id"], "dialect": api.Dialect(reader_version=3)}
+    assert select_rows(preparer, cells, *filters, **options) == [0, 1]
+    assert select_rows(preparer, cells[1:], preprocessing=preparer.output) == [0]
+    with pytest.raises(InputError, match="stands for several integers"):
+        select_rows(preparer, ["7.56547E+11", "3.12345E+11"], preprocessing=preparer.output)

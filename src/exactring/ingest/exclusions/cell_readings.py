@@ -152,7 +152,8 @@ class ReadingMatcher:
         readings = {*(stored := notation.get_stored_readings(name)), *self.given_readings}
         if not self.is_range:
             # An earlier release did not store whether an excluded key is long.
-            is_unknown = self.has_key_digests and not (stored or is_amount)
+            is_known = any(not item.shape.startswith(_RANGE_PREFIX) for item in stored)
+            is_unknown = self.has_key_digests and not (is_known or is_amount)
             shapes = [item.shape for item in readings]
             shapes += [ROUNDED_SHAPES["float64"], ROUNDED_SHAPES["rounded number"]] * is_unknown
             refuse_rounded_keys(column, shapes)

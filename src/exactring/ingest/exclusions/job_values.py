@@ -63,8 +63,8 @@ def check_date_values(directory: Path, column_filter: ColumnFilter, rules: Value
         if RESTORED_READING in readings and text and not re.search(ZONED_TIME, text):
             raise InputError(
                 f"the exclusion on column {spelling!r} has {text!r}, but that column of days was "
-                "exported as local midnights, which a job compares in UTC; write the times with "
-                "their offset, or pass the exclusion to `prepare`"
+                "exported as local midnights, which a job compares in UTC; pass the exclusion to "
+                "`prepare`, or if later exports keep the offsets, write the times with their offset"
             )
         if notation == StoredNotation() and _FORMAT_DEPENDENT.fullmatch(text):
             problem = f"depends on the --date-format in {directory / NOTATION_NAME}, a missing file"
