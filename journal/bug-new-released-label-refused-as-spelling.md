@@ -14,3 +14,5 @@ Conversely, `t` beside the positive `true`, and `Yes` beside `Y`, silently count
 **Test.** `tests/data/test_respelled_labels.py`.
 
 **Cost.** That upgrade step.
+
+**Later.** The independent test of this fix found that `rebuild` refused a bundle that was made before it, with the negative code `T` beside `1`. A rebuild now skips the check, since the dataset hash covers the labels (`test_rebuild_accepts_the_labels_that_prepare_accepted`).

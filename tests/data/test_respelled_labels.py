@@ -3,8 +3,11 @@
 import pyarrow as pa
 import pytest
 
+from exactring.audit.rebuild import rebuild_dataset
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
+from exactring.ingest.tables import targets
+from tests.audit.test_rebuild import build_bundle, write_rows
 
 
 def build_table(*labels):
@@ -45,3 +48,15 @@ def test_released_model_keeps_a_negative_label_that_resembles_a_positive_one(pre
         )
     result = preparer.prepare_inputs(table, preprocessing=preparer.output, **allowed)
     assert result.manifest.positive_count == 4
+
+
+def test_rebuild_accepts_the_labels_that_prepare_accepted(tmp_path, monkeypatch):
+    source = write_rows(
+        tmp_path / "loans.csv", build_table("1", "0", "T").append_column("note", [["text"] * 12])
+    )
+    with monkeypatch.context() as patch:  # before T was a spelling of 1
+        patch.setattr(targets, "_list_label_forms", lambda text, is_positive=False: {text})
+        bundle = build_bundle(tmp_path, source, positive_labels=["1"])
+    rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+    manifests = [tmp_path / name / "manifest.json" for name in ("dataset", "rebuilt")]
+    assert manifests[0].read_bytes() == manifests[1].read_bytes()

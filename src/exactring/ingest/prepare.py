@@ -154,6 +154,8 @@ def prepare_dataset(
             notation,
             selector,
         )
+        if original is not None:  # its dataset hash checks the labels
+            data.distinct_labels = None
         schema = Schema(data, None) if stored is None else stored.build_schema(data)
         checkpoints.track_state("schema", schema)  # first, because new kinds reset the notation
         checkpoints.track_state(INPUT_STATE, data)
