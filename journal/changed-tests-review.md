@@ -212,9 +212,10 @@ Each known issue of the README has a strict expected failure, and each expected 
 | Promise of e7e2432 | Now |
 |---|---|
 | Z10: a shutdown exits with 0 | **Newly weaker**: 5 after the loss of a running job's coordinator, or with a damaged `peers.json` and no leader. Exit code 0 [lost data](bug-new-replacement-during-outage-exits-0.md) |
-| S5: only a resumed backup changes `run_id` | Partly restored. **Still weaker** for a deleted run without a record of the deletion, or with another revision of the job. Only the first is a known issue |
+| S5: only a resumed backup changes `run_id` | Partly restored. **Still weaker** for a deleted run without a record of the deletion, or with another revision of the job. Both are a known issue, but only the first has an expected failure |
+| Z9: a leaving machine hands over its votes | **Newly weaker** in words: not those of a deleted run, so a return to it may need `retire`. It is a sentence in `operations.md`, not a known issue |
 | M10: a blocked disk is quarantined after 3T | **Newly weaker** if most disks hang, in favour of M16, which contradicted it. M16's pause then comes within 3T, not T |
-| I6: an excluded machine stays out | Restored under a new name. While only one machine is usable, an excluded voter stores commit records |
+| I6: an excluded machine stays out | Restored under a new name. **Newly weaker** in words: only within that run. While only one machine is usable, an excluded voter stores commit records |
 | U13: `rebuild` accepts an erased file | Its known issue for far INT96 dates and `24:00:00` became a sentence in `audit.md`. Polars changes those values, so exit code 4 is right |
 
 | New refusal | Can the refused use be correct? |
