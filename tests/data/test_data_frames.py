@@ -2,6 +2,7 @@
 
 from datetime import date, datetime, time, timedelta
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -100,6 +101,7 @@ def test_file_with_a_range_index_is_rebuilt_after_an_erasure(tmp_path, row):
         *([17, "17A"], ["17A", 1.5], [2**70, 1], [object(), None]),
         *([datetime(2020, 3, 1), 43834], [date(2020, 3, 1), 1.5], [timedelta(3), 2], [time(3), 4]),
         [date(2020, 3, 1), datetime(2020, 3, 1, 12)],
+        *([np.datetime64(5, "s"), cell] for cell in (np.int64(5), np.float32(1), np.True_)),
     ],
 )
 @pytest.mark.parametrize("convert_frame", [pd.DataFrame, lambda frame: frame.to_dict("list")])
@@ -134,3 +136,11 @@ def test_mixed_column_with_a_name_of_bytes_is_refused(preparer):
     columns = build_frame().to_dict("list") | {b"branch": [17, "17A"] * (ROW_COUNT // 2)}
     with pytest.raises(InputError, match="column 'branch' have no common type"):
         preparer.prepare_inputs(columns)
+
+
+def test_numpy_number_among_numpy_dates_is_refused_in_an_index_and_in_categories(preparer):
+    cells = pd.Index([np.datetime64(5, "s"), np.int64(7)] * (ROW_COUNT // 2), object)
+    frame = build_frame()
+    for source in frame.set_axis(cells), frame.assign(opened=pd.Categorical(cells)):
+        with pytest.raises(InputError, match="int64 is among values of type datetime64"):
+            preparer.prepare_inputs(source)

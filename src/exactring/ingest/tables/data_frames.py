@@ -30,7 +30,7 @@ def is_data_frame(frame: object) -> bool:
 def convert_to_table(frame: Any) -> tuple[pa.Table, dict[str, str]]:
     """Also return, by name, why Arrow cannot convert a column. Such a column has only nulls."""
     try:
-        return (frame if isinstance(frame, pa.Table) else pa.table(frame)), {}
+        return (frame if isinstance(frame, pa.Table) else _build_table(frame)), {}
     except CONVERSION_ERRORS:
         if not (isinstance(frame, dict) or is_data_frame(frame)):
             raise
@@ -38,11 +38,39 @@ def convert_to_table(frame: Any) -> tuple[pa.Table, dict[str, str]]:
     for position, (name, cells) in enumerate(frame.items()):
         try:
             if not isinstance(cells, pa.Array | pa.ChunkedArray):
+                _check_numpy_scalars(cells)
                 pa.array(cells)
         except CONVERSION_ERRORS as error:
             converted[name], errors[position] = [None] * len(cells), str(error)
-    table = pa.table(converted)
+    table = _build_table(converted)
     return table, {table.column_names[position]: error for position, error in errors.items()}
+
+
+def _build_table(frame: Any) -> pa.Table:
+    for cells in _list_columns(frame):
+        _check_numpy_scalars(cells)
+    return pa.table(frame)
+
+
+def _check_numpy_scalars(cells: Any) -> None:
+    """Raise TypeError for NumPy dates among NumPy numbers, on which Arrow crashes the process."""
+    cells = getattr(getattr(cells, "dtype", None), "categories", cells)
+    if isinstance(cells, list | tuple) or str(getattr(cells, "dtype", None)) == "object":
+        cell_types = dict.fromkeys(map(type, cells))
+        for cell_type in cell_types if np.datetime64 in cell_types else ():
+            # Arrow reads float64 as Python's float, whose NaN is a missing date.
+            if issubclass(cell_type, np.number | np.bool_) and cell_type is not np.float64:
+                raise TypeError(
+                    f"a value of type {cell_type.__name__} is among values of type datetime64"
+                )
+
+
+def _list_columns(frame: Any) -> list[Any]:
+    """Return the cells of each column of a dict or data frame, and then of each index level."""
+    if is_data_frame(frame):
+        levels = map(frame.index.get_level_values, range(frame.index.nlevels))
+        return [*(cells for _, cells in frame.items()), *levels]
+    return list(frame.values()) if isinstance(frame, dict) else []
 
 
 def find_altered_columns(frame: Any, table: pa.Table) -> dict[str, str]:
@@ -50,13 +78,7 @@ def find_altered_columns(frame: Any, table: pa.Table) -> dict[str, str]:
 
     Among dates it takes a number for a count of days or microseconds, and drops a time of day.
     """
-    if isinstance(frame, dict):
-        columns = list(frame.values())
-    elif is_data_frame(frame):
-        columns = [cells for _, cells in frame.items()]
-        columns += map(frame.index.get_level_values, range(frame.index.nlevels))
-    else:
-        return {}
+    columns = _list_columns(frame)
     errors = {}
     for index, (field, cells) in enumerate(zip(table.schema, columns, strict=False)):
         data_type = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
