@@ -50,6 +50,13 @@ def test_released_model_keeps_a_negative_label_that_resembles_a_positive_one(pre
     assert result.manifest.positive_count == 4
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="format 1 stored no negative labels")
+def test_model_of_format_1_scores_a_negative_label_that_resembles_a_positive_one(preparer):
+    table = build_table("03", "3", "1")
+    preparer.prepare_inputs(table, positive_labels=["03"], format_version=1)
+    assert preparer.encode_inputs(table).labels.tolist() == [1, 0, 0] * 4
+
+
 def test_rebuild_accepts_the_labels_that_prepare_accepted(tmp_path, monkeypatch):
     source = write_rows(
         tmp_path / "loans.csv", build_table("1", "0", "T").append_column("note", [["text"] * 12])
