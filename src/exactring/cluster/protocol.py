@@ -123,6 +123,8 @@ class StoredRun(Struct, frozen=True):
     run_id: str | None  # None until it has a record
     has_ended: bool  # it finished, failed or was stopped
     finished_job_hashes: tuple[Hash, ...] = ()  # its revisions, if it has reached its last step
+    job_hashes: tuple[Hash, ...] = ()  # the revisions of its stored record
+    is_deleted_copy: bool = False  # received after this machine deleted it, and not continued
 
 
 class DeletedRun(Struct, frozen=True, order=True):

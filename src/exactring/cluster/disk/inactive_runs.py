@@ -107,14 +107,14 @@ def is_run_exported(path: Path) -> bool:
 
 
 def describe_runs(directory: Path) -> MachineRuns:
-    inactive = []
+    inactive, deleted = [], read_deleted_runs(directory)
     for path in list_run_directories(directory):
         try:
-            inactive.append(_describe_run(path))
+            inactive.append(_describe_run(path, deleted))
         except OSError as error:  # the current run does not need it
             _logger.warning("cannot read the run in %s: %s", path, error)
-    current = _describe_run(directory)
-    return MachineRuns(current, tuple(filter(None, inactive)), read_deleted_runs(directory))
+    current = _describe_run(directory, deleted)
+    return MachineRuns(current, tuple(filter(None, inactive)), deleted)
 
 
 def mark_run_ended(directory: Path) -> None:
@@ -310,13 +310,27 @@ def _delete_run_files(path: Path) -> None:
             delete()
 
 
-def _describe_run(path: Path) -> StoredRun | None:
+def _describe_run(path: Path, deleted: dict[str, DeletedRun]) -> StoredRun | None:
     if (run := _summarize_run(path)) is None:
         return None
     ended_epoch = max(run.epoch if run.has_ended else -1, _read_marked_epoch(path / _DONE_FILE))
     has_ended = ended_epoch >= max(run.epoch, _read_marked_epoch(path / _RESUMED_FILE))
     job_hashes = run.finished_job_hashes if has_ended else ()
-    return StoredRun(path.name, run.settings_hash, run.run_id, has_ended, job_hashes)
+    is_copy = run.run_id in deleted and not _is_run_continued(path, deleted)
+    return StoredRun(
+        path.name, run.settings_hash, run.run_id, has_ended, job_hashes, run.job_hashes, is_copy
+    )
+
+
+def _is_run_continued(path: Path, deleted: dict[str, DeletedRun]) -> bool:
+    """Return whether path's run had a leader since its deletion. A handover writes no mark file."""
+    if any((path / name).exists() for name in (_DONE_FILE, _RESUMED_FILE)):
+        return True
+    with suppress(DamagedHistoryError):
+        if record := HistoryStore(path).read_stored_record():
+            last = deleted.get(record.public_run_id)
+            return last is None or record.step > last.step
+    return False
 
 
 def _summarize_run(path: Path) -> RunSummary | None:
@@ -324,7 +338,9 @@ def _summarize_run(path: Path) -> RunSummary | None:
     try:
         if record := store.read_stored_record():
             ending = store.has_job_ended(), store.read_finished_job_hashes()
-            return RunSummary(record.settings_hash, record.run_id, record.epoch, *ending)
+            return RunSummary(
+                record.settings_hash, record.run_id, record.epoch, *ending, record.job_hashes
+            )
         settings_hash = store.read_settings_hash()
     except DamagedHistoryError:
         return read_run_summary(path) or _summarize_job_file(path)

@@ -18,6 +18,7 @@ class RunSummary(msgspec.Struct, frozen=True):
     epoch: Natural = 0  # of the stored record
     has_ended: bool = False  # according to the published record
     finished_job_hashes: tuple[Hash, ...] = ()
+    job_hashes: tuple[Hash, ...] = ()  # of the stored record
 
 
 def read_run_summary(directory: Path) -> RunSummary | None:

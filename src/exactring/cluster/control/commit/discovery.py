@@ -12,7 +12,7 @@ from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import RecordEpoch, Resign
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.membership.foreign_runs import ForeignRuns
-from exactring.cluster.control.roster import Machine, Roster, Worker
+from exactring.cluster.control.roster import STALL_LIMIT, Machine, Roster, Worker
 from exactring.cluster.protocol import MachineState
 from exactring.cluster.record import (
     CommitRecord,
@@ -50,6 +50,7 @@ class Discovery:
         self._has_stored_record &= not term.is_store_restored
         self._history: History | None = None  # the last one that a machine has sent
         self._foreign_runs = ForeignRuns(context, roster)
+        self._reported_run_ids: dict[str, str | None] = {}  # of this job, by machine name
         self._recorded_epoch = term.stored_epoch
         self._is_recording_epoch = False
         self.accepts_unknown_saves = False  # set by `retire`
@@ -72,6 +73,11 @@ class Discovery:
         """Switch or refuse a directory of another run, and yield to a higher epoch."""
         context, record, foreign_runs = self._context, state.record, self._foreign_runs
         foreign_runs.record_runs(state)
+        inactive = foreign_runs.find_inactive_run(state, None)
+        if inactive and self.is_run_tentative:  # step 0 could be published during the switch
+            self._resign_for_run(machine)
+            return
+        self._reported_run_ids[machine.id.name] = inactive.run_id if inactive else None
         if not (self.head or self._own_records) and foreign_runs.is_previous_job(self.run_id):
             # The run was adopted from a machine that had missed its end.
             foreign_runs.disconnect_run_machines(self.run_id)
@@ -94,13 +100,15 @@ class Discovery:
                 self.run_id = record.run_id
             if record.run_id != self.run_id:
                 if self.is_run_tentative and is_same_job:
-                    context.actions.append(Resign(f"{machine.id.name} knows a run of this job"))
+                    self._resign_for_run(machine)
                     return
                 refusal = (
                     f"the data directory belongs to run {record.run_id} of another job or cluster"
                 )
                 foreign_runs.switch_or_refuse(machine, state, published_run_id, refusal)
                 return
+            if not context.run.origin:  # a resume does not depend on the old run's machines
+                self._reported_run_ids[machine.id.name] = record.run_id
         elif foreign_runs.switch_back(machine, state, published_run_id):
             return
         if 0 < context.epoch <= state.promised_epoch and not self._roster.has_promised(machine):
@@ -177,6 +185,9 @@ class Discovery:
             else:
                 self._abandoned.append(self.newest)
 
+    def _resign_for_run(self, machine: Machine) -> None:
+        self._context.actions.append(Resign(f"{machine.id.name} knows a run of this job"))
+
     def _find_highest_promise(self) -> int:
         machines = self._roster.machines.values()
         return max((m.state.promised_epoch for m in machines if m.state), default=0)
@@ -244,6 +255,10 @@ class Discovery:
                 "`exactring retire --accept-unknown-saves`"
             )
             return None
+        is_edit = not (self._own_records or self._foreign_runs.has_job_revision(self.newest))
+        if is_edit and not self._has_probed_machines():  # one may have a finished run of this job
+            self.reason = "checking the machines for a saved run"
+            return None
         return memberships
 
     def _may_have_unknown_voters(self, newest: CommitRecord) -> bool:
@@ -281,14 +296,31 @@ class Discovery:
         return context.now_s < deadline_s and not names.issuperset(context.run.expected_machines)
 
     def _may_start_new_run(self, machines: list[Machine]) -> bool:
-        """Give a machine that knows the run time to say so."""
-        context = self._context
-        quiet_s = context.now_s - self._roster.changed_at_s
-        is_quiet = quiet_s >= NEW_RUN_QUIET_PERIOD * context.timeout_s
+        """Wait for the machines that have reported a run of this job, however long they take."""
+        absent_names = self._reported_run_ids.keys() - {machine.id.name for machine in machines}
+        for name in () if self.accepts_unknown_saves else sorted(absent_names):
+            run_id = self._reported_run_ids[name]
+            if run_id and not self._foreign_runs.is_previous_job(run_id):
+                self.reason = (
+                    f"waiting for {name}, which has run {run_id} of this job. If all machines "
+                    "of that run are lost, restart the coordinator to begin a new run"
+                )
+                return False
         connected_count = len(self._roster.machines)
         shortage = f"a new run needs 2 machines, and {connected_count} connected"
         self.reason = shortage if connected_count < 2 else "checking the machines for a saved run"
-        return len(machines) >= 2 and (is_quiet or bool(context.run.expected_machines))
+        return len(machines) >= 2 and self._has_probed_machines()
+
+    def _has_probed_machines(self) -> bool:
+        """Give a machine that knows the run time to say so."""
+        context, roster = self._context, self._roster
+        is_quiet = context.now_s - roster.changed_at_s >= NEW_RUN_QUIET_PERIOD * context.timeout_s
+        oldest_s = context.now_s - STALL_LIMIT * context.timeout_s
+        is_probing = context.epoch > 0 and any(  # promises are collected during this wait
+            machine.state is None and machine.connected_at_s > oldest_s and roster.may_vote(machine)
+            for machine in roster.machines.values()
+        )
+        return (is_quiet and not is_probing) or bool(context.run.expected_machines)
 
     def _load_newest_history(self, newest: CommitRecord, machines: list[Machine]) -> History | None:
         """Load newest or, if its ledger is gone with all its members, the best older copy."""

@@ -3,7 +3,7 @@
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Machine, Roster
-from exactring.cluster.record import MachineId
+from exactring.cluster.record import CommitRecord, MachineId
 from exactring.job.spec import hash_job
 
 
@@ -13,10 +13,14 @@ class ForeignRuns:
         self._settings_hash, self._job_hash = context.run.hash_settings(), hash_job(context.run.job)
         self._ended_runs: set[tuple[str, str | None]] = set()  # settings hash and run id
         self._deleted_steps: dict[str, int] = {}  # the last step of each deleted run, by id
-        self._revived_run_ids: set[str] = set()  # a machine has deleted them, and has them again
+        self._revived_run_ids: set[str] = set()  # a machine has deleted them, and continued them
         self._same_settings_run_ids: set[str] = set()
         self._other_job_run_ids: set[str] = set()  # they finished without this revision
+        self._finished_run_ids: set[str] = set()  # they finished with this revision
+        self._has_revision: dict[str, bool] = {}  # by run id: whether any of its records has it
+        self._next_job_run_ids: set[str] = set()  # those that satisfy _is_next_job
         self._run_id_sets: set[frozenset[str | None]] = set()  # the runs of each machine
+        self._served_run_id_sets: set[frozenset[str]] = set()  # likewise, with its deleted runs
         self._first_seen_at_s: dict[MachineId, float] = {}
 
     def record_runs(self, state: protocol.MachineState) -> None:
@@ -24,18 +28,25 @@ class ForeignRuns:
         runs = (state.runs.current, *state.runs.inactive)
         run_ids = frozenset(run.run_id for run in runs if run and run.run_id)
         self._run_id_sets.add(run_ids)
-        self._revived_run_ids |= run_ids.intersection(state.runs.deleted)
-        self._same_settings_run_ids.update(
-            run.run_id
-            for run in runs
-            if run and run.run_id and run.settings_hash == self._settings_hash
-        )
+        for run in runs:
+            if run and run.run_id and run.settings_hash == self._settings_hash:
+                self._same_settings_run_ids.add(run.run_id)
+                if run.run_id in state.runs.deleted and not run.is_deleted_copy:
+                    self._revived_run_ids.add(run.run_id)
+                if run.job_hashes and not self._has_revision.get(run.run_id):
+                    self._has_revision[run.run_id] = self.has_job_revision(run)
         for run in (run for run in runs if run and run.has_ended):
             self._ended_runs |= {(run.settings_hash, run.run_id), (run.settings_hash, None)}
             self._record_finished_run(run.run_id, run.finished_job_hashes)
         for run_id, deleted in state.runs.deleted.items():
             self._deleted_steps[run_id] = max(deleted.step, self._deleted_steps.get(run_id, 0))
             self._record_finished_run(run_id, deleted.finished_job_hashes)
+        if served_run_ids := run_ids.union(state.runs.deleted):
+            self._served_run_id_sets.add(served_run_ids)
+            self._next_job_run_ids = set(filter(self._is_next_job, self._has_revision))
+
+    def has_job_revision(self, run: protocol.StoredRun | CommitRecord) -> bool:
+        return self._job_hash in run.job_hashes
 
     def is_own_run(self, run: protocol.StoredRun, run_id: str | None) -> bool:
         """A finished run accepts no edit, so a job with other exclusions is the next job."""
@@ -46,25 +57,33 @@ class ForeignRuns:
         return run.run_id == run_id or not self.is_previous_job(run.run_id)
 
     def is_previous_job(self, run_id: str | None) -> bool:
-        """Return whether run_id finished without this job revision, or another run replaced it."""
+        """Return whether run_id is the run of another job, or another run replaced it."""
         if self._context.run.expected_machines:
             return False
         deleted_run_ids = self._deleted_steps.keys() - self._revived_run_ids
-        kept_run_ids = self._same_settings_run_ids - self._other_job_run_ids - deleted_run_ids
+        other_run_ids = self._other_job_run_ids | self._next_job_run_ids
+        kept_run_ids = self._same_settings_run_ids - other_run_ids - deleted_run_ids
         is_replaced = run_id in deleted_run_ids and bool(kept_run_ids)
-        return run_id in self._other_job_run_ids or is_replaced
+        return run_id in other_run_ids or is_replaced
+
+    def find_inactive_run(
+        self, state: protocol.MachineState, run_id: str | None
+    ) -> protocol.StoredRun | None:
+        """Return an inactive run of this job with a record, unless the current run is one too."""
+        record = state.record
+        is_same_settings = record is not None and record.settings_hash == self._settings_hash
+        if record and is_same_settings and not self.is_previous_job(record.run_id):
+            return None
+        return next((run for run in self._list_own_runs(state, run_id) if run.run_id), None)
 
     def switch_back(
         self, machine: Machine, state: protocol.MachineState, run_id: str | None
     ) -> bool:
         """Switch a machine that no record binds, if this leader's run is inactive on it."""
-        if state.record and state.record.settings_hash == self._settings_hash:
-            return False
-        runs = [run for run in self._list_own_runs(state, run_id) if run.run_id]
-        if runs:
-            self._request_switch(machine, state, runs[0].name)
+        if run := self.find_inactive_run(state, run_id):
+            self._request_switch(machine, state, run.name)
             self._disconnect_workers(machine)
-        return bool(runs)
+        return run is not None
 
     def switch_or_refuse(
         self, machine: Machine, state: protocol.MachineState, run_id: str | None, refusal: str
@@ -100,6 +119,16 @@ class ForeignRuns:
     def _record_finished_run(self, run_id: str | None, job_hashes: tuple[str, ...]) -> None:
         if run_id and job_hashes and self._job_hash not in job_hashes:
             self._other_job_run_ids.add(run_id)
+        elif run_id and job_hashes:
+            self._finished_run_ids.add(run_id)
+            self._has_revision[run_id] = True
+
+    def _is_next_job(self, run_id: str) -> bool:
+        """Return whether run_id lacks this revision, which one of its machines has finished."""
+        return not self._has_revision[run_id] and any(
+            run_id in run_ids and run_ids & self._finished_run_ids
+            for run_ids in self._served_run_id_sets
+        )
 
     def _has_deleted_run(self, state: protocol.MachineState) -> bool:
         """Return whether another machine has deleted state's run, and state is not past its end."""
