@@ -170,3 +170,16 @@ def test_range_does_not_end_the_rounding_check_of_a_released_key(preparer):
     assert select_rows(preparer, cells[1:], preprocessing=preparer.output) == [0]
     with pytest.raises(InputError, match="stands for several integers"):
         select_rows(preparer, ["7.56547E+11", "3.12345E+11"], preprocessing=preparer.output)
+
+
+@pytest.mark.parametrize("value", ["", "7"])
+@pytest.mark.parametrize("key", ["756547123456", "756547123456789012"])
+def test_other_value_does_not_end_the_rounding_check_of_a_released_key(preparer, key, value):
+    cells = [key, "100000000001", "300000000001"]
+    options = {"ignore": ["id"], "dialect": api.Dialect(reader_version=3)}
+    assert select_rows(preparer, cells, exclude_values("id", key), **options) == [0]
+    cells, added = [value, *cells[1:]], exclude_values("id", value)
+    assert select_rows(preparer, cells, added, preprocessing=preparer.output) == [0]
+    assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
+    with pytest.raises(InputError, match="stands for several integers"):
+        select_rows(preparer, [f"{int(key):.5E}", "8", "9"], preprocessing=preparer.output)

@@ -39,6 +39,7 @@ _ROUNDED_TEXT = r"^-?\d(?:[.,]\d+)?[eE]\+1[6-9]$"  # a 64-bit key, as the text o
 _INTEGRAL_FLOAT_TEXT = r"^(?:[1-9]\d{7,14}\.0|[1-9]\.\d+[eE]\+?0*(?:[7-9]|1[0-4]))$"
 _MAX_ROUND_AMOUNT_COUNT = 16
 _RANGE_PREFIX = "range "  # of the shapes that only ranges use, so they cancel none of the values
+_LONG_KEY_READINGS = {CellReading(shape=ROUNDED_SHAPES[x]) for x in ("float64", "rounded number")}
 _MIN_FLOAT32_EVIDENCE_BITS = 24  # random exact keys have so many with a probability of 2^-24
 
 
@@ -153,10 +154,10 @@ class ReadingMatcher:
         if not self.is_range:
             # An earlier release did not store whether an excluded key is long.
             is_known = any(not item.shape.startswith(_RANGE_PREFIX) for item in stored)
-            is_unknown = self.has_key_digests and not (is_known or is_amount)
-            shapes = [item.shape for item in readings]
-            shapes += [ROUNDED_SHAPES["float64"], ROUNDED_SHAPES["rounded number"]] * is_unknown
-            refuse_rounded_keys(column, shapes)
+            if self.has_key_digests and not (is_known or is_amount):
+                readings |= _LONG_KEY_READINGS
+                notation.record_selection(name, _LONG_KEY_READINGS)
+            refuse_rounded_keys(column, [item.shape for item in readings])
         is_match = self.match_cells(column).copy()
         if self.long_ends:
             _refuse_rounded_ends(column, self.long_ends, [item.shape for item in stored])
