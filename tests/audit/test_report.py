@@ -3,6 +3,7 @@ import re
 import shutil
 from datetime import date
 from html.parser import HTMLParser
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
@@ -11,8 +12,10 @@ import pytest
 
 from exactring import api
 from exactring.audit.replay import RESULT_NAME, replay_bundle
+from exactring.audit.report import model_facts
 from exactring.audit.report.page import write_report
 from exactring.datasets.batches import allocate_batch
+from exactring.datasets.stored_distributions import read_distributions
 from exactring.datasets.stored_lineage import SourceRecord, redact_source
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.distributions.histograms import ColumnHistograms
@@ -195,3 +198,65 @@ def test_a_replay_counts_only_with_its_own_ledger_and_checkpoints(bundle, tmp_pa
     for path in replay.glob("machines/*/checkpoints/*/*.chunks"):
         path.unlink()
     assert_refused(replay, {}, "chunk")
+
+
+def train_bundle(rows, directory):
+    api.prepare(rows, directory / "dataset", label="default")
+    (directory / "job.toml").write_text(
+        'steps = 2\nglobal_batch_size = 8\ndata.path = "dataset"\nmodel.hidden_sizes = [4]\n'
+    )
+    return train_and_export(directory / "job.toml", directory).bundle
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("loan_count", [640, 10_000])
+def test_samples_have_every_month_of_a_panel(tmp_path, monkeypatch, loan_count):
+    ages = np.tile([1, 2, 3, 4], loan_count)
+    rows = pa.table({"age": ages, "default": np.random.default_rng(1).random(len(ages)) < 0.3})
+    compute_response = Mock(wraps=model_facts._compute_response)
+    monkeypatch.setattr(model_facts, "_compute_response", compute_response)
+    bundle, output = train_bundle(rows, tmp_path), tmp_path / "a.html"
+    write_report(bundle, output, inputs=rows[:1000], dataset=tmp_path / "dataset")
+    assert re.search(r"age[\d.e-]+small", Page(output).text)
+    assert len(np.unique(compute_response.call_args.args[1].levels)) == 4
+
+
+@pytest.mark.parametrize("cache_bytes", [0, 1 << 30])
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        (["2022-10-31 23:59:59", "2023-03-31 23:59:59", None], ("2022-10-31", "2023-03-31")),
+        (["2022-10-31", "2023-03-31", "infinity"], ("2022-10-31", "infinity")),
+        ([20230101, 20230331, None], ("20230101", "20230331")),
+        ([20230101000001, 20230331235959, None], ("20230101000001", "20230331235959")),
+        ([*np.float32([2021.1, 2021.2, 2021.3])], ("2021.1", "2021.3")),
+    ],
+)
+def test_time_range_is_not_rounded_to_float32(tmp_path, monkeypatch, cells, expected, cache_bytes):
+    monkeypatch.setattr("exactring.ingest.fitting.parsed_rows.MAX_CACHE_BYTES", cache_bytes)
+    rows = build_loans(60, 1).append_column("opened", pa.array(cells * 20))
+    numeric = [] if isinstance(cells[0], str) else ["opened"]
+    options = api.PrepareOptions(label="default", numeric=numeric)
+    result = api.prepare(rows, tmp_path / "dataset", label=options)
+    stored = read_distributions(tmp_path / "dataset", result.dataset_hash)
+    assert stored.time_ranges == {"opened": expected}
+
+
+@pytest.mark.parametrize(
+    "partitions",
+    [
+        ["month=10/year=2022", "month=12/year=2022", "month=3/year=2023"],
+        ["day=9/month=1/year=22", "day=1/month=2/year=22", "day=5/month=1/year=23"],
+        ["quarter=Q4/fiscal_year=2022", "quarter=Q1/fiscal_year=2023"],
+        ["year=2022/month=9/date=30", "year=2022/month=10/date=1"],
+        ["year=2022/month=1/vintage=2019", "year=2022/month=2/vintage=2018"],
+        ["month=12-2022", "month=01-2023"],
+        ["quarter=Q4_2022", "quarter=Q1_2023"],
+        ["date=31.12.2022", "date=31.01.2023", "date=28.02.2023"],
+        ["date=12-31-2022", "date=01-31-2023", "date=02-01-2023"],
+        ["date=2022-12-31", "date=2023-01-31", "date=2023-02-01"],
+    ],
+)
+def test_partition_window_is_chronological(partitions):
+    sources = [SourceRecord(name=f"{partition}/a.csv") for partition in partitions]
+    assert model_facts.find_partition_window(sources) == (partitions[0], partitions[-1])

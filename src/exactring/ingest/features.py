@@ -36,6 +36,7 @@ class Features(NamedTuple):
     keys: pa.Array  # canonical texts, each of one column; the empty one is missing
     key_columns: Int32Array  # for each of keys, its categorical column
     key_counts: Int32Array  # for each of keys, the number of its rows
+    extremes: NDArray[np.float64]  # the minima and the maxima of values before rounding to float32
 
 
 @compile_kernel(
@@ -109,7 +110,8 @@ class FeatureParser:
     def parse_chunk(self, chunk: Chunk) -> Features:
         types = dict(zip(chunk.table.schema.names, chunk.table.schema.types, strict=True))
         categorical_fields = self._parse_keys(chunk, types)
-        return Features(self._parse_values(chunk, types), *categorical_fields)
+        values, extremes = self._parse_values(chunk, types)
+        return Features(values, *categorical_fields, extremes)
 
     def _parse_keys(
         self, chunk: Chunk, types: dict[str, pa.DataType]
@@ -135,9 +137,12 @@ class FeatureParser:
             key_counts,
         )
 
-    def _parse_values(self, chunk: Chunk, types: dict[str, pa.DataType]) -> Float32Array:
+    def _parse_values(
+        self, chunk: Chunk, types: dict[str, pa.DataType]
+    ) -> tuple[Float32Array, NDArray[np.float64]]:
         names = list(self.numeric_kinds)
         values = allocate_array((len(names), chunk.row_count), np.float32)
+        extremes = np.empty((2, len(names)))
         # One such column would make all in its stack take the slow path.
         groups = _group_columns(
             name
@@ -148,8 +153,11 @@ class FeatureParser:
         for columns, stacked in self._parse_groups(
             chunk, names, groups, parse_plain_numbers, self._parse_numeric
         ):
-            _round_values(stacked.reshape(len(columns), -1), columns, values)
-        return values
+            stacked = stacked.reshape(len(columns), -1)
+            _round_values(stacked, columns, values)
+            extremes[0, columns] = np.fmin.reduce(stacked, axis=1, initial=np.nan)
+            extremes[1, columns] = np.fmax.reduce(stacked, axis=1, initial=np.nan)
+        return values, extremes.clip(-_MAX_VALUE, _MAX_VALUE)
 
     def _parse_numeric(self, column: Column) -> FloatArray:
         if self.numeric_kinds[column.name] == "date":

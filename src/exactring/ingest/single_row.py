@@ -86,7 +86,8 @@ class SingleRowParser:
         except (_UnusualValueError, InputError, ValueError, OverflowError, pa.ArrowException):
             return None
         columns = np.arange(len(keys), dtype=np.int32)
-        return Features(numbers[:, None], columns[:, None], keys, columns, np.ones_like(columns))
+        counts, extremes = np.ones_like(columns), np.array([numbers, numbers], np.float64)
+        return Features(numbers[:, None], columns[:, None], keys, columns, counts, extremes)
 
     def _locate_columns(self, header: tuple[object, ...]) -> list[int]:
         """Return the position of each feature in header."""

@@ -19,6 +19,7 @@ from exactring.datasets.stored_lineage import SourceRecord
 from exactring.datasets.synthetic import SyntheticSource
 from exactring.decoding import DECODE_ERRORS
 from exactring.errors import ExactringError, InputError, MismatchError
+from exactring.ingest.distributions.sample_indices import choose_sample_indices
 from exactring.job.arrays import Batch, Int64Array
 from exactring.job.spec import Job
 from exactring.ledger.entry import LedgerEntry, find_broken_link
@@ -162,10 +163,10 @@ def _sample_training(source: Source, job: Job, dataset: Path | None) -> Batch | 
 
 
 def _sample_indices(source: Source, job: Job) -> Int64Array:
-    """Return evenly spaced indices among the records that no exclusion covers."""
+    """Return up to SAMPLE_ROW_COUNT indices among the records that no exclusion covers."""
     excluded = collect_excluded_records(job, source.open_bitmaps(job))
     count = excluded.included_count
-    return excluded.find_included(np.arange(0, count, -(-count // SAMPLE_ROW_COUNT)))
+    return excluded.find_included(choose_sample_indices(count, -(-count // SAMPLE_ROW_COUNT)))
 
 
 def _find_validation(event_log: bytes, step: int) -> Quality | None:

@@ -11,6 +11,7 @@ from exactring.datasets.manifest import NumericColumn, read_manifest
 from exactring.datasets.stored_distributions import read_distributions
 from exactring.datasets.stored_lineage import SourceRecord, list_time_partitions
 from exactring.ingest.distributions.histograms import read_histograms
+from exactring.ingest.distributions.sample_indices import choose_sample_indices
 from exactring.ingest.distributions.time_window import format_column_value
 from exactring.job.arrays import Batch
 from exactring.job.constraints import index_synthetic_columns
@@ -23,6 +24,8 @@ from exactring.scoring.saved_model import SavedModel, Scorer
 CURVE_ROW_COUNT = 64
 MAX_CURVE_COUNT = 24  # of a model without constraints; every constrained column has a curve
 _MAX_CURVE_PRODUCTS = 10**12  # a few core-seconds; a larger model averages fewer rows
+# The time partitions that have a year, and then the others by decreasing length of their period.
+_PERIOD_PATTERNS = r"(?:year|vintage|cohort|y+m+d*)=|=.*\d{4}", "quarter=", "month=", "week=", ""
 _SYNTHETIC_LEVELS = tuple(range(-INT8_LIMIT, INT8_LIMIT + 1))
 
 
@@ -40,7 +43,7 @@ class ModelFacts(NamedTuple):
 
 
 def collect_model_facts(source: Source, model: SavedModel, sample: Batch | None) -> ModelFacts:
-    """The curves are means over evenly spaced rows of sample, or else of the typical row."""
+    """The curves are means over some rows of sample, or else of the typical row."""
     job = model.job
     with closing(Scorer(model)) as scorer:
         if job.synthetic is not None:
@@ -76,7 +79,8 @@ def collect_model_facts(source: Source, model: SavedModel, sample: Batch | None)
         indices = [*directions, *others][: max(MAX_CURVE_COUNT, len(directions))]
         row_cost = model.layout.dense_parameter_count * sum(len(columns[i].levels) for i in indices)
         row_count = min(CURVE_ROW_COUNT, max(1, _MAX_CURVE_PRODUCTS // max(1, row_cost)))
-        rows = Batch._make(array[:: -(-len(array) // row_count)] for array in rows)
+        row_indices = choose_sample_indices(len(rows.levels), -(-len(rows.levels) // row_count))
+        rows = Batch._make(array[row_indices] for array in rows)
         curves = [
             ResponseCurve(
                 columns[index].name,
@@ -110,10 +114,22 @@ def _label_levels(column: NumericColumn) -> list[str]:
 
 def find_partition_window(sources: Sequence[SourceRecord]) -> tuple[str, str] | None:
     """Return the first and last of the sources' time partitions, such as year=2024/month=3."""
+    partitions = sorted({"/".join(list_time_partitions(source)) for source in sources} - {""})
+    is_month_first = any(re.search(r"=\d\d?[-._](?:1[3-9]|[23]\d)[-._]", x) for x in partitions)
+    partitions.sort(key=lambda partition: _list_time_numbers(partition, is_month_first))
+    return (partitions[0], partitions[-1]) if partitions else None
 
-    def list_numbers(partition: str) -> list[tuple[int, str]]:
-        return [(len(item.lstrip("0")), item.lstrip("0")) for item in re.findall(r"\d+", partition)]
 
-    partitions = {"/".join(list_time_partitions(source)) for source in sources} - {""}
-    ordered = sorted(partitions, key=list_numbers)
-    return (ordered[0], ordered[-1]) if ordered else None
+def _list_time_numbers(partition: str, is_month_first: bool) -> list[int]:
+    """Return the numbers of partition, the year first. is_month_first applies to 01-02-2023."""
+
+    def rank_period(part: str) -> int:
+        return next(i for i, item in enumerate(_PERIOD_PATTERNS) if re.search(item, part))
+
+    parts, numbers = partition.lower().split("/"), []
+    for part in sorted(parts, key=rank_period) if rank_period(parts[0]) else parts:
+        items = re.findall(r"\d+", part.partition("=")[2])
+        if len(items[0]) <= 2 and len(items[-1]) == 4:
+            items = [items[-1], *items[:-1]] if is_month_first else items[::-1]
+        numbers += [int(item) for item in items]
+    return numbers

@@ -28,7 +28,7 @@ class TrainingStatistics:
         self._preprocessing, column_count = preprocessing, len(preprocessing.numeric_columns)
         self._histograms = allocate_histograms(preprocessing)
         self._statistics = allocate_statistics(column_count)
-        self._minima, self._maxima = np.full((2, column_count), np.nan, np.float32)
+        self._minima, self._maxima = np.full((2, column_count), np.nan)
         self._lock = threading.Lock()
 
     def add_rows(self, features: Features, batch: Batch) -> None:
@@ -37,7 +37,7 @@ class TrainingStatistics:
         histograms, values = allocate_histograms(self._preprocessing), features.values
         histograms.add_rows(batch)
         statistics = measure_values(values, np.zeros((len(values), 4), np.float32))
-        minima, maxima = np.fmin.reduce(values, axis=1), np.fmax.reduce(values, axis=1)
+        minima, maxima = features.extremes
         with self._lock:
             self._histograms.counts += histograms.counts
             self._statistics += statistics
@@ -48,7 +48,8 @@ class TrainingStatistics:
         """sample has some of the records that add_rows received."""
         names, numeric_count = self._preprocessing.list_feature_names(), len(self._minima)
         # Adding 0 turns -0.0 into 0.0, so that the order of the chunks does not matter.
-        numbers = np.array([self._minima, self._maxima, compute_magnitudes(self._statistics)]) + 0
+        extremes = np.array([self._minima, self._maxima]) + 0
+        numbers = np.array([*extremes.astype(np.float32), compute_magnitudes(self._statistics)]) + 0
         values = {
             name: ValueSummary(minimum=minimum, maximum=maximum, magnitude=magnitude)
             for name, (minimum, maximum, magnitude) in zip(
@@ -63,7 +64,7 @@ class TrainingStatistics:
                 name: {index: count for index, count in enumerate(counts) if count}
                 for name, counts in zip(names, self._histograms.counts.tolist(), strict=True)
             },
-            time_ranges=describe_time_ranges(self._preprocessing, values),
+            time_ranges=describe_time_ranges(self._preprocessing, extremes.T.tolist()),
             values=values,
             rare_keys={
                 name: keys

@@ -87,9 +87,10 @@ def _write_file(path: Path, parts: list[Bytes]) -> bool:
 
 def _serialize_rows(rows: ParsedRows) -> list[Bytes]:
     """Return the array count and the byte count of each as int64, then the aligned arrays."""
-    values, codes, keys, key_columns, key_counts = rows.features
+    values, codes, keys, key_columns, key_counts, extremes = rows.features
     arrays = [np.array([len(values), len(codes)]), rows.is_included, rows.labels, rows.weights]
-    arrays += [values, codes, key_columns, key_counts, *get_text_buffers(keys), *rows.key_lines]
+    arrays += [values, codes, key_columns, key_counts, extremes]
+    arrays += [*get_text_buffers(keys), *rows.key_lines]
     parts = [np.array([len(arrays), *(array.nbytes for array in arrays)], np.int64).view(np.uint8)]
     for array in arrays:
         padding = np.zeros(-array.nbytes % _ALIGNMENT_BYTES, np.uint8)
@@ -105,7 +106,7 @@ def _deserialize_rows(first_index: int, content: Bytes) -> ParsedRows:
         arrays.append(content[offset : offset + size])
         offset += size + -size % _ALIGNMENT_BYTES
     shape, is_included, labels, weights, values, codes, key_columns, *arrays = arrays
-    key_counts, offsets, texts, *key_lines = arrays
+    key_counts, extremes, offsets, texts, *key_lines = arrays
     numeric_count, categorical_count = shape.view(np.int64)
     buffers = [None, pa.py_buffer(offsets), pa.py_buffer(texts)]
     features = Features(
@@ -114,6 +115,7 @@ def _deserialize_rows(first_index: int, content: Bytes) -> ParsedRows:
         pa.Array.from_buffers(pa.large_string(), len(key_columns.view(np.int32)), buffers),
         key_columns.view(np.int32),
         key_counts.view(np.int32),
+        extremes.view(np.float64).reshape(2, numeric_count),
     )
     return ParsedRows(
         first_index, is_included.view(np.bool_), features, labels, weights.view(np.int32), key_lines

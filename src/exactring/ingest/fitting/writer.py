@@ -19,6 +19,7 @@ from exactring.datasets.manifest import (
 )
 from exactring.datasets.pages import pack_records, plan_pages
 from exactring.files import open_output, replace_durably, sync_file, write_durably
+from exactring.ingest.distributions.sample_indices import choose_sample_indices
 from exactring.ingest.encoding import Encoder
 from exactring.ingest.exclusions.selected_records import SelectedRecords
 from exactring.ingest.fitting.checks.label_leaks import SAMPLE_ROW_COUNT
@@ -62,7 +63,8 @@ class DatasetWriter:
         self._positive_count = 0
         self._weight_sums = np.zeros(2, np.int64)
         self._samples: list[Batch] = []
-        self._sample_indices = _choose_sample_indices(record_count)
+        stride = max(1, record_count // SAMPLE_ROW_COUNT)
+        self._sample_indices = choose_sample_indices(record_count, stride)
 
     def get_sample(self) -> Batch:
         """Return a sample of the included records that were written."""
@@ -142,15 +144,6 @@ class DatasetWriter:
             np.bincount(rows.labels, rows.weights, 2).astype(np.int64),
             Batch._make(array[sample] for array in batch),
         )
-
-
-def _choose_sample_indices(record_count: int) -> Int64Array:
-    """Return a pseudorandom index of each interval. A fixed stride may match a table's period."""
-    stride = max(1, record_count // SAMPLE_ROW_COUNT)
-    starts = np.arange(0, record_count, stride)
-    bits = np.frombuffer(hashlib.shake_128().digest(8 * len(starts)), "<i8")
-    indices: Int64Array = starts + bits % stride
-    return indices
 
 
 def _hash_file(path: Path) -> "hashlib._Hash":
