@@ -1,8 +1,10 @@
 """The keys of reason codes, segments and prediction files."""
 
 import csv
+import uuid
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -56,3 +58,39 @@ def test_keys_of_a_prediction_file_keep_their_digits(run_directory, tmp_path):
         write_predictions(model, [tmp_path / "a.parquet"], tmp_path / "b.csv", key_names=["id"])
     rows = csv.DictReader((tmp_path / "b.csv").read_text().splitlines())
     assert [row["id"] for row in rows] == ["120000000000", "-100000000007", "2.5", ""]
+
+
+def predict_keys(run_directory, directory, *key_arrays):
+    """Score one Parquet file for each of key_arrays, and return the keys of the Parquet output."""
+    paths = [directory / f"{index}.parquet" for index in range(len(key_arrays))]
+    for path, keys in zip(paths, key_arrays, strict=True):
+        pq.write_table(draw_rows(["007"] * len(keys), 1).append_column("Id", keys), path)
+    with api.load_model(run_directory, threads=1) as model:
+        write_predictions(model, paths, directory / "b.parquet", key_names=["ID"], reason_count=1)
+    return pq.read_table(directory / "b.parquet")["ID"]
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        pa.array([uuid.UUID(int=7**40).bytes, None, bytes(16)], pa.uuid()),
+        pa.array([b"a", None, b"\xff"]),
+        pa.array([b"a", None, b"\xff"], pa.binary(1)),
+        pa.array([2**60 + 1, None, 1], pa.duration("ns")),
+        pa.array(pd.Series(pd.period_range("2020-01", periods=3, freq="M"))),
+    ],
+    ids=lambda keys: str(keys.type),
+)
+def test_parquet_output_keeps_the_type_of_a_key(run_directory, tmp_path, keys):
+    actual = predict_keys(run_directory, tmp_path, keys[:2], pa.nulls(0), keys[2:])
+    assert actual.equals(pa.chunked_array([keys]))
+
+
+def test_keys_of_files_with_different_types_have_a_common_type(run_directory, tmp_path):
+    key = uuid.UUID(int=7**40)
+    arrays = pa.array([key.bytes], pa.uuid()), pa.array(["L1"])
+    assert predict_keys(run_directory, tmp_path, *arrays).to_pylist() == [str(key), "L1"]
+    arrays = pa.nulls(1), pa.array([b"a"], pa.binary(1)), pa.array([b"b\xff"]).dictionary_encode()
+    assert predict_keys(run_directory, tmp_path, *arrays).to_pylist() == [None, b"a", b"b\xff"]
+    arrays = pa.array([key.bytes], pa.uuid()), pa.nulls(1)
+    assert predict_keys(run_directory, tmp_path, *arrays).to_pylist() == [key, None]

@@ -4,7 +4,7 @@ import copy
 import dataclasses
 import functools
 import logging
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -215,6 +215,7 @@ class InputEncoder:
         with_weights: bool = False,
         copied_names: Sequence[str] = (),
         keeps_text_guards: bool = False,
+        stored_fields: Mapping[str, pa.Field] | None = None,
         dialect: Dialect | None = None,
         warn: Warn = _logger.warning,
         allow_unknown: Sequence[str] | None = (),
@@ -224,6 +225,7 @@ class InputEncoder:
         Only the features and copied_names are read, the label if with_labels is true, and the
         weight if with_weights is true; otherwise weights are 1. After the last row, it raises
         InputError if DriftCheck refuses a column outside allow_unknown. None allows every feature.
+        stored_fields is a result of find_stored_fields, whose columns are copied in those types.
         """
         preprocessing, rules = self._preprocessing, self._rules
         drift_check = DriftCheck(self.profile, allow_unknown)
@@ -277,7 +279,8 @@ class InputEncoder:
             notation = copy.copy(chunk.notation)
             notation.removes_text_guards &= not keeps_text_guards
             raw_chunk = dataclasses.replace(chunk, notation=notation)
-            return EncodedRows(batch, [raw_chunk.get_column(name, rules) for name in names])
+            columns = [_copy_column(raw_chunk, name, rules, stored_fields or {}) for name in names]
+            return EncodedRows(batch, columns)
 
         reader = TableReader(list_sources(inputs, warn), request, self._pool, self._notation)
         reader.notations.missing_values = rules.missing_values
@@ -286,6 +289,18 @@ class InputEncoder:
         )
         yield from self._pool.map_items(encode_chunk, reader.read_chunks())
         training_check.report_findings(drift_check, warn)
+
+
+def _copy_column(
+    chunk: Chunk, name: str, rules: ValueRules, stored_fields: Mapping[str, pa.Field]
+) -> Column:
+    column = chunk.get_column(name, rules)
+    if name not in stored_fields or chunk.stored_table is None:
+        return column
+    cells, data_type = chunk.stored_table[name], stored_fields[name].type
+    if pa.types.is_null(cells.type):
+        return dataclasses.replace(column, cells=pa.nulls(len(cells), data_type))
+    return dataclasses.replace(column, cells=pa.concat_arrays(cells.cast(data_type).chunks))
 
 
 def read_vocabulary(path: Path, column: CategoricalColumn) -> pa.Array:

@@ -1,5 +1,6 @@
 """The output file of `predict`."""
 
+import logging
 from collections.abc import Sequence
 from contextlib import ExitStack
 from decimal import Decimal
@@ -14,8 +15,12 @@ import pyarrow.parquet
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.tables.chunk import Column
+from exactring.ingest.tables.sources import list_sources
+from exactring.ingest.tables.stored_fields import find_stored_fields
 from exactring.saved_state.outputs import check_output_file, write_output_file
 from exactring.scoring.prediction import Model
+
+_logger = logging.getLogger(__name__)
 
 _FORMULA_PATTERN = r"^[\s]*[=+\-@]"
 _NUMBER_PATTERN = r"^[+-]?[0-9][0-9.,]*$"
@@ -48,16 +53,21 @@ def write_predictions(
         names = _escape_formulas(pa.array(names)).to_pylist()
     open_writer = pyarrow.csv.CSVWriter if is_csv else pyarrow.parquet.ParquetWriter
     metadata = {"step": str(model.step), "weights_hash": model.weights_hash}
-    options = {"dialect": dialect, "allow_unknown": allow_unknown}
+    sources = list_sources(input_paths, _logger.warning)
+    fields = {} if is_csv else find_stored_fields(sources, [*map(normalize_name, key_names)])
+    options = {"dialect": dialect, "allow_unknown": allow_unknown, "stored_fields": fields}
     with write_output_file(output_path) as file, ExitStack() as stack:
         schema = None
-        for columns, scores in model.tabulate_rows(input_paths, reason_count, key_names, **options):
+        for columns, scores in model.tabulate_rows(sources, reason_count, key_names, **options):
             keys = [_escape_formulas(_cast_key(c)) if is_csv else c.cells for c in columns]
             probabilities, *reasons = scores.columns
             reasons = list(map(_escape_formulas, reasons)) if is_csv else reasons
             table = pa.table([*keys, probabilities, *reasons], names, metadata=metadata)
             if schema is None:
                 schema = table.schema
+                for index, name in enumerate(key_names):  # a Period may be only in the metadata
+                    if (field := fields.get(normalize_name(name))) is not None:
+                        schema = schema.set(index, field.with_name(name))
                 writer = stack.enter_context(open_writer(file, schema))
             writer.write_table(_match_types(table, schema, columns))
             row_count += len(probabilities)

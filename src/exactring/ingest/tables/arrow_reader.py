@@ -66,6 +66,15 @@ def split_arrow_source(
             first_row += row_count
 
 
+def read_parquet_schema(source: Source) -> pa.Schema | None:
+    """Return None if the file has no rows."""
+    with _translate_errors(source.name), _open_stream(source) as stream:
+        if stream.seek(0, 2) == 0:
+            return None
+        file = _open_parquet(stream, isinstance(source.path, S3Path))
+        return file.schema_arrow if file.metadata.num_rows > 0 else None
+
+
 @contextlib.contextmanager
 def _translate_errors(source_name: str) -> Iterator[None]:
     try:
@@ -87,6 +96,7 @@ def _build_chunk(
         index_cells = range_index.build_cells(first_row - 1, table.num_rows)
         table = table.append_column(range_index.name, index_cells)
     fields, table = table.schema, table.rename_columns(list(selection.positions))
+    stored_table = table
     for index, logical_type in logical_types.items():
         cells = apply_logical_type(table.column(index), logical_type)
         frequency = get_period_frequency(fields.field(index))
@@ -100,7 +110,14 @@ def _build_chunk(
     if ends_file and dialect.reader_version > 2 and dialect.footer_rows != 0:
         with contextlib.suppress(pa.ArrowException):  # its parser names a column of another type
             last_rows = describe_last_rows(table, selection.spellings)
-    return Chunk(source_name, selection.spellings, table, describe_row, csv_rows=last_rows)
+    return Chunk(
+        source_name,
+        selection.spellings,
+        table,
+        describe_row,
+        csv_rows=last_rows,
+        stored_table=stored_table,
+    )
 
 
 def _choose_row_count(column_count: int, row_bytes: float) -> int:

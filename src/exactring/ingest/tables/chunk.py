@@ -119,6 +119,7 @@ class Chunk:
     first_index: int = 0  # the global index of the first row of table
     cursor: ReadCursor = _START
     rows: Int64Array | None = None  # the rows of table that belong to the chunk, or None for all
+    stored_table: pa.Table | None = None  # a typed source's table before its types were converted
 
     @property
     def row_count(self) -> int:
