@@ -16,7 +16,6 @@ from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.tables.chunk import Mask
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
-from exactring.numerics.sampling.ranges import count_indices, merge_ranges
 
 
 class FalseLineageError(MismatchError):
@@ -57,7 +56,6 @@ class LineageChecker:
         self.missed_records: dict[str, int] = {}
         # For each chunk's first index, a bitmap of the trained records that its cells select.
         self._job_matches: dict[str, dict[int, bytes]] = {name: {} for name in job_columns}
-        self._visited_ranges: set[tuple[int, int]] = set()
         self._point_range_columns = point_range_columns
         self.variant_records: dict[str, int] = {}  # by such a column, its first trained variant
         self._editable_names: set[str] = set()  # of the sources that had an excluded record
@@ -67,7 +65,6 @@ class LineageChecker:
 
     def check_rows(self, rows: IncludedRows, rules: ValueRules) -> None:
         chunk, start = rows.chunk, rows.chunk.first_index
-        self._visited_ranges.add((start, start + len(rows.is_included)))
         self._visited_names.add(chunk.source_name)
         # A chunk of a file whose first records were deleted starts after them.
         is_restored = self._are_rows_deleted and start > 0
@@ -109,8 +106,6 @@ class LineageChecker:
                 f"{LINEAGE_NAME} has an exclusion on column {column!r} that selects record "
                 f"{index}, but neither the dataset nor the job excludes it"
             )
-        if count_indices(merge_ranges(list(self._visited_ranges))) < self._excluded.record_count:
-            return  # a resumed command has not seen all rows
         altered_names = self._visited_names - self._editable_names
         for record, source, is_identical in self._pairing:
             if source and not is_identical and source.name in altered_names:

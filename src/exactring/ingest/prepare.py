@@ -2,6 +2,7 @@
 
 import dataclasses
 import os
+from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -162,6 +163,9 @@ def prepare_dataset(
         checkpoints.track_state("warnings", warnings)
         resumed_at = _describe_progress(checkpoints)
         manifest = _write_dataset(data, schema, stored, checkpoints, root)
+        has_exclusions = selector.column_names or manifest.included_count < manifest.record_count
+        if original is not None and resumed_at and has_exclusions:
+            deque(data.map_rows(lambda _: None), maxlen=0)  # original.checker is in no checkpoint
         selector.finish_dataset(hash_manifest(manifest), directory)
         if format_version > 1:
             hashes: list[CellHashes] = []
