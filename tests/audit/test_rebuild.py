@@ -15,6 +15,7 @@ from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.audit.verify import verify_bundle
 from exactring.errors import InputError, MismatchError
+from exactring.ingest.distributions.drift import DriftCheck
 from exactring.ingest.options import ColumnFilter
 from exactring.saved_state.checksums import write_checksums
 from tests.support.bundles import train_and_export
@@ -291,3 +292,17 @@ def test_days_beside_local_midnights_rebuild(tmp_path, is_carried):
     filters = [ColumnFilter(column="note", values=["2020-03-15"])]
     bundle = build_bundle(tmp_path, tmp_path / "in", excluded_filters=filters, **fields)
     assert rebuild_dataset(bundle, tmp_path / "in", tmp_path / "rebuilt").warnings == []
+
+
+def test_a_drift_that_prepare_accepted_is_not_refused(tmp_path, monkeypatch):
+    rows, first = build_rows(0), tmp_path / "first"
+    api.prepare(rows, first, label=api.PrepareOptions(label="default", ignore=["id", "note"]))
+    incomes = [9999] * 12 + rows["income"].to_pylist() * 50
+    rows = pa.concat_tables([rows] * 51)[: len(incomes)].set_column(1, "income", [incomes])
+    source = write_rows(tmp_path / "loans.csv", rows)
+    with monkeypatch.context() as patch:  # a release without this check and distributions.json
+        patch.setattr(DriftCheck, "_find_new_sentinels", lambda _: ())
+        bundle = build_bundle(tmp_path, source, preprocessing=first)
+    (bundle / "preprocessing" / "distributions.json").unlink()
+    write_checksums(bundle)
+    assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings == []

@@ -162,7 +162,7 @@ def prepare_dataset(
         checkpoints.track_state(INPUT_STATE, data)
         checkpoints.track_state("warnings", warnings)
         resumed_at = _describe_progress(checkpoints)
-        manifest = _write_dataset(data, schema, stored, checkpoints, root)
+        manifest = _write_dataset(data, schema, stored, checkpoints, root, original is not None)
         has_exclusions = selector.column_names or manifest.included_count < manifest.record_count
         if original is not None and resumed_at and has_exclusions:
             deque(data.map_rows(lambda _: None), maxlen=0)  # original.checker is in no checkpoint
@@ -196,6 +196,7 @@ def _write_dataset(
     stored: StoredFeatures | None,
     checkpoints: Checkpoints,
     root: Path,
+    is_rebuild: bool,
 ) -> Manifest:
     directory, drift_check = root / STAGED_DATASET_NAME, None
     if stored is not None:
@@ -237,7 +238,7 @@ def _write_dataset(
     writer = DatasetWriter(passes, preprocessing, encoder, fitted.record_count, directory)
     manifest = writer.write_files()
     _check_label_counts(data, manifest)
-    if drift_check is not None:
+    if drift_check is not None and not is_rebuild:  # its dataset hash checks the rows
         drift_check.report_findings(data.warn)
     sample = writer.get_sample()
     for index, auc in find_label_leaks(sample).items():
