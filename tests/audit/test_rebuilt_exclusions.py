@@ -12,6 +12,7 @@ from exactring.datasets.stored_exclusions import encode_exclusions, read_dataset
 from exactring.datasets.stored_notation import read_notation
 from exactring.errors import MismatchError
 from exactring.ingest.job_loading import collect_value_exclusions
+from exactring.ingest.options import ColumnFilter
 from tests.audit.test_rebuild import JOB, build_bundle, build_rows, edit_lineage, write_rows
 from tests.support.bundles import train_and_export
 from tests.support.exclusions import exclude_values, write_job_file
@@ -97,3 +98,31 @@ def test_a_rebuilt_dataset_keeps_the_readings_of_its_exclusions(tmp_path):
     rebuild_dataset(bundle, source, tmp_path / "rebuilt")
     expected, actual = (read_notation(tmp_path / name) for name in ("dataset", "rebuilt"))
     assert actual.cell_readings == expected.cell_readings
+
+
+@pytest.mark.parametrize(
+    ("key_format", "selection"),
+    [
+        ("L-{}", 'values = ["L-17", "L-18", "L-15"]'),
+        ("L{}", 'minimum = "L20"\nmaximum = "L22"'),
+        ("{}", "values = [17, 15]"),
+        ("9000000{}", "values = [900000016]"),  # as a float32 it equals the dataset's value
+        ("19{}-03-01", "values = [1917-03-01]"),
+    ],
+)
+def test_a_job_exclusion_of_a_released_bundle_is_not_the_datasets(tmp_path, key_format, selection):
+    rows = build_rows(0)
+    keys = [key_format.format(10 + index) for index in range(len(rows))]
+    source = write_rows(tmp_path / "loans.csv", rows.set_column(0, "id", pa.array(keys)))
+    filters = [
+        exclude_values("id", keys[5]),
+        ColumnFilter(column="id", minimum=keys[30], maximum=keys[32]),
+    ]
+    job_text, dialect = JOB + SECTION + selection, api.Dialect(reader_version=3)
+    bundle = build_bundle(
+        tmp_path, source, job_text, dialect, keys=["id"], excluded_filters=filters
+    )
+    edit_lineage(bundle, lambda lineage: lineage["exclusions"].pop("job_items"))
+    assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings == []
+    expected = read_dataset_exclusions(tmp_path / "dataset")
+    assert read_dataset_exclusions(tmp_path / "rebuilt") == expected

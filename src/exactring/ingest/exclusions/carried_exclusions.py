@@ -105,6 +105,30 @@ def digest_values(name: str, kind: ColumnKind, values: Sequence[str]) -> StoredE
     return digest_tokens(name, kind, pa.concat_arrays(tokens))
 
 
+def digest_cells(column: Column, items: Iterable[StoredExclusion]) -> Iterator[StoredExclusion]:
+    """Yield the digests by which reader versions 1 to 3 selected these cells, and no others.
+
+    items are the stored exclusions of the column, whose kinds are yielded.
+    """
+    name, by_kind = column.name, {item.kind: item for item in items}
+    if "text" in by_kind:
+        keys = encode_texts(column)[0].drop_null()
+        yield digest_tokens(name, "text", keys)
+        if distinct := by_kind.get("distinct"):  # another excluded key has their folded form
+            keys = keys.filter(~StoredMatcher(distinct).match_hashes(hash_column_keys(name, keys)))
+        yield from digest_keys(name, keys, keys, has_second_forms=False)
+    if "number" in by_kind:
+        numbers = convert_valid_cells(column, lambda part: pa.array(parse_numbers(part)))
+        values = np.array(numbers.drop_null(), np.float64)
+        # Neighbouring integers above 2**24 have the same float32.
+        for part in values, values[abs(values) < 2**24].astype(np.float32):
+            yield digest_tokens(name, "number", _format_tokens("number", part))
+    if "date" in by_kind:
+        seconds = parse_valid_dates(column)
+        for prefix, times in ("day", floor_to_days(seconds)), ("time", seconds):
+            yield digest_tokens(name, "date", _format_tokens(prefix, times))
+
+
 def format_date_tokens(seconds: FloatArray, is_day: Mask) -> pa.Array:
     """Return the token of each whole day, or else of each whole second."""
     return pc.if_else(pa.array(is_day), *(_format_tokens(p, seconds) for p in ("day", "time")))

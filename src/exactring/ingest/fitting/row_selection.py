@@ -18,6 +18,7 @@ from exactring.datasets.stored_exclusions import (
 from exactring.datasets.stored_notation import CellReading, ExclusionReading, StoredNotation
 from exactring.errors import InputError, MismatchError
 from exactring.files import write_durably
+from exactring.ingest.exclusions.key_columns import remove_unapplied_items
 from exactring.ingest.exclusions.option_values import FilterNotation
 from exactring.ingest.exclusions.row_filter import RowFilter, match_in_any_notation
 from exactring.ingest.options import PrepareOptions, normalize_name
@@ -58,6 +59,8 @@ class OriginalDataset(NamedTuple):
     row_form: ExcludedRowForm = "unchanged"
     notation: StoredNotation | None = None  # decides what only erased records showed
     cell_readings: dict[str, tuple[CellReading, ...]] | None = None  # of its exclusions
+    # The records that the bundle's job skips, if exclusions may still have items of that job.
+    skipped_records: ExcludedRecords | None = None
 
 
 class RowSelector:
@@ -170,6 +173,9 @@ class RowSelector:
             self._original.checker.finish_checks(directory)
         if self._original is not None:
             exclusions = self._original.exclusions
+            if (skipped := self._original.skipped_records) is not None:
+                items = remove_unapplied_items(directory, exclusions.items, skipped)
+                exclusions = msgspec.structs.replace(exclusions, items=items)
         else:
             exclusions = msgspec.structs.replace(self._lifted, items=self.row_filter.list_items())
         if exclusions != StoredExclusions() and (self._stores_exclusions or self._original):
