@@ -11,6 +11,7 @@ from exactring.audit.dataset_check import check_dataset
 from exactring.background import start_daemon_call
 from exactring.cluster.backup.shards import is_backup
 from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.preprocessing_files import find_intact_sidecars
 from exactring.cluster.disk.resolved_job import restore_run_settings
 from exactring.cluster.record import History
 from exactring.cluster.run_reader import BackupReader
@@ -93,6 +94,7 @@ def _read_settings(
         options=options,
         expected_ledger=tuple(history.entries),
         lineage=reader.read_lineage(hash_job(job)) or reader.read_lineage(hash_job_settings(job)),
+        sidecars=find_intact_sidecars(path, dataset_hash) if dataset_hash else {},
         origin=_build_origin(reader, history, has_run) if has_origin else None,
     )
     return settings, manifest

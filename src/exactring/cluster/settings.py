@@ -94,6 +94,7 @@ class RunSettings:
     intervals: IntervalSettings | None = None  # None: one ring computes all steps in order
     lineage: bytes = b""  # opaque: the coordinator stores it for `export`
     excluded_values: bytes = b""  # those of lineage that come from the job file
+    sidecars: dict[str, bytes] = field(default_factory=dict)  # of a backup or bundle, by kind
     job_file_hash: str | None = None  # of a backup's path, or of a job file with a dataset in S3
     is_restored: bool = False  # from the run directory, because the object store is down
     # If it is restored instead of read from a backup: the step that the machines' run must have.

@@ -8,10 +8,15 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
+
+from exactring.cluster.disk.blobs import is_media_error
+from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.revision_files import read_hashed_file
 from exactring.cluster.record import hash_content
 from exactring.cluster.settings import RunSettings
 from exactring.datasets.manifest import (
+    Manifest,
     compute_max_vocabulary_bytes,
     hash_manifest,
     list_preprocessing_files,
@@ -20,10 +25,17 @@ from exactring.datasets.manifest import (
 )
 from exactring.datasets.stored_distributions import (
     DISTRIBUTIONS_NAME,
+    StoredDistributions,
     encode_distributions,
     read_distributions,
 )
-from exactring.datasets.stored_notation import NOTATION_NAME, encode_notation, read_notation
+from exactring.datasets.stored_notation import (
+    NOTATION_NAME,
+    StoredNotation,
+    encode_notation,
+    read_notation,
+)
+from exactring.decoding import DECODE_ERRORS
 from exactring.errors import MismatchError
 from exactring.files import create_directory, replace_durably, write_durably
 from exactring.job.spec import Job, hash_job, hash_job_settings
@@ -55,11 +67,17 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
         if find_preprocessing_file(run_directory, bitmap_hash) is None:
             with replace_durably(run_directory / PREPROCESSING_DIRECTORY / bitmap_hash) as file:
                 file.write(bitmap.data)
-    dataset_hash, contents = hash_manifest(manifest), {}
-    if manifest.format_version > 1:
+    dataset_hash = hash_manifest(manifest)
+    stored = list(run.sidecars.items())
+    with suppress(OSError):  # unreadable files are replaced
+        if HistoryStore(run_directory).read_stored_record():
+            stored += find_intact_sidecars(run_directory, dataset_hash).items()
+    # A dataset with the same hash may have other sidecars than the one that the run began with.
+    contents = {kind: item for kind, item in stored if _is_valid_sidecar(kind, item, manifest)}
+    if manifest.format_version > 1 and "notation" not in contents:
         contents["notation"] = encode_notation(read_notation(dataset))
     if distributions := read_distributions(dataset, dataset_hash):
-        contents["distributions"] = encode_distributions(distributions)
+        contents.setdefault("distributions", encode_distributions(distributions))
     store_hashed_files(run_directory, {hash_content(item): item for item in contents.values()})
     contents |= {
         kind + _CHECKSUM_SUFFIX: hash_content(item).encode() for kind, item in contents.items()
@@ -67,6 +85,18 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
     contents["path"] = os.fsencode(str(dataset.absolute()))
     for kind, content in contents.items():
         write_durably(run_directory / PREPROCESSING_DIRECTORY / f"{dataset_hash}.{kind}", content)
+
+
+def _is_valid_sidecar(kind: str, content: bytes, manifest: Manifest) -> bool:
+    """Earlier releases stored no checksum. From format 3 on, only a missing notation is empty."""
+    sidecar_type = StoredNotation if kind == "notation" else StoredDistributions
+    try:
+        sidecar = msgspec.json.decode(content, type=sidecar_type)
+    except DECODE_ERRORS:
+        return False
+    if isinstance(sidecar, StoredDistributions):
+        return sidecar.dataset_hash == hash_manifest(manifest)
+    return manifest.format_version < 3 or sidecar != StoredNotation()
 
 
 def store_hashed_files(run_directory: Path, files: Mapping[str, bytes]) -> None:
@@ -131,6 +161,18 @@ def find_sidecar(run_directory: Path, dataset_hash: str, kind: str) -> bytes:
         f"{run_directory / PREPROCESSING_DIRECTORY / name} is missing or damaged; "
         "running the job again copies it from the dataset"
     )
+
+
+def find_intact_sidecars(run_directory: Path, dataset_hash: str) -> dict[str, bytes]:
+    """Return by kind the results of find_sidecar, without the damaged ones."""
+    sidecars = {}
+    for kind in SIDECAR_NAMES:
+        try:
+            sidecars[kind] = find_sidecar(run_directory, dataset_hash, kind)
+        except (OSError, MismatchError) as error:
+            if isinstance(error, OSError) and not is_media_error(error):
+                raise
+    return sidecars
 
 
 def check_sidecars(run_directory: Path, job: Job) -> None:

@@ -1,0 +1,76 @@
+"""A run keeps its notation and distributions, whatever a dataset with the same hash has."""
+
+import shutil
+
+import pytest
+
+from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES
+from exactring.cluster.run_reader import open_run
+from exactring.datasets.stored_notation import StoredNotation, encode_notation
+from tests.cli.test_job_edits import prepare_customers, write_customer_job
+from tests.support.backups import train_job
+from tests.support.commands import run_command
+
+pytestmark = pytest.mark.slow
+
+
+def read_sidecars(directory):
+    reader = open_run(directory)
+    dataset_hash = reader.read_history().job.data.dataset_hash
+    return {name: reader.read_sidecar(dataset_hash, kind) for kind, name in SIDECAR_NAMES.items()}
+
+
+def replace_sidecars(dataset):
+    (dataset / "notation.json").write_bytes(encode_notation(StoredNotation(decimal_mark=",")))
+    (dataset / "distributions.json").unlink()
+
+
+@pytest.fixture
+def expected_sidecars(tmp_path):
+    prepare_customers(tmp_path, "dataset", 100)
+    write_customer_job(tmp_path / "job.toml")
+    return {name: (tmp_path / "dataset" / name).read_bytes() for name in SIDECAR_NAMES.values()}
+
+
+@pytest.mark.parametrize(
+    ("source", "run_name"),
+    [
+        ("backup", "restored"),
+        ("bundle", "restored"),
+        ("job.toml", "run"),
+        pytest.param(
+            "job.toml",
+            "restored",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="no commit record names the sidecars"
+            ),
+        ),
+    ],
+)
+def test_a_resumed_run_keeps_its_sidecars(expected_sidecars, tmp_path, source, run_name):
+    options = "--backup", tmp_path / "backup"
+    train_job(tmp_path / "job.toml", tmp_path / "run", *options, "--until-step", 6)
+    if source == "bundle":
+        run_command("export", tmp_path / "run", "--output", tmp_path / "bundle")
+    elif (source, run_name) == ("job.toml", "restored"):
+        shutil.rmtree((tmp_path / "run").rename(tmp_path / run_name) / "coordinator")
+    replace_sidecars(tmp_path / "dataset")
+    train_job(tmp_path / source, tmp_path / run_name, *options)
+    assert read_sidecars(tmp_path / run_name) == expected_sidecars
+    assert read_sidecars(tmp_path / "backup") == expected_sidecars
+
+
+@pytest.mark.parametrize("damage", ["both copies", "no checksum", "incomplete dataset"])
+def test_a_restart_repairs_the_sidecars_from_the_dataset(expected_sidecars, tmp_path, damage):
+    for name in expected_sidecars if damage == "incomplete dataset" else ():
+        (tmp_path / "dataset" / name).unlink()
+    train_job(tmp_path / "job.toml", tmp_path / "run")
+    for name, content in expected_sidecars.items():
+        (tmp_path / "dataset" / name).write_bytes(content)
+    for path in (tmp_path / "run/coordinator/preprocessing").iterdir():
+        if path.read_bytes() in expected_sidecars.values():
+            path.write_bytes(b"{")
+        elif path.suffix == ".sha256" and damage == "no checksum":
+            path.unlink()
+    train_job(tmp_path / "job.toml", tmp_path / "run")
+    assert read_sidecars(tmp_path / "run") == expected_sidecars
