@@ -1,0 +1,18 @@
+# A restore replaced the backup's notation
+
+**Found by** the independent test of the operator's tools.
+
+**Symptom.** A dataset from a CSV file with decimal commas was lost, and prepared again from Parquet with the same hash. After `train BACKUP --backup BACKUP`, the same weights
+refused `85.000;4`, which had scored 0.908, and read `85.000,4` as 85.
+
+**Cause.** Every start copied `notation.json` and `distributions.json` from the dataset, although its hash covers neither.
+
+**Fix.** A coordinator takes each from its own directory if that has a commit record, else from the backup or bundle that it resumes or replays. The dataset only replaces
+a copy that is absent or damaged.
+
+**Still open.** A coordinator that starts from a job file, in a directory without a commit record, has only the dataset's files, and writes them to the backup. It cannot take the backup's,
+which may be unreachable or of a run that the new one replaces. A fix needs their hashes in the commit record and copies on the voters: a protocol change that was not attempted.
+
+**Test.** tests/audit/test_resumed_sidecars.py, with a strict xfail for the open case.
+
+**Cost.** Preparing the same rows in another notation no longer changes an existing run.
