@@ -4,17 +4,18 @@ from collections.abc import Collection
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from exactring.audit.source_pairing import Pairing
 from exactring.datasets.manifest import ValueRules
-from exactring.datasets.stored_exclusions import StoredExclusions
+from exactring.datasets.stored_exclusions import StoredExclusions, list_dataset_items
 from exactring.datasets.stored_lineage import LINEAGE_NAME, CellHashes
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.exclusions.key_columns import match_stored_keys
 from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
 from exactring.ingest.options import PrepareOptions, normalize_name
-from exactring.ingest.tables.chunk import Mask
+from exactring.ingest.tables.chunk import Chunk, Mask
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 
 
@@ -34,24 +35,33 @@ class LineageChecker:
         excluded: ExcludedRecords,
         skipped: ExcludedRecords,
         are_rows_deleted: bool,
-        job_columns: Collection[str],
+        unattributed_columns: Collection[str],
         point_range_columns: Collection[str] = (),
     ) -> None:
         """excluded has the records that `prepare` excluded, and skipped also those of the job.
 
-        job_columns are the columns on which the job may have one of exclusions. On
+        On unattributed_columns, any of exclusions may be the job's, not only its job_items. On
         point_range_columns, a stored value may have been applied as a range, without its variants.
         """
         self._pairing, self._options = pairing, options
         self._excluded, self._skipped, self._are_rows_deleted = excluded, skipped, are_rows_deleted
         self._items = [item for item in exclusions.items if item.kind != "unrecorded"]
         self._job_items = exclusions.job_items or ()
+        self._unattributed_columns = unattributed_columns
+        job_columns = {*unattributed_columns, *(item.column for item in self._job_items)}
+        # A job that repeats a "released" key makes it a text, which selects more spellings.
+        items = [
+            x for x in list_dataset_items(exclusions) if x.kind not in ("unrecorded", "released")
+        ]
+        released = [msgspec.structs.replace(x, kind="released") for x in items if x.kind == "text"]
+        self._dataset_items = [*items, *released]
         self._stored_columns = sorted({item.column for item in self._items})
         self.column_names = sorted({*self._stored_columns, *map(normalize_name, filter_columns)})
         self.unchecked_columns = {*self.column_names} - {*self._stored_columns}
         self.is_finished = False  # if so, a later error concerns the output and not the rows
-        self._selectors: dict[str, RowSelector] = {}
+        self._selectors: dict[tuple[str, bool], RowSelector] = {}
         self._retained_records: set[tuple[int, str]] = set()  # with the column that excludes each
+        self._job_only_records: set[tuple[int, str]] = set()  # that an item of the dataset selects
         # By column, the first trained record that only the comparison of `prepare` selects.
         self.missed_records: dict[str, int] = {}
         # For each chunk's first index, a bitmap of the trained records that its cells select.
@@ -76,13 +86,20 @@ class LineageChecker:
         is_trained = ~self._skipped.build_mask(start, start + len(rows.is_included))[offsets]
         for column in self._stored_columns:
             try:
-                selection = self._get_selector(column, rules).select_rows(
-                    replace(chunk, summaries={})
-                )
+                is_selected = self._match_rows(chunk, column, rules)
             except InputError:  # a job compared a key column that is not of the exclusion's kind
                 self.unchecked_columns.add(column)
                 continue
-            if len(selected := offsets[is_trained & ~selection.is_included]) == 0:
+            is_job_only = is_selected & ~is_trained & (column not in self._unattributed_columns)
+            if column in self._job_matches and is_job_only.any():
+                try:
+                    is_job_only &= self._match_rows(chunk, column, rules, has_job_items=False)
+                except InputError:  # a cell that only the job's items select is not comparable
+                    self.unchecked_columns.add(column)
+                    is_job_only[:] = False
+            if is_job_only.any():
+                self._job_only_records.add((start + int(offsets[is_job_only][0]), column))
+            if len(selected := offsets[is_trained & is_selected]) == 0:
                 continue
             if column in self._job_matches:
                 self._job_matches[column][start] = np.packbits(np.bincount(selected)).tobytes()
@@ -106,6 +123,12 @@ class LineageChecker:
                 f"{LINEAGE_NAME} has an exclusion on column {column!r} that selects record "
                 f"{index}, but neither the dataset nor the job excludes it"
             )
+        for index, column in sorted(self._job_only_records):
+            if column not in self._point_range_columns:
+                raise FalseLineageError(
+                    f"{LINEAGE_NAME} has an exclusion of `prepare` on column {column!r} that "
+                    f"selects record {index}, but only the job excludes it"
+                )
         altered_names = self._visited_names - self._editable_names
         for record, source, is_identical in self._pairing:
             if source and not is_identical and source.name in altered_names:
@@ -157,8 +180,11 @@ class LineageChecker:
         if is_retained.any():
             self._retained_records.add((start + int(is_retained.argmax()), column))
 
-    def _get_selector(self, column: str, rules: ValueRules) -> RowSelector:
-        if column not in self._selectors:
-            items = [item for item in self._items if item.column == column]
-            self._selectors[column] = RowSelector(self._options, rules, items)
-        return self._selectors[column]
+    def _match_rows(
+        self, chunk: Chunk, column: str, rules: ValueRules, has_job_items: bool = True
+    ) -> Mask:
+        if (key := (column, has_job_items)) not in self._selectors:
+            items = self._items if has_job_items else self._dataset_items
+            items = [item for item in items if item.column == column]
+            self._selectors[key] = RowSelector(self._options, rules, items)
+        return ~self._selectors[key].select_rows(replace(chunk, summaries={})).is_included

@@ -146,7 +146,7 @@ class _DatasetBuilder:
             self._excluded,
             self._skipped,
             form == "absent",
-            self._unattributed_columns | {item.column for item in self._exclusions.job_items or ()},
+            self._unattributed_columns,
             self._list_point_range_columns(),
         )
         exclusions = self._remove_job_items()
