@@ -268,3 +268,9 @@ def test_intervals_read_a_bundle_and_a_dataset_in_an_object_store(
             replay = tmp_path / f"replay-{count}"
             assert run_json_command(*arguments, "--run-dir", replay, *options)["complete"]
             assert len(list_events(replay / "coordinator", "interval_matched")) == count
+
+
+def test_a_replay_of_one_interval_continues_with_the_same_option(bundle, tmp_path):
+    options = {"parallel_intervals": 2, "threads": 1}
+    assert api.replay(bundle, tmp_path / "replay", until_step=3, **options).verdict == "partial"
+    assert api.replay(bundle, tmp_path / "replay", **options).verdict == "complete"

@@ -44,7 +44,8 @@ def plan_local_intervals(
     fitting_count = read_available_memory_bytes() // interval_bytes
     count = min(interval_count, requested_count or min(thread_count, fitting_count))
     is_preferred = count > 1 and (requested_count is not None or not _has_remote_dataset(run))
-    if not _uses_intervals(settings.run_directory, requested_count, is_preferred):
+    may_grow = _may_continue_in_parallel(run, bundle, requested_count)
+    if not _uses_intervals(settings.run_directory, requested_count, is_preferred, may_grow):
         return settings
     if count > max(1, fitting_count):
         raise InputError(
@@ -78,7 +79,9 @@ def plan_cluster_intervals(
         )
     else:
         count, is_preferred = min(count, requested_count), True
-    if not _uses_intervals(settings.run_directory, requested_count, is_preferred and count > 1):
+    is_preferred &= count > 1
+    may_grow = not settings.store_url and _may_continue_in_parallel(run, bundle, requested_count)
+    if not _uses_intervals(settings.run_directory, requested_count, is_preferred, may_grow):
         return settings
     if settings.store_url is not None:
         raise InputError(
@@ -94,12 +97,23 @@ def _count_intervals(run: RunSettings, bundle: ReplayedBundle) -> int:
     return inner_count + (first_step < until_step)
 
 
+def _may_continue_in_parallel(
+    run: RunSettings, bundle: ReplayedBundle, requested_count: int | None
+) -> bool:
+    """A higher --until-step adds intervals, and cannot change the mode."""
+    whole_run = replace(run, options=replace(run.options, until_step=bundle.checkpoints[-1].step))
+    count = min(_count_intervals(whole_run, bundle), requested_count or 1)
+    return count > 1 and _count_intervals(run, bundle) > 0
+
+
 def _has_remote_dataset(run: RunSettings) -> bool:
     """A ring's machines cache such a dataset; an interval would request every block of a step."""
     return isinstance(run.paths.dataset, S3Path)
 
 
-def _uses_intervals(run_directory: Path, requested_count: int | None, is_preferred: bool) -> bool:
+def _uses_intervals(
+    run_directory: Path, requested_count: int | None, is_preferred: bool, may_grow: bool
+) -> bool:
     """A replay that has begun continues in its mode, because the modes store other files."""
     if requested_count is not None:
         check_range("parallel_intervals", requested_count, 1, MAX_WORKER_COUNT)
@@ -108,7 +122,7 @@ def _uses_intervals(run_directory: Path, requested_count: int | None, is_preferr
         return True
     machine_count = len(list_machine_directories(run_directory))  # intervals use only one
     if machine_count <= 1 and not any((item / "history").exists() for item in directories):
-        return is_preferred
+        return is_preferred or may_grow
     if is_preferred and requested_count is not None:
         raise InputError(
             f"{run_directory} holds a replay from start to end; omit --parallel-intervals "
