@@ -2,6 +2,7 @@
 
 import dataclasses
 import logging
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -16,9 +17,9 @@ from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES
 from exactring.cluster.disk.resolved_job import restore_run_settings
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY
 from exactring.cluster.settings import Origin, ReplayedBundle, RunOptions, RunSettings
-from exactring.datasets.bundle_files import check_outside_bundles
+from exactring.datasets.bundle_files import SUMMARY_NAME, check_outside_bundles
 from exactring.datasets.lineage_revisions import encode_job_values
-from exactring.datasets.manifest import read_manifest
+from exactring.datasets.manifest import hash_manifest, read_manifest
 from exactring.datasets.remote_dataset import read_records_version
 from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions
 from exactring.errors import InputError, MismatchError
@@ -28,6 +29,7 @@ from exactring.job.job_file import parse_job_file
 from exactring.job.spec import Job, JobPaths, hash_json
 from exactring.object_store import AccessDeniedError, S3Path, StoreUnavailableError, parse_path
 from exactring.object_store.client import PROBE_LIMITS
+from exactring.object_store.operations import read_version
 from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
 from exactring.saved_state.checksums import hash_file
 
@@ -129,15 +131,17 @@ def _list_coordinator_directories(run_directory: Path) -> list[Path]:
 def _load_job_file_settings(
     path: Path, options: RunOptions, run_directory: Path, dataset: Path | None
 ) -> RunSettings:
-    """While the dataset's object store is down, an unchanged job file resolves as it did before."""
+    """While the job's object store is down, an unchanged job file resolves as it did before."""
     declared, job_file_hash = parse_job_file(path)[1], None
     location = dataset.resolve() if dataset else declared.dataset
-    if isinstance(location, S3Path):
-        locations = map(str, (location, declared.dataset, declared.warm_start))
-        job_file_hash = hash_json([hash_file(path), *locations])
+    if isinstance(location, S3Path) or isinstance(declared.warm_start, S3Path):
+        parts = [hash_file(path), *map(str, (location, declared.dataset, declared.warm_start))]
+        if not isinstance(location, S3Path):  # it can be replaced during the outage
+            parts += map(_hash_local_manifest, (location, declared.dataset))
+        job_file_hash = hash_json(parts)
         for directory in _list_coordinator_directories(run_directory):
             restored = restore_run_settings(directory, job_file_hash, options)
-            if restored and (error := _find_store_error(location)):
+            if restored and (error := _find_store_error(location, declared.warm_start)):
                 _logger.warning("the job is that of the last start, because %s", error)
                 return restored
     job, paths, exclusions = _load_job_file(path, dataset)
@@ -152,10 +156,23 @@ def _load_job_file_settings(
     )
 
 
-def _find_store_error(dataset: S3Path) -> StoreUnavailableError | None:
+def _hash_local_manifest(dataset: Path | None) -> str:
+    """Return an empty string unless dataset is local and has a readable manifest."""
+    if dataset is not None and not isinstance(dataset, S3Path):
+        with suppress(InputError):
+            return hash_manifest(read_manifest(dataset))
+    return ""
+
+
+def _find_store_error(
+    dataset: Path | None, warm_start: Path | None
+) -> StoreUnavailableError | None:
     """Expired credentials have various error codes, so only a denial by policy is no outage."""
     try:
-        read_records_version(dataset, PROBE_LIMITS)
+        if isinstance(dataset, S3Path):
+            read_records_version(dataset, PROBE_LIMITS)
+        elif isinstance(warm_start, S3Path):
+            read_version((warm_start / SUMMARY_NAME).object_name, PROBE_LIMITS)
     except (AccessDeniedError, InputError):
         return None
     except StoreUnavailableError as error:
