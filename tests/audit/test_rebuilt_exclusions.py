@@ -141,3 +141,17 @@ def test_a_job_exclusion_does_not_prove_one_of_the_dataset(tmp_path, job_selecti
     edit_lineage(bundle, lambda lineage: lineage.update(exclusions=claims))
     with pytest.raises(MismatchError, match="selects record 5, but only the job"):
         rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+
+
+def test_a_lift_selects_the_same_key_in_a_rebuilt_dataset(tmp_path):
+    keys = ["3", "3000", "2,5", *(f"{index},5" for index in range(10, 50))]
+    lines = [f"{key};{index % 7};none;{index % 2}\n" for index, key in enumerate(keys)]
+    (source := tmp_path / "loans.csv").write_text("id;income;note;default\n" + "".join(lines))
+    filters = [exclude_values("id", *keys[:3])]
+    bundle = build_bundle(tmp_path, source, keys=["id"], excluded_filters=filters)
+    rebuild_dataset(bundle, source, rebuilt := tmp_path / "rebuilt")
+    options = api.PrepareOptions(
+        label="default", preprocessing=rebuilt, lifted_exclusions=["id=3.000"]
+    )
+    result = api.prepare(source, tmp_path / "next", label=options)
+    assert result.manifest.excluded_ranges == ((0, 1), (2, 3))

@@ -150,9 +150,10 @@ class _DatasetBuilder:
             self._list_point_range_columns(),
         )
         exclusions = self._remove_job_items()
-        readings = read_notation(self._bundle.directory / PREPROCESSING_NAME).cell_readings or None
+        stored = read_notation(self._bundle.directory / PREPROCESSING_NAME)
+        readings = stored.cell_readings or None, stored.exclusion_readings or None
         original = OriginalDataset(
-            lineage.dataset_hash, self._excluded, exclusions, checker, form, notation, readings
+            lineage.dataset_hash, self._excluded, exclusions, checker, form, notation, *readings
         )
         if self._unattributed_columns and dialect.reader_version < 4:
             original = original._replace(skipped_records=self._skipped)

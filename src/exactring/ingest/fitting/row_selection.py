@@ -59,6 +59,7 @@ class OriginalDataset(NamedTuple):
     row_form: ExcludedRowForm = "unchanged"
     notation: StoredNotation | None = None  # decides what only erased records showed
     cell_readings: dict[str, tuple[CellReading, ...]] | None = None  # of its exclusions
+    exclusion_readings: dict[str, ExclusionReading] | None = None
     # The records that the bundle's job skips, if exclusions may still have items of that job.
     skipped_records: ExcludedRecords | None = None
 
@@ -123,10 +124,13 @@ class RowSelector:
             if item and source.needs_mark
         }
         names = [item.column for item in self.row_filter.list_items()]
+        stored: dict[str, ExclusionReading] = {}
         if self._original is not None:
+            stored = self._original.exclusion_readings or {}
             names = [normalize_name(item.column) for item in self._original.exclusions.items]
         return {
-            name: ExclusionReading(kind=notation.get_kind(name), decimal_mark=marks.get(name))
+            name: stored.get(name)
+            or ExclusionReading(kind=notation.get_kind(name), decimal_mark=marks.get(name))
             for name in (names if notation.reader_version > 3 else ())
         }
 
