@@ -128,12 +128,27 @@ def test_a_job_exclusion_of_a_released_bundle_is_not_the_datasets(tmp_path, key_
     assert read_dataset_exclusions(tmp_path / "rebuilt") == expected
 
 
-@pytest.mark.parametrize("job_selections", [[], ['values = ["L7"]']])
-def test_a_job_exclusion_does_not_prove_one_of_the_dataset(tmp_path, job_selections):
+@pytest.mark.parametrize(
+    ("job_selections", "format_version"),
+    [
+        ([], 3),
+        (['values = ["L7"]'], 3),
+        pytest.param(
+            [],
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="the item may be the job's"
+            ),
+        ),
+    ],
+)
+def test_a_job_exclusion_does_not_prove_one_of_the_dataset(
+    tmp_path, job_selections, format_version
+):
     source = write_rows(tmp_path / "loans.csv", build_rows(0))
     job_text = JOB + "[[data.exclusions]]\nstart = 5\nstop = 6\nfrom_step = 2\n"
     job_text += "".join(SECTION + text for text in job_selections)
-    bundle = build_bundle(tmp_path, source, job_text, keys=["id"])
+    bundle = build_bundle(tmp_path, source, job_text, keys=["id"], format_version=format_version)
     filters = [exclude_values("id", "L5")]
     options = api.PrepareOptions(label="default", keys=["id"], excluded_filters=filters)
     api.prepare(source, tmp_path / "erased", label=options)
