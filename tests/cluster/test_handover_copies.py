@@ -211,3 +211,23 @@ def test_shutdown_succeeds_if_the_peers_exited_before_this_machine_listened(tmp_
     leaver.write_chunk(7, 0)
     write_peers(leaver.path, Peers([other.peer for other in others], 0, 1.0))
     finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("epoch", [1, 2])
+def test_inactive_run_stays_apart_from_a_joiners_run_with_equal_settings(create_directories, epoch):
+    leaver, *joiners = create_directories([None] * 3)
+    store = HistoryStore(leaver.path / "runs/unknown-00000000")
+    store.open_for_writing()
+    store.store_promise(Promise(epoch, "leader"))
+    assert commit_entries(store, 1, LEDGER[:5], epoch)
+    store.mark_published((epoch, 1))
+    store.checkpoints.write_chunks(4, [build_chunk(4, 0)])
+    promise = Promise(2, "next-leader", store.read_stored_record().settings_hash)
+    for joiner in joiners:
+        HistoryStore(joiner.path).store_promise(promise)
+    result = CopySender(leaver.path, None).confirm_copies([j.peer for j in joiners], TIMEOUT_S)
+    assert result.is_complete
+    for joiner in joiners:
+        joiner.store.delete_steps(10, {10})  # the retention of the next job
+        assert list(joiner.path.rglob("*.chunks"))
+        assert HistoryStore(joiner.path).read_stored_record() is None

@@ -76,16 +76,21 @@ def _read_disk_ids(directory: Path) -> Iterator[str]:
             yield HistoryStore(path).read_disk_id()
 
 
-def find_run_directory(directory: Path, run: RunKey) -> Path | None:
-    """Return where directory stores the run that another machine knows as run."""
+def find_run_directory(directory: Path, run: RunKey, expects_leader: bool) -> Path | None:
+    """Return where directory stores the run that another machine knows as run.
+
+    The next job may have equal settings, so only a run id matches an inactive run to a current one.
+    """
     runs = map_run_directories(directory)
-    if run.settings_hash is None:
-        return next((p for p, key in runs.items() if run.run_id and key.run_id == run.run_id), None)
     for path, key in runs.items():
-        has_same_id = None in (key.run_id, run.run_id) or key.run_id == run.run_id
-        if key.settings_hash == run.settings_hash and has_same_id:
+        has_same_id = run.run_id is not None and key.run_id == run.run_id
+        if has_same_id and run.settings_hash in (None, key.settings_hash):
             return path
-    return directory if run.is_current and directory not in runs else None
+    for path, key in runs.items():
+        may_match = None in (key.run_id, run.run_id) and (run.is_current or not key.is_current)
+        if may_match and key.settings_hash == run.settings_hash:
+            return path
+    return directory if run.is_current and expects_leader and directory not in runs else None
 
 
 def read_retired_disk_ids(path: Path) -> tuple[str, ...]:

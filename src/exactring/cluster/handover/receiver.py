@@ -71,8 +71,7 @@ class CopyReceiver:
             self._receive_history(connection, request)
 
     def _find_run(self, run: RunKey) -> Path | None:
-        key = replace(run, is_current=run.is_current and self.expects_leader)
-        return find_run_directory(self._directory, key)
+        return find_run_directory(self._directory, run, self.expects_leader)
 
     def _list_run(self, run: RunKey) -> RunListing:
         if (path := self._find_run(run)) is None:
