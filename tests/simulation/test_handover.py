@@ -234,3 +234,20 @@ def test_reads_during_a_shutdown_are_confirmed_and_remove_no_voter(machine_count
         world.stopped_status = None
         run_for(world, 2)
         assert (list_voters(world), world.stopped_status.saved_step) == (voters, 20)
+
+
+@pytest.mark.parametrize("leaving_count", [1, 3])
+def test_machines_that_leave_before_the_first_record_never_vote(leaving_count):
+    world = create_world(5, min_workers=5)
+    names = sorted(world.workers)[:leaving_count]
+    world.write_delays_s = dict.fromkeys(world.workers, 0.5)
+    world.clock.run_until(60, lambda: count_events(world, "generation_started"))
+    assert world.published is None
+    for name in names:
+        world.workers[name][0].terminate(NOTICE_S)
+    run_until_step(world, 0)
+    assert set(names).isdisjoint(list_voters(world))
+    world.write_delays_s = {}
+    run_for(world, NOTICE_S)
+    assert count_events(world, "handover_finished") == 1
+    assert get_leader(world).get_status(True).missing_machines == ()

@@ -247,6 +247,8 @@ class Publisher:
             is_overdue = self._slow_voters.exclude_overdue(present, fast, usable)
             return choose_voters(fast, members, move_count=0) if is_overdue else []
         leaving = self._context.leaving_machines
+        if not self._memberships:  # a new run, whose handovers start only after its first record
+            leaving = frozenset(machine.id.name for machine in usable if machine.is_leaving)
         staying = [machine for machine in usable if machine.id.name not in leaving]
         candidates = self._slow_voters.list_candidates(staying if len(staying) >= 2 else usable)
         voters = choose_voters(candidates, members, move_count=int(self._is_dirty))

@@ -173,8 +173,10 @@ class Handover:
                 return
         is_blocked = publisher is None or publisher.latest is None or publisher.missing_machines
         has_votes = publisher.latest if publisher else self._state.discovery.newest
+        has_members = any(_is_member(machine, generation) for machine in self._leaves)
         is_confirmed = all(leave.confirmed_number >= 0 for leave in self._leaves.values())
-        if is_blocked and is_confirmed and (self._is_overdue() or not has_votes):
+        # The members of a new run's first generation hand over once its first save is published.
+        if is_blocked and is_confirmed and (self._is_overdue() or not (has_votes or has_members)):
             self._dismiss_workers()
 
     def _request_confirmations(self, receivers: list[Machine]) -> None:
