@@ -28,7 +28,7 @@ class CommandLog:
         # An exclusive store needs no stop: only a restarted process reads it, and that one resumes.
         self._is_exclusive = settings.store_url is None
         self._commands = self._no_commands = Commands(settings_hash=settings.run.hash_settings())
-        self._has_read_stops = self._is_exclusive
+        self._has_read_stops = False
         self._has_attempted_read = False
         self._lock = asyncio.Lock()
         self._directory = settings.run_directory
@@ -45,22 +45,14 @@ class CommandLog:
 
     async def poll_resume(self) -> str | None:
         """Return the term to preempt, if this process is the restarted leader of a stopped job."""
-        if self._has_read_stops and not self.earlier_stops:
+        if self._is_exclusive or (self._has_read_stops and not self.earlier_stops):
             return None
         is_late, self._has_attempted_read = self._has_attempted_read, True
         commands = await self._read_commands()
         has_led = self._storage.store.url in commands.stop_leader_urls
         if not self._has_read_stops:
-            record = await self._storage.read_stored_record()
-            stops = commands.stopped_at_unix_s, record.stopped_at_unix_s if record else None
-            # A stop during the start binds. One from the future comes from a clock that is ahead.
             end_unix_s = math.inf if is_late else -math.inf if has_led else time.time()
-            self.earlier_stops = tuple(
-                at_unix_s
-                for at_unix_s in stops
-                if at_unix_s is not None and not self.started_at_unix_s <= at_unix_s <= end_unix_s
-            )
-            self._has_read_stops = True
+            await self._read_earlier_stops(commands, end_unix_s)
         is_resuming = has_led and commands.stopped_at_unix_s in self.earlier_stops
         return commands.stop_term_id if is_resuming else None
 
@@ -72,6 +64,8 @@ class CommandLog:
                 commands = replace(commands, stopped_at_unix_s=self._commands.stopped_at_unix_s)
             self._commands = commands
         if self._is_exclusive:
+            if not self._has_read_stops:
+                await self._read_earlier_stops(commands, time.time())
             self.is_store_restored = await asyncio.to_thread(
                 is_restored, self._directory, commands.marker
             )
@@ -104,6 +98,17 @@ class CommandLog:
         )
         if self.is_store_restored:
             await self._renew_marker(term_id)
+
+    async def _read_earlier_stops(self, commands: Commands, end_unix_s: float) -> None:
+        """A stop during the start binds. One after end_unix_s comes from a clock that is ahead."""
+        record = await self._storage.read_stored_record()
+        stops = commands.stopped_at_unix_s, record.stopped_at_unix_s if record else None
+        self.earlier_stops = tuple(
+            at_unix_s
+            for at_unix_s in stops
+            if at_unix_s is not None and not self.started_at_unix_s <= at_unix_s <= end_unix_s
+        )
+        self._has_read_stops = True
 
     async def _mark_voter_change(self, term_id: str, record: CommitRecord) -> None:
         if (voters := (record.members, record.retired_disk_ids)) != self._marked_voters:
