@@ -205,12 +205,13 @@ class _WorkerProcess:
         plan_relay.observe_message(None)
         self._training.cancel_preparation()
         self._uploader.end_upload()
-        self._training.job_end.has_received_done = False
+        self._training.job_end.has_received_done = has_job_ended = False
         if self._departure.is_announced:
             send(protocol.Leaving())
 
         def receive(message: protocol.CoordinatorMessage) -> None:
-            nonlocal entries
+            nonlocal entries, has_job_ended
+            has_job_ended |= isinstance(message, protocol.Done | protocol.CoordinatorStopped)
             if isinstance(message, protocol.LedgerPage):
                 page = encode_page(message.entries), len(message.entries)
                 self._history_thread.submit(partial(entries.append_page, *page))
@@ -218,6 +219,9 @@ class _WorkerProcess:
                 arguments = self._resources, message, entries, send
                 self._history_thread.submit(partial(answer_request, *arguments))
                 entries = LedgerSpool(directory)
+                if has_job_ended and isinstance(message, protocol.Promise):
+                    # A joiner learns of the end first, and the mark must have the promised epoch.
+                    self._history_thread.submit(partial(record_job_end, self._resources))
             elif isinstance(message, protocol.RelayedStart):
                 plan_relay.expect_plan(message, send, lambda m: self._handle_message(m, send))
             elif isinstance(message, protocol.PlanContent):
@@ -286,7 +290,7 @@ class _WorkerProcess:
                 self._refusal = refusal
                 self._exit_requested.set()
             case protocol.SwitchRun():
-                disk_id = self._machine.disk_id
+                disk_id, self._departure.is_switch_pending = self._machine.disk_id, True
                 self._history_thread.submit(lambda: restart_for_switch(resources, disk_id, message))
             case protocol.CoordinatorStopped():
                 set_job_running(False)

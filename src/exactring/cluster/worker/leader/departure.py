@@ -47,6 +47,7 @@ class Departure:
         self._directory = resources.settings.data_directory
         self.is_announced = False  # each leader is sent a Leaving message
         self.is_leader_exit_planned = False
+        self.is_switch_pending = False  # the process exits once it has stored the leader's request
         self._is_released = False
         self._started_at_s = time.monotonic()
         self._is_handed_over = asyncio.Event()
@@ -89,6 +90,8 @@ class Departure:
             send(protocol.Leaving())
 
     def receive_release(self, release: protocol.Release) -> None:
+        if self.is_switch_pending:  # the votes of the previous run move only after the switch
+            return
         self._is_released = True
         if self.is_announced:  # the leader has sent the address of every machine that runs
             self._peer_thread.submit(self._confirm_addresses)
@@ -207,7 +210,7 @@ class Departure:
         is_starting = (
             resources.contacted_at_s < self._started_at_s > time.monotonic() - first_wait_s
         )
-        if resources.is_connected or is_starting:
+        if resources.is_connected or is_starting or self.is_switch_pending:
             return True
         wait_s = compute_handover_timeout_s(timeout_s)
         if self.is_leader_exit_planned:
