@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 
 from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.disk.inactive_runs import is_switch_requested
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY, MACHINES_DIRECTORY
 from exactring.cluster.handover.final_attempts import attempt_handover, finish_handover
 from exactring.cluster.handover.peer_book import is_job_running, read_peers
@@ -46,6 +47,7 @@ from exactring.transient_errors import reclassify_disk_faults
 
 STOP_TIMEOUT_S = 120.0
 DONE_TIMEOUT_FACTOR = 2  # failure timeouts; then the other workers have missed the end of the job
+MAX_LEAVE_RESTART_COUNT = 2  # after a stop signal: one for killed workers, and one for a switch
 SNAPSHOT_DIRECTORY = "intervals"
 MAX_PORT = 65_535
 MAX_NAME_LENGTH = 255
@@ -76,6 +78,7 @@ def run_supervisor(settings: WorkerSettings) -> None:
         def read_timeout_s() -> float:
             return read_peers(settings.data_directory).failure_timeout_s
 
+        noticed_at_s, restart_count = 0.0, 0
         while True:
             group = ProcessGroup(
                 Child(
@@ -92,17 +95,36 @@ def run_supervisor(settings: WorkerSettings) -> None:
             try:
                 is_interval_replay = _supervise_workers(group, read_timeout_s)
             finally:
-                noticed_at_s = time.monotonic()
+                noticed_at_s = noticed_at_s if restart_count else time.monotonic()
                 group.terminate_children(STOP_TIMEOUT_S)
             exit_codes = {child.exit_code for child in group.children}
             is_exiting = not is_interval_replay or group.stop_signals
             if is_exiting and exit_codes.isdisjoint((0, HANDED_OVER_EXIT_CODE)):
+                if _needs_restart(settings, group, restart_count):
+                    restart_count += 1
+                    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # raised for the next group
+                    continue
                 # A worker that was killed, or that awaited its restart, has reported nothing.
                 may_have_lost_leader = UNRELEASED_EXIT_CODE not in exit_codes and is_job_running()
                 has_lost_leader = LEADER_LOST_EXIT_CODE in exit_codes or may_have_lost_leader
                 _finish_handover(settings, noticed_at_s, has_lost_leader)
             if is_exiting or _replay_intervals(settings, read_timeout_s):
                 return
+
+
+def _needs_restart(settings: WorkerSettings, group: ProcessGroup, restart_count: int) -> bool:
+    """Return whether a leaving machine must start its workers again, to ask a leader for peers."""
+    is_interrupted = signal.SIGINT in group.stop_signals[1:]
+    if not group.stop_signals or is_interrupted or restart_count >= MAX_LEAVE_RESTART_COUNT:
+        return False
+    directory = settings.data_directory
+    with suppress(OSError):  # finish_handover reports an unreadable disk
+        if is_switch_requested(directory):
+            return True
+    report_codes = UNRELEASED_EXIT_CODE, LEADER_LOST_EXIT_CODE
+    if restart_count or any(child.exit_code in report_codes for child in group.children):
+        return False
+    return not attempt_handover(directory, load_tls_contexts(settings.credentials))
 
 
 def _finish_handover(

@@ -1,0 +1,76 @@
+"""A leaving machine whose workers exit before their release starts them again, to ask a leader."""
+
+import sys
+
+import psutil
+import pytest
+
+from exactring.cluster.disk.history import HistoryStore
+from exactring.cluster.handover.peer_book import read_peers
+from tests.cli.test_leaderless_leaves import terminate_machines
+from tests.cli.test_run_switching import TIMEOUT_S, weeks  # noqa: F401
+from tests.support import commands
+from tests.support.commands import ENDLESS_STEP_COUNT, wait_for_status, write_job_file
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
+
+OPTIONS = "--workers", 1, "--threads", 1
+# SIGTERM arrives during the start, and the request for a switch is written slowly.
+EARLY_SIGTERM_PROGRAM = """
+import signal, time
+from exactring.cluster.launch import supervisor
+load_worker = supervisor.load_worker
+def load_after_sigterm():
+    signal.raise_signal(signal.SIGTERM)
+    run_worker = load_worker()
+    from exactring.cluster.worker.leader import machine_requests as module
+    request_switch = module.request_switch
+    module.request_switch = lambda *arguments: time.sleep(2) or request_switch(*arguments)
+    return run_worker
+supervisor.load_worker = load_after_sigterm
+from exactring.cli.main import main
+main()
+"""
+
+
+def pause_worker(machine):
+    """Its supervisor kills it after SIGTERM."""
+    [worker] = psutil.Process(machine.pid).children()
+    worker.suspend()
+
+
+def test_shutdown_with_a_killed_worker_and_a_coordinator_exits_with_0(tmp_path, weeks):  # noqa: F811
+    machines = weeks.start_machines(*OPTIONS)
+    with weeks.start_week(write_job_file(tmp_path / "1.toml", ENDLESS_STEP_COUNT), "first"):
+        commands.wait_for_progress(weeks.url)
+        pause_worker(machines[0])
+        terminate_machines(machines)
+
+
+def test_machine_whose_paused_worker_missed_the_replacements_hands_over(tmp_path, weeks):  # noqa: F811
+    machines = weeks.start_machines(*OPTIONS)
+    weeks.run_week(write_job_file(tmp_path / "1.toml"), "first")
+    with weeks.start_week(write_job_file(tmp_path / "2.toml", seed=2), "second"):
+        wait_for_status(weeks.url, lambda status: status.state == "finished")
+        terminate_machines(machines[1:])
+        pause_worker(machines[0])
+        weeks.start_machines(*OPTIONS, names="cd")
+        wait_until(lambda: all(read_peers(tmp_path / name).machines for name in "cd"), TIMEOUT_S)
+        terminate_machines(machines[:1])
+    for name in "cd":
+        assert list((tmp_path / name).glob("runs/*/checkpoints/step-*12/*.chunks"))
+
+
+def test_machine_that_switches_after_sigterm_hands_over(tmp_path, weeks, monkeypatch):  # noqa: F811
+    machines = weeks.start_machines(*OPTIONS)
+    weeks.run_week(write_job_file(tmp_path / "1.toml"), "first")
+    terminate_machines(machines)
+    weeks.start_machines(*OPTIONS, names="cd")
+    with weeks.start_week(write_job_file(tmp_path / "2.toml", seed=2), "second"):
+        wait_for_status(weeks.url, lambda status: status.state == "finished")
+        monkeypatch.setattr(commands, "COMMAND", [sys.executable, "-c", EARLY_SIGTERM_PROGRAM])
+        assert weeks.start_machines(*OPTIONS, names="a")[0].wait(TIMEOUT_S) == 0
+    for name in "cd":
+        assert list((tmp_path / name).glob("runs/*/checkpoints/step-*12/*.chunks"))
+    assert any(HistoryStore(path).read_vote_transfers() for path in tmp_path.glob("[cd]/runs/*"))
