@@ -537,3 +537,33 @@ def test_prepare_reads_and_writes_objects(server, tmp_path):
     for name in ("raw", "raw/month=8/a.parquet"):
         with pytest.raises(InputError, match="Delta Lake table"):
             api.prepare(f"{url}/{name}", tmp_path / "delta", label="default")
+
+
+@requires_s3
+@pytest.mark.slow
+def test_machine_with_a_local_dataset_serves_its_shards(server, directory, tmp_path):
+    record_bytes = (directory / "dataset" / "records.bin").stat().st_size
+    job = write_job(tmp_path / "job.toml", DATASET_URL, 1_000_000)
+    with ExitStack() as stack:
+        options = "--min-workers", 2, "--save-interval", 0.2
+        _, url = start_coordinator(stack, job, tmp_path / "coordinator", *options)
+        start_machine(stack, url, tmp_path / "machine-0", "--data", directory / "dataset")
+        start_machine(stack, url, tmp_path / "machine-1")
+        wait_until(lambda: count_cached_bytes([tmp_path / "machine-1"]) == record_bytes)
+        server.is_down = True
+        wait_for_progress(url)
+        run_command("stop", url)
+        check_ledger(url, directory, tmp_path)
+
+
+@requires_s3
+@pytest.mark.slow
+def test_validated_run_resumes_during_an_outage(server, directory, tmp_path):
+    pq.write_table(pq.read_table(directory / "loans.parquet")[:500], tmp_path / "holdout.parquet")
+    job, run_directory = write_job(tmp_path / "job.toml", DATASET_URL, 1000), tmp_path / "run"
+    command = "train", job, "--run-dir", run_directory, "--validate", tmp_path / "holdout.parquet"
+    run_command(*command, "--until-step", 20)
+    server.is_down = True
+    run_command(*command, "--until-step", 40)
+    events = map(json.loads, read_event_log(run_directory / "coordinator").splitlines())
+    assert [event["step"] for event in events if event["event"] == "validation"][-1] == 40

@@ -314,6 +314,10 @@ class DatasetSource:
             table = self._reread_pages(np.unique(indices >> reader.layout.page_shift))
         return reader.read_batch(table, indices, thread_state_address, self._path)
 
+    def get_page_source(self) -> tuple[Path, PageReader]:
+        """Return the dataset's directory, and the reader that verifies its pages."""
+        return self._path.parent, self._reader
+
     def _reread_pages(self, page_numbers: Int64Array) -> PageTable:
         """Open the file again, since a descriptor may not outlast an outage of its mount."""
         table = PageTable(

@@ -110,8 +110,16 @@ class ShardCache:
         preferred = sorted(spare_shards, key=lambda shard: shard not in cached)
         spare_count = max(0, self._max_count_with_spares - len(self.share))
         self.spare_share = frozenset(preferred[:spare_count])
-        kept = self.share | self.spare_share
+        kept = self.share | (self.spare_share & cached)  # another shard may have no other copy
         self.delete_shards(sorted(cached - kept)[self._max_shard_count - len(kept) :])
+
+    def count_free_shards(self) -> int:
+        """Return how many more second copies fit beside the cached shards and the share."""
+        return max(0, self._max_shard_count - len(self.list_cached_shards() | self.share))
+
+    def is_deleted(self) -> bool:
+        """Return whether directory was deleted or emptied since cache_metadata."""
+        return not (self.directory / _METADATA_LOCK_NAME).exists()
 
     def delete_if_damaged(self, shard: int) -> None:
         """Verify all pages of shard, unless its file is absent or was verified as it is."""
@@ -187,6 +195,7 @@ class ShardCache:
     def download_shard(self, shard: int, read_pages: Callable[[range], Bytes]) -> None:
         """Store shard unless it is there. Raises OSError if the disk refuses."""
         path, lock_path = self._get_path(shard), self.directory / f"{shard % _LOCK_COUNT}.lock"
+        self.directory.mkdir(exist_ok=True)
         with wait_for_lock(lock_path):
             if os.path.exists(path):
                 return

@@ -6,7 +6,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import IO
 
@@ -18,6 +18,7 @@ from exactring.cluster.record import History
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import Status
 from exactring.data.encoding import encode_inputs
+from exactring.datasets.manifest import read_manifest
 from exactring.datasets.stored_lineage import SourceRecord
 from exactring.errors import ExactringError, InputError
 from exactring.files import open_output
@@ -26,6 +27,7 @@ from exactring.ingest.options import Dialect
 from exactring.ingest.tables.sources import Inputs
 from exactring.job.arrays import Batch
 from exactring.job.spec import Job, hash_job
+from exactring.object_store import StoreUnavailableError
 from exactring.saved_state.best_checkpoint import BestCheckpoint, BestRecord
 from exactring.saved_state.sources import ClusterSource
 from exactring.scoring.metrics import Metrics
@@ -59,7 +61,10 @@ def validate_during_training(
     before one has a saved step, because a refused command must leave run_directory as it is.
     """
     with tempfile.TemporaryFile() as rows_file:
-        rows_hash = _store_rows(settings, inputs, dialect or Dialect(), rows_file)
+        with _open_preprocessing(settings, run_directory) as directory:
+            rows_hash = _store_rows(
+                settings.job, directory, inputs, dialect or Dialect(), rows_file
+            )
         validator = _Validator(
             settings.job, run_directory, rows_file, rows_hash, hash_sources(inputs), on_metrics
         )
@@ -76,13 +81,31 @@ def validate_during_training(
             _logger.warning(f"the last step was not validated: {error}")
 
 
-def _store_rows(settings: RunSettings, inputs: Inputs, dialect: Dialect, file: IO[bytes]) -> str:
+@contextmanager
+def _open_preprocessing(settings: RunSettings, run_directory: Path) -> Iterator[Path]:
+    """Yield the dataset's directory, or the run's copy of it during an outage of its store."""
+    dataset_hash, directory = require_dataset_hash(settings.job), settings.paths.dataset
+    assert directory is not None
+    with ExitStack() as stack:
+        try:
+            read_manifest(directory, dataset_hash)
+        except StoreUnavailableError as error:
+            try:
+                source = ClusterSource(run_directory)
+                directory = stack.enter_context(source.open_preprocessing(settings.job))
+            except (ExactringError, OSError):
+                raise error from None
+        yield directory
+
+
+def _store_rows(
+    job: Job, directory: Path, inputs: Inputs, dialect: Dialect, file: IO[bytes]
+) -> str:
     """Write the encoded rows to file, and return their hash, whatever the batch boundaries are."""
-    dataset_hash, row_count = require_dataset_hash(settings.job), 0
+    dataset_hash, row_count = require_dataset_hash(job), 0
     digests = [hashlib.sha256() for _ in Batch._fields]
-    assert settings.paths.dataset is not None
     for batch in encode_inputs(
-        settings.paths.dataset,
+        directory,
         inputs,
         dataset_hash=dataset_hash,
         with_labels=True,

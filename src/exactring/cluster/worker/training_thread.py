@@ -25,12 +25,14 @@ from exactring.cluster.worker.generation import WorkerGeneration
 from exactring.cluster.worker.leader.job_end import JobEndExchange
 from exactring.cluster.worker.leader.plan_relay import PlanRelay
 from exactring.cluster.worker.leader.preparation import WorkerPreparation
+from exactring.cluster.worker.pages.local_shards import serve_local_shards
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.history_copy import serve_history
 from exactring.cluster.worker.state.prefetch import serve_deltas
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.cluster.worker.threads import SerialThread
+from exactring.datasets.dataset import DatasetSource
 from exactring.files import open_output
 from exactring.job.layout import Layout
 from exactring.transport.connection import Connection
@@ -160,6 +162,8 @@ class TrainingThread:
         elif isinstance(request, PageRequest | DatasetRequest):
             if prefetcher := self.page_prefetcher:
                 prefetcher.serve_request(connection, request)
+            elif (engine := self._engine) and isinstance(engine.source, DatasetSource):
+                serve_local_shards(connection, request, engine.source)
         elif isinstance(request, RecordRequest):
             engine, generation = self._engine, self.generation
             if engine and engine.source and generation:

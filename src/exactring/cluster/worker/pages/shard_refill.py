@@ -1,6 +1,7 @@
 """Bringing a machine's cache to its share, beside training, after each change of machines."""
 
 import functools
+import logging
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ from functools import partial
 import numpy as np
 
 from exactring.cluster.worker.pages.page_exchange import PageExchange
+from exactring.cluster.worker.pages.store_access import MAX_WITNESS_COUNT
 from exactring.job.arrays import Bytes
 from exactring.object_store import StoreUnavailableError
 
@@ -17,16 +19,25 @@ RETRY_INTERVAL_S = 1.0
 _MAX_POLL_INTERVAL_S = 10.0
 _DOWNLOAD_THREAD_COUNT = 4
 
+_logger = logging.getLogger(__name__)
+
 
 def refill_cache(exchange: PageExchange, report_store_failure: Callable[[], None]) -> None:
     """Keep the share and the second copies cached, and no other shard that its owners have.
 
     report_store_failure is called while a shard can be had neither from the store nor from a peer.
-    Raises OSError if the disk refuses, and InputError if the dataset is missing.
+    Raises InputError if the dataset is missing.
     """
-    interval_s = RETRY_INTERVAL_S / 4
+    interval_s, has_warned = RETRY_INTERVAL_S / 4, False
     while not exchange.peers.cancellation.is_cancelled:
-        _download_share(exchange, report_store_failure)
+        try:
+            peers = exchange.addresses[1:][:MAX_WITNESS_COUNT]
+            exchange.access.restore_metadata(exchange.client, peers)
+            _download_share(exchange, report_store_failure)
+        except OSError as error:  # the next poll tries again
+            if not has_warned:
+                _logger.warning("cannot cache dataset shards: %s", error)
+            has_warned = True
         _copy_spare_share(exchange)
         _delete_surplus(exchange)
         time.sleep(interval_s)
@@ -56,7 +67,8 @@ def _copy_spare_share(exchange: PageExchange) -> None:
         shards = missing & exchange.list_shards(owner)
         readers.update(dict.fromkeys(shards, partial(_request_pages, exchange, owner)))
     with suppress(OSError):  # the next poll tries again
-        _download_shards(exchange, readers)
+        selected = sorted(readers)[: cache.count_free_shards()]
+        _download_shards(exchange, {shard: readers[shard] for shard in selected})
 
 
 def _delete_surplus(exchange: PageExchange) -> None:

@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from exactring.cluster.network.chunk_transfer import DatasetRequest
@@ -97,8 +98,15 @@ class StoreAccess:
 
     def open_cache(self, client: PageClient, peers: Sequence[Address]) -> ShardCache:
         """Take the dataset's manifest and index from this disk, the store, or else one of peers."""
-        if cache := self.open_stored_cache():
-            return cache
+        return self.open_stored_cache() or self._fetch_metadata(client, peers)
+
+    def restore_metadata(self, client: PageClient, peers: Sequence[Address]) -> None:
+        """Fetch the manifest and index again if the open cache's directory has been deleted."""
+        if self.cache and self.cache.is_deleted() and self._directory.parent.exists():
+            with suppress(StoreUnavailableError):
+                self._fetch_metadata(client, peers)
+
+    def _fetch_metadata(self, client: PageClient, peers: Sequence[Address]) -> ShardCache:
         try:
             self.check_store()
             return self._open_from(self._location)
