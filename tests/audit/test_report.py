@@ -22,6 +22,7 @@ from exactring.ingest.distributions.histograms import ColumnHistograms
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.checksums import hash_file
 from tests.audit.conftest import build_loans
+from tests.data.test_reused_key_drift import SMALL_KEYS, WEEK_2, build_rows
 from tests.support.bundles import edit_summary, forge_ledger, remove_checkpoint, train_and_export
 
 
@@ -200,8 +201,8 @@ def test_a_replay_counts_only_with_its_own_ledger_and_checkpoints(bundle, tmp_pa
     assert_refused(replay, {}, "chunk")
 
 
-def train_bundle(rows, directory):
-    api.prepare(rows, directory / "dataset", label="default")
+def train_bundle(rows, directory, **options):
+    api.prepare(rows, directory / "dataset", label=api.PrepareOptions(label="default", **options))
     (directory / "job.toml").write_text(
         'steps = 2\nglobal_batch_size = 8\ndata.path = "dataset"\nmodel.hidden_sizes = [4]\n'
     )
@@ -260,3 +261,16 @@ def test_time_range_is_not_rounded_to_float32(tmp_path, monkeypatch, cells, expe
 def test_partition_window_is_chronological(partitions):
     sources = [SourceRecord(name=f"{partition}/a.csv") for partition in partitions]
     assert model_facts.find_partition_window(sources) == (partitions[0], partitions[-1])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_dataset", [False, True])
+def test_stability_index_has_the_keys_that_a_later_week_added(tmp_path, has_dataset):
+    api.prepare(build_rows(SMALL_KEYS | {None: 400}), tmp_path / "old", label="default")
+    bundle = train_bundle(build_rows(WEEK_2), tmp_path, preprocessing=tmp_path / "old")
+    if not has_dataset:
+        shutil.rmtree(tmp_path / "dataset")
+    rows = build_rows(WEEK_2 | {"ACME": 250, "ZENITH": 2250})
+    write_report(bundle, tmp_path / "a.html", inputs=rows)
+    match = re.search(r"servicer([\d.e-]+)(large|small)", Page(tmp_path / "a.html").text)
+    assert float(match[1]) == pytest.approx(1.76, abs=0.05)

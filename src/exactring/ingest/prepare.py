@@ -227,6 +227,8 @@ def _write_dataset(
         if is_format_1 or not data.positive_labels
         else tuple(sorted(negative_labels)),
     )
+    if stored is not None and drift_check is not None and data.reader_version > 3:
+        drift_check.map_categories(stored.map_categories(fitted, directory))
     if fitted.vocabularies is None:
         encoder = load_encoder(
             preprocessing, data.format_version, directory, data.pool, drift_check

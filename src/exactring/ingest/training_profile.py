@@ -27,6 +27,10 @@ class TrainingProfile:
         preprocessing = self.preprocessing = manifest.preprocessing
         numeric = preprocessing.numeric_columns
         self.names, self.histograms = preprocessing.list_feature_names(), histograms
+        # Like histograms, but each frequent key has its own bin.
+        self.split_histograms = histograms and histograms.split_frequent_keys(
+            histograms.rare_keys.get(name, ()) for name in self.names[len(numeric) :]
+        )
         self.can_refuse = manifest.format_version > 1  # format 1 stores no ranges or shares
         self.is_calendar = [find_year_length(column) is not None for column in numeric]
         summaries = [histograms.values.get(item.name) if histograms else None for item in numeric]

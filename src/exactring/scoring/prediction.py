@@ -70,6 +70,7 @@ class Model:
             self._exclusions = lineage.exclusions or StoredExclusions()
         self.preprocessing = self._encoder.profile.preprocessing
         self.training_histograms = self._encoder.profile.histograms
+        self.split_histograms = self._encoder.profile.split_histograms
         self._scorer = Scorer(self._saved, thread_count)
         self._explainer: Explainer | None = None
 

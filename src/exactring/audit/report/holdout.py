@@ -44,7 +44,12 @@ def measure_holdout(model: Model, holdout: Holdout, training_sample: Batch | Non
     """Score holdout in one pass. training_sample replaces the model's histograms of training."""
     preprocessing = model.preprocessing
     names = holdout.segment_columns or _list_small_columns(preprocessing, holdout.allow_unknown)
-    evaluator, histograms, sample = Evaluator(names), allocate_histograms(preprocessing), None
+    evaluator, training, sample = Evaluator(names), model.split_histograms, None
+    if training_sample is not None:
+        training = allocate_histograms(preprocessing)
+        training.add_rows(training_sample)
+        training = training.split_frequent_keys(training_sample.categories.T)
+    histograms = training.copy_bins() if training else allocate_histograms(preprocessing)
     for (batch, columns), probabilities in model.score_rows(
         holdout.inputs,
         with_labels=True,
@@ -56,10 +61,6 @@ def measure_holdout(model: Model, holdout: Holdout, training_sample: Batch | Non
         histograms.add_rows(batch)
         evaluator.add_rows(columns, [probabilities], batch.labels, np.ones_like(batch.weights))
     evaluation, stability = evaluator.compute_evaluation(model.step, model.weights_hash), None
-    training = model.training_histograms
-    if training_sample is not None:
-        training = allocate_histograms(preprocessing)
-        training.add_rows(training_sample)
     if training is not None:
         indices = histograms.compute_stability(training)
         stability = list(zip(preprocessing.list_feature_names(), indices, strict=True))

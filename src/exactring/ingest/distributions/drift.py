@@ -8,7 +8,7 @@ warning, because a segment has one too.
 import functools
 import math
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +19,7 @@ from exactring.errors import InputError
 from exactring.ingest.distributions.calendar_ranges import are_period_keys
 from exactring.ingest.distributions.histograms import (
     MISSING_BIN,
+    NEW_KEY_BIN,
     RARE_KEY_BIN,
     allocate_histograms,
     find_spike,
@@ -38,7 +39,7 @@ from exactring.ingest.options import convert_to_builtin, normalize_name
 from exactring.ingest.tables.request import build_missing_column_error
 from exactring.ingest.tables.sources import Warn
 from exactring.ingest.training_profile import MAX_CHECKED_SHARE, TrainingProfile
-from exactring.job.arrays import MISSING_LEVEL, Batch
+from exactring.job.arrays import MISSING_LEVEL, Batch, Int64Array
 
 Float64Array = NDArray[np.float64]
 
@@ -111,7 +112,8 @@ class DriftCheck:
         self.distinct_labels = (
             labels if isinstance(labels, tuple) else None if allows_labels else ()
         )
-        self._histograms = allocate_histograms(preprocessing)
+        training = profile.split_histograms
+        self._histograms = training.copy_bins() if training else allocate_histograms(preprocessing)
         numeric_count = self._numeric_count = self._histograms.numeric_count
         self._statistics = allocate_statistics(numeric_count)
         self._first_values = np.full(numeric_count, np.nan, np.float32)
@@ -122,12 +124,24 @@ class DriftCheck:
         self._extreme_counts = np.zeros((2, numeric_count), np.int64)
         self._has_only_new_periods = np.ones(len(preprocessing.categorical_columns), np.bool_)
         self._compared_count = numeric_count if are_keys_renumbered else len(profile.names)
+        self._mapped_count = self._compared_count  # of the columns with the bins of training
         self._row_count = 0
         self._lock = threading.Lock()
 
+    def map_categories(self, tables: Iterable[Int64Array]) -> None:
+        """Compare the renumbered keys too. Call it before add_rows.
+
+        tables has, by categorical column and category, that of profile, or -1 for a new key.
+        """
+        for column, table in enumerate(tables, self._numeric_count):
+            bins = self._histograms.get_key_bins(column).take(table, mode="clip")
+            bins[table < 0] = NEW_KEY_BIN
+            self._histograms.key_bins[column] = bins
+        self._mapped_count = len(self._profile.names)
+
     def add_rows(self, features: Features, batch: Batch) -> None:
         """batch has the records of features."""
-        histograms, values = allocate_histograms(self._profile.preprocessing), features.values
+        histograms, values = self._histograms.copy_bins(), features.values
         histograms.add_rows(batch)
         statistics = measure_values(values, self._profile.limits)
         unknown_counts = histograms.counts[self._numeric_count :, OTHER_CATEGORY]
@@ -196,9 +210,11 @@ class DriftCheck:
         lacks_missing = 4 * counts[:, MISSING_BIN] < expected_counts
         columns = np.flatnonzero(lacks_missing & (expected_counts >= MIN_REFUSED_COUNT)).tolist()
         spikes = {column: self._find_known_value(column) for column in columns}
-        is_same_population = functools.cache(lambda: self._is_same_population(spikes))
+        is_same_population = functools.cache(functools.partial(self._is_same_population, spikes))
         for column in columns:
             expected_count = expected_counts[column]
+            # Renumbered keys, such as a new period, do not excuse the fill value of a number.
+            column_count = self._compared_count if column < self._compared_count else len(counts)
             for fill in filter(None, (self._find_unknown_value(column), spikes[column])):
                 excess_count = fill.excess_count
                 if max(expected_count / 2, MIN_REFUSED_COUNT) <= excess_count <= 2 * expected_count:
@@ -208,7 +224,7 @@ class DriftCheck:
                         f"{profile.missing_shares[column]:.1%} missing, so leave missing values "
                         "empty instead of filling them"
                     )
-                    if fill.bin_index is None or is_same_population():
+                    if fill.bin_index is None or is_same_population(column_count):
                         yield column, _Finding(text, is_refused=True)
 
     def _find_new_sentinels(self) -> Iterator[tuple[int, _Finding]]:
@@ -226,7 +242,7 @@ class DriftCheck:
     def _find_unknown_value(self, column: int) -> _FillValue:
         """Return the unknown keys, or the more frequent of the column's two extremes."""
         if column >= self._numeric_count:
-            count = int(self._histograms.counts[column, OTHER_CATEGORY])
+            count = int(self._histograms.counts[column, [OTHER_CATEGORY, NEW_KEY_BIN]].sum())
             expected_count = self._profile.unknown_shares[column] * self._row_count
             return _FillValue(count, count - 2 * expected_count, "unknown keys")
         side = self._extreme_counts[:, column].argmax()
@@ -245,13 +261,20 @@ class DriftCheck:
     def _find_known_value(self, column: int) -> _FillValue | None:
         """Return the level or frequent key that has become far more common, if there is one."""
         profile, counts = self._profile, self._histograms.counts[column]
-        assert profile.histograms is not None
+        assert profile.split_histograms is not None
+        training = profile.split_histograms.counts[column]
         if column >= self._numeric_count:
-            bins = np.arange(RESERVED_CATEGORY_COUNT, RARE_KEY_BIN)
+            # The later bins are estimates, whose error may exceed a small share of filled values.
+            rest_shares = 1 - training / max(1, training[MISSING_BIN + 1 :].sum())
+            is_compared = profile.missing_shares[column] * rest_shares > _MIN_MATERIAL_SHARE
+            bins = np.flatnonzero(is_compared & (training > 0))
+            bins = np.append(
+                range(RESERVED_CATEGORY_COUNT, RARE_KEY_BIN), bins[bins > RARE_KEY_BIN]
+            )
         else:
             bins = np.array(profile.preprocessing.numeric_columns[column].levels) - MISSING_LEVEL
-        spike = find_spike(profile.histograms.counts[column], counts, bins)
-        if spike is None or column >= self._compared_count:
+        spike = find_spike(training, counts, bins)
+        if spike is None or column >= self._mapped_count:
             return None
         is_calendar = column < self._numeric_count and profile.is_calendar[column]
         if is_calendar and spike.bin_index in bins[[0, -1]]:  # another vintage
@@ -265,12 +288,13 @@ class DriftCheck:
             state = "about one time" if is_calendar else f"{starts[rank]:g} or slightly more"
         return _FillValue(int(counts[spike.bin_index]), excess_count, state, spike.bin_index)
 
-    def _is_same_population(self, spikes: dict[int, _FillValue | None]) -> bool:
+    def _is_same_population(self, spikes: dict[int, _FillValue | None], column_count: int) -> bool:
         """A segment can have such a spike too, but it also shifts the other values or columns.
 
-        spikes has an item for each column that lacks its missing values.
+        spikes has an item for each column that lacks its missing values. The first column_count
+        columns are compared.
         """
-        for column in self._list_compared_columns():
+        for column in self._list_compared_columns(column_count):
             spike, ignored_bins = spikes.get(column), [MISSING_BIN] * (column in spikes)
             if spike is not None and spike.bin_index is not None:
                 if self._measure_shift(column, _SMALL_PSI, [*ignored_bins, spike.bin_index]):
@@ -281,15 +305,13 @@ class DriftCheck:
                 return False
         return True
 
-    def _list_compared_columns(self) -> list[int]:
+    def _list_compared_columns(self, column_count: int) -> list[int]:
         is_calendar = self._profile.is_calendar
-        return [
-            i for i in range(self._compared_count) if i >= len(is_calendar) or not is_calendar[i]
-        ]
+        return [i for i in range(column_count) if i >= len(is_calendar) or not is_calendar[i]]
 
     def _measure_shift(self, column: int, limit: float, ignored_bins: Sequence[int] = ()) -> float:
         """Return the stability index if it exceeds limit by more than chance explains, or 0."""
-        training = self._profile.histograms
+        training = self._profile.split_histograms
         assert training is not None
         psi, bin_count, totals = self._histograms.compare_column(training, column, ignored_bins)
         # Without a shift, the index is chi-squared times this sum. Laurent and Massart's bound
@@ -390,7 +412,7 @@ class DriftCheck:
     def _compare_histograms(self) -> Iterator[tuple[int, _Finding]]:
         if self._profile.histograms is None or self._row_count < MIN_REFUSED_COUNT:
             return
-        for column in self._list_compared_columns():
+        for column in self._list_compared_columns(self._mapped_count):
             if psi := self._measure_shift(column, LARGE_PSI):
                 text = f"the distribution differs from training's (stability index {psi:.2f})"
                 yield column, _Finding(text)

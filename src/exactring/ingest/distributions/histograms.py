@@ -1,14 +1,16 @@
 """Histograms of encoded columns, and the population stability index (PSI) between two of them."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from exactring.datasets.manifest import (
     MISSING_CATEGORY,
+    OTHER_CATEGORY,
     RESERVED_CATEGORY_COUNT,
     Manifest,
     Preprocessing,
@@ -21,14 +23,17 @@ from exactring.datasets.stored_distributions import (
     read_distributions,
 )
 from exactring.errors import InputError
-from exactring.job.arrays import MISSING_LEVEL, Batch, Int8Array, Int32Array, Int64Array
+from exactring.job.arrays import MISSING_LEVEL, Batch, Bytes, Int8Array, Int32Array, Int64Array
 from exactring.kernels.jit import compile_kernel
 
 QUANTILE_BIN_COUNT = 10
 KEY_BIN_COUNT = 20  # the most frequent keys, whose bin is their category
 MISSING_BIN = MISSING_CATEGORY  # of either kind of column
 RARE_KEY_BIN = RESERVED_CATEGORY_COUNT + KEY_BIN_COUNT  # the other keys of the vocabulary
+NEW_KEY_BIN = BIN_COUNT - 1  # the keys that `prepare --preprocessing` adds; it is never stored
+_MIN_SAMPLED_COUNT = 4  # of a key of RARE_KEY_BIN that gets its own bin
 _MIN_KEY_COUNT = 5  # in training; a rarer key's share is mostly sampling error
+_MIN_REMAINDER_SHARE = 1 / 32
 _SPIKE_DEVIATION_COUNT = 4.5  # chance explains that in under 1 of 1,000 columns of 255 levels
 _PSEUDOCOUNT = 0.5  # keeps the index finite if only one set has values in a bin
 
@@ -63,9 +68,54 @@ class ColumnHistograms:
         # These fields of StoredDistributions, if the histograms were read from one
         self.values: dict[str, ValueSummary] = {}
         self.rare_keys: dict[str, tuple[int, ...]] = {}
+        # By column with other than the stored bins: each category's bin. The last item repeats.
+        self.key_bins: dict[int, Bytes] = {}
 
     def add_rows(self, batch: Batch) -> None:
+        previous = {column: self.counts[column].copy() for column in self.key_bins}
         _count_bins(batch.levels, batch.categories, self.counts)
+        for column, table in self.key_bins.items():
+            bins = table.take(batch.categories[:, column - self.numeric_count], mode="clip")
+            self.counts[column] = previous[column] + np.bincount(bins, minlength=BIN_COUNT)
+
+    def copy_bins(self) -> "ColumnHistograms":
+        """Return empty histograms with the same bins."""
+        empty = ColumnHistograms(self.numeric_count, len(self.counts) - self.numeric_count)
+        empty.key_bins = dict(self.key_bins)
+        return empty
+
+    def get_key_bins(self, column: int) -> Bytes:
+        return self.key_bins.get(column, np.arange(RARE_KEY_BIN + 1, dtype=np.uint8))
+
+    def split_frequent_keys(self, samples: Iterable[ArrayLike]) -> "ColumnHistograms":
+        """Return a copy with a bin after RARE_KEY_BIN for each frequent key of that bin.
+
+        `prepare --preprocessing` appends new keys to a vocabulary, whatever their frequency.
+        samples has some categories of each categorical column, which estimate those keys' counts.
+        """
+        result = self.copy_bins()
+        result.counts[:] = self.counts
+        for column, sample in enumerate(map(np.asarray, samples), self.numeric_count):
+            counts = result.counts[column]
+            keys, sampled = np.unique(sample[sample >= RARE_KEY_BIN], return_counts=True)
+            estimates = sampled * counts[RARE_KEY_BIN] // max(1, sampled.sum())
+            is_frequent = estimates > 2 * counts[RESERVED_CATEGORY_COUNT:RARE_KEY_BIN].min()
+            is_frequent &= sampled >= _MIN_SAMPLED_COUNT
+            order = np.argsort(-sampled, kind="stable")[: min(KEY_BIN_COUNT, is_frequent.sum())]
+            if len(order) > 0:
+                bins = RARE_KEY_BIN + 1 + np.arange(len(order))
+                table = self.get_key_bins(column).take(np.arange(keys.max() + 2), mode="clip")
+                table[keys[order]], counts[bins] = bins, estimates[order]
+                counts[RARE_KEY_BIN] -= counts[bins].sum()
+                result.key_bins[column] = table
+        return result
+
+    def list_frequent_keys(self, column: int, max_count: int) -> list[int]:
+        """Return the most frequent categories among those with their own bin."""
+        table = self.get_key_bins(column)
+        keys = np.flatnonzero((table >= RESERVED_CATEGORY_COUNT) & (table != RARE_KEY_BIN))
+        counts = self.counts[column, table[keys]]
+        return [int(keys[i]) for i in np.argsort(-counts, kind="stable")[:max_count] if counts[i]]
 
     def compute_stability(self, training: "ColumnHistograms") -> list[float]:
         """Return each column's index against training."""
@@ -162,5 +212,8 @@ def _assign_deciles(counts: Int64Array) -> Int64Array:
 
 def _assign_key_bins(counts: Int64Array) -> Int64Array:
     bins = np.where(counts < _MIN_KEY_COUNT, RARE_KEY_BIN, np.arange(len(counts)))
-    bins[MISSING_BIN] = MISSING_BIN
+    bins[MISSING_BIN], bins[NEW_KEY_BIN] = MISSING_BIN, bins[OTHER_CATEGORY]
+    # A small remainder of split_frequent_keys is mostly sampling error, so it joins the last key.
+    if counts[RARE_KEY_BIN] < _MIN_REMAINDER_SHARE * counts[RARE_KEY_BIN:].sum():
+        bins[np.flatnonzero(counts)[-1]] = RARE_KEY_BIN
     return bins

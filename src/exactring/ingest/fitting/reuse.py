@@ -1,17 +1,21 @@
 """Reusing the features of an earlier dataset, as a warm start needs."""
 
 import re
+from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
+import pyarrow.compute as pc
 
 from exactring.datasets.bundle_files import BundleFiles, is_bundle
 from exactring.datasets.manifest import (
     INDEX_NAME,
     MANIFEST_NAME,
+    RESERVED_CATEGORY_COUNT,
     Preprocessing,
     ValueRules,
     get_vocabulary_name,
@@ -40,7 +44,7 @@ from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.distributions.histograms import read_histograms
-from exactring.ingest.encoding import get_feature_kinds
+from exactring.ingest.encoding import get_feature_kinds, read_vocabulary
 from exactring.ingest.exclusions.lifting import ANY_COLUMN, carry_exclusions
 from exactring.ingest.fitting.fit import FittedColumns
 from exactring.ingest.fitting.passes import Passes
@@ -57,6 +61,7 @@ from exactring.ingest.options import (
 )
 from exactring.ingest.tables.values.text import get_text_rules
 from exactring.ingest.training_profile import TrainingProfile
+from exactring.job.arrays import Int64Array
 
 _BUNDLE_SUBDIRECTORY = "preprocessing"
 _VOCABULARY_DEFAULTS = {
@@ -194,7 +199,13 @@ class StoredFeatures:
         if data.options.keep_vocabularies:
             return self._copy_columns(passes, directory)
         with closing(KeyCounter(spill_path)) as counter, data.pool.drain_on_error():
-            updater = VocabularyUpdater(data, stored.categorical_columns, self._directory, counter)
+            updater = VocabularyUpdater(
+                data,
+                stored.categorical_columns,
+                self._directory,
+                counter,
+                self.profile.split_histograms,
+            )
             data.selector.inspect_excluded = updater.add_excluded
             if data.reader_version > 3:
                 passes.check_chunk = updater.check_included
@@ -204,6 +215,18 @@ class StoredFeatures:
                 data.selector.inspect_excluded = None
             columns = updater.write_vocabularies(directory)
         return FittedColumns(record_count, stored.numeric_columns, columns)
+
+    def map_categories(self, fitted: FittedColumns, directory: Path) -> Iterator[Int64Array]:
+        """Yield for each vocabulary in directory the stored category of each of its own, or -1."""
+        pairs = zip(self.preprocessing.categorical_columns, fitted.categorical_columns, strict=True)
+        for index, (stored, column) in enumerate(pairs):
+            name = get_vocabulary_name(index)
+            positions = pc.index_in(
+                read_vocabulary(directory / name, column),
+                read_vocabulary(self._directory / name, stored),
+            )
+            categories = pc.add(positions, RESERVED_CATEGORY_COUNT).fill_null(-1)
+            yield np.append(range(RESERVED_CATEGORY_COUNT), categories)
 
     def _read_bundle_exclusions(self) -> StoredExclusions:
         stored = read_bundle_exclusions(self._directory.parent)

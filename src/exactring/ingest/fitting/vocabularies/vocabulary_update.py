@@ -23,6 +23,7 @@ from exactring.errors import InputError
 from exactring.files import write_durably
 from exactring.ingest.distributions.calendar_ranges import are_period_keys
 from exactring.ingest.distributions.drift import exceeds_refusal_limit
+from exactring.ingest.distributions.histograms import ColumnHistograms
 from exactring.ingest.encoding import read_vocabulary
 from exactring.ingest.exclusions.carried_exclusions import (
     StoredMatcher,
@@ -63,7 +64,9 @@ class VocabularyUpdater:
         columns: tuple[CategoricalColumn, ...],
         directory: Path,
         counter: KeyCounter,
+        histograms: ColumnHistograms | None,
     ) -> None:
+        self._histograms = histograms if data.reader_version > 3 else None
         self._data, self._columns, self._counter = data, columns, counter
         self._are_hashed = data.format_version > 1
         self._names = build_text_array(column.name for column in columns)
@@ -134,7 +137,13 @@ class VocabularyUpdater:
         kept = lines.filter(~is_erased)
         free_count = max(0, self._data.options.max_categories - len(kept))
         added = keep_most_frequent(new.frequent, free_count)
-        if not (is_included | is_erased)[:_LEADING_KEY_COUNT].all():
+        leading = [*range(min(_LEADING_KEY_COUNT, len(lines)))]
+        if histograms := self._histograms:
+            keys = histograms.list_frequent_keys(
+                histograms.numeric_count + index, _LEADING_KEY_COUNT
+            )
+            leading += [key - RESERVED_CATEGORY_COUNT for key in keys]
+        if not (is_included | is_erased)[leading].all():
             self._refuse_respelling(column, added)
         added_lines = hash_column_keys(column.name, added["key"].combine_chunks())
         content = join_lines(pa.concat_arrays([kept, added_lines]))

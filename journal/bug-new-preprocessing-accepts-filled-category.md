@@ -1,0 +1,13 @@
+# `prepare --preprocessing` accepted a fill value in a categorical column
+
+**Found by.** The independent test of the clients.
+
+**Symptom.** A column was 35% missing in week 1, and filled with its mode in week 2. `predict` refused that file, but `prepare` printed nothing.
+
+**Cause.** Erasing a key renumbers a vocabulary, so `prepare` compared no histogram of categories.
+
+**Fix.** From reader version 4 on, it maps each category to that of the earlier dataset. New keys count as unknown ones for the fill value and the stability index.
+
+**Test.** `test_prepare_refuses_a_filled_category` and `test_prepare_warns_of_other_shares` in `tests/data/test_reused_key_drift.py`.
+
+**Cost.** Both vocabularies of each column are read once more; not measured. No hash changes.

@@ -1,0 +1,83 @@
+"""The comparison of categories whose vocabulary `prepare --preprocessing` has changed."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from exactring.errors import InputError
+from exactring.ingest.options import Dialect
+from tests.support.exclusions import exclude_values
+
+SMALL_KEYS = {f"S{index}": 60 for index in range(25)}
+WEEK_2 = SMALL_KEYS | {"ACME": 2250, "ZENITH": 250, None: 1000}
+FILLED = SMALL_KEYS | {"ACME": 3250, "ZENITH": 250}
+
+
+def build_rows(key_counts):
+    generator = np.random.default_rng(1)
+    keys = generator.permutation(np.repeat(np.array([*key_counts]), [*key_counts.values()]))
+    return pa.table({"servicer": keys, "default": generator.random(len(keys)) < 0.3})
+
+
+def prepare_week(preparer, key_counts, **options):
+    return preparer.prepare_inputs(build_rows(key_counts), preprocessing=preparer.output, **options)
+
+
+@pytest.fixture(params=["cold", "warm"])
+def trained(request, preparer):
+    """ACME is the first key of the vocabulary, or follows all of SMALL_KEYS."""
+    first_week = WEEK_2 if request.param == "cold" else SMALL_KEYS | {None: 400}
+    preparer.prepare_inputs(build_rows(first_week))
+    prepare_week(preparer, WEEK_2)
+    return preparer
+
+
+def test_same_distribution_has_no_findings(trained):
+    trained.encode_inputs(build_rows(WEEK_2)[:2000])
+    assert not trained.warnings
+    assert not prepare_week(trained, WEEK_2).warnings
+
+
+def test_prepare_warns_of_other_shares(trained):
+    (warning,) = prepare_week(trained, WEEK_2 | {"ACME": 250, "ZENITH": 2250}).warnings
+    assert "stability index 1." in warning
+
+
+def test_respelled_frequent_key_is_refused(trained):
+    with pytest.raises(InputError, match="a frequent key of training no longer occurs"):
+        prepare_week(trained, WEEK_2 | {"ACME": 0, "Acme": 2250})
+
+
+def test_scoring_refuses_a_filled_category(trained):
+    with pytest.raises(InputError, match="instead of filling them"):
+        trained.encode_inputs(build_rows(FILLED))
+
+
+@pytest.mark.parametrize("filters", [[], [exclude_values("servicer", "S1")]])
+@pytest.mark.parametrize("key_counts", [FILLED, WEEK_2 | {None: 0, "Not given": 1000}])
+def test_prepare_refuses_a_filled_category(trained, key_counts, filters):
+    with pytest.raises(InputError, match="instead of filling them"):
+        prepare_week(trained, key_counts, excluded_filters=filters)
+
+
+@pytest.mark.parametrize(
+    ("key_counts", "options"),
+    [
+        (FILLED, {"allow_unknown": ["servicer"]}),
+        (FILLED, {"dialect": Dialect(reader_version=3)}),
+        (WEEK_2 | {"NEW": 1000}, {}),
+        (WEEK_2 | {None: 0}, {}),
+        (WEEK_2, {"excluded_filters": [exclude_values("servicer", "", "S1", "ZENITH")]}),
+    ],
+)
+def test_prepare_accepts_other_changes(trained, key_counts, options):
+    prepare_week(trained, key_counts, **options)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its count is an estimate")
+def test_small_filled_share_of_an_added_key_is_refused(preparer):
+    preparer.prepare_inputs(build_rows(SMALL_KEYS | {None: 150}))
+    key_counts = dict.fromkeys(SMALL_KEYS, 1000) | {"ACME": 25_000}
+    prepare_week(preparer, key_counts | {None: 4000})
+    with pytest.raises(InputError, match="instead of filling them"):
+        preparer.encode_inputs(build_rows(key_counts | {"ACME": 29_000}))
