@@ -104,6 +104,8 @@ def main() -> None:
         # Under PYTHONUNBUFFERED, a write to a full disk would be cut without an error.
         settings = sys.stdout.encoding, sys.stdout.errors
         sys.stdout = io.TextIOWrapper(io.BufferedWriter(raw), *settings, line_buffering=True)
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.encoding != "utf-8":
+        sys.stdout.reconfigure(errors="backslashreplace")  # as for sys.stderr
     ignore_log_write_errors()
     try:
         _run_application()
