@@ -10,4 +10,6 @@
 
 **Test.** `test_deleted_directory_is_refilled` and `test_refill_continues_after_a_disk_error` in `tests/data/test_shard_caches.py`.
 
+The independent test of the first version found that deleting only the lock files ended the refill. The metadata must now be absent too (`test_refill_continues_without_lock_files`).
+
 **Cost.** A machine with a full disk repeats a few downloads at each poll, whose interval grows to 10 s.

@@ -6,8 +6,11 @@
 
 **Cause.** Erasing a key renumbers a vocabulary, so `prepare` compared no histogram of categories.
 
-**Fix.** From reader version 4 on, it maps each category to that of the earlier dataset. New keys count as unknown ones for the fill value and the stability index.
+**Fix.** From reader version 4 on, it maps each category to that of the earlier dataset. New keys count as unknown ones for the stability index.
 
 **Test.** `test_prepare_refuses_a_filled_category` and `test_prepare_warns_of_other_shares` in `tests/data/test_reused_key_drift.py`.
 
 **Cost.** Both vocabularies of each column are read once more; not measured. No hash changes.
+
+**Still open.** A new key like `Not given` for the missing values gets at most the warning. Counting new keys as a fill value was tried and undone:
+the independent test of that fix showed it refusing a new quarter, and new servicers beside excluded missing values. Those cases of the first test are expected to fail.

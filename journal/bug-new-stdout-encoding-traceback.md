@@ -6,7 +6,7 @@
 
 **Cause.** Python's standard output raises an error for such a character.
 
-**Fix.** Unless that output is UTF-8, every command escapes such characters, as on standard error.
+**Fix.** Unless that output is UTF-8, every command escapes such characters, as on standard error. The independent test of this fix found such escapes in `--json`, which now writes those of JSON.
 
 **Test.** `tests/cli/test_output_encoding.py`.
 

@@ -54,7 +54,18 @@ def test_scoring_refuses_a_filled_category(trained):
 
 
 @pytest.mark.parametrize("filters", [[], [exclude_values("servicer", "S1")]])
-@pytest.mark.parametrize("key_counts", [FILLED, WEEK_2 | {None: 0, "Not given": 1000}])
+@pytest.mark.parametrize(
+    "key_counts",
+    [
+        FILLED,
+        pytest.param(
+            WEEK_2 | {None: 0, "Not given": 1000},
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="it is a new key"
+            ),
+        ),
+    ],
+)
 def test_prepare_refuses_a_filled_category(trained, key_counts, filters):
     with pytest.raises(InputError, match="instead of filling them"):
         prepare_week(trained, key_counts, excluded_filters=filters)
@@ -67,6 +78,8 @@ def test_prepare_refuses_a_filled_category(trained, key_counts, filters):
         (FILLED, {"dialect": Dialect(reader_version=3)}),
         (WEEK_2 | {"NEW": 1000}, {}),
         (WEEK_2 | {None: 0}, {}),
+        (WEEK_2 | {None: 0, "FY21-Q4": 1000}, {}),
+        (WEEK_2 | {"NEW": 1000}, {"excluded_filters": [exclude_values("servicer", "")]}),
         (WEEK_2, {"excluded_filters": [exclude_values("servicer", "", "S1", "ZENITH")]}),
     ],
 )

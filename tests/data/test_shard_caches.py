@@ -71,6 +71,13 @@ def test_deleted_directory_is_refilled(exchange, preparer, monkeypatch):
     assert shard_cache.read_cached_metadata(exchange.cache.directory, preparer.result.dataset_hash)
 
 
+def test_refill_continues_without_lock_files(exchange, monkeypatch):
+    for path in list(exchange.cache.directory.glob("*.lock")):
+        path.unlink()
+    exchange.cache.delete_shards([1])
+    assert refill_twice(exchange, monkeypatch) == {0, 1, 2}
+
+
 def test_refill_continues_after_a_disk_error(exchange, monkeypatch):
     exchange.cache.delete_shards([1])
     monkeypatch.setattr(shard_cache, "sync_file", Mock(side_effect=[OSError("full"), None]))

@@ -1,5 +1,7 @@
 """Printing results on standard output."""
 
+import json
+import re
 import sys
 from collections.abc import Sequence
 
@@ -10,7 +12,10 @@ from exactring.cluster.status import Status, check_final_status
 
 def print_json(value: object) -> None:
     """Print value as one line of JSON."""
-    sys.stdout.write(msgspec.json.encode(value).decode() + "\n")
+    text = msgspec.json.encode(value).decode()
+    if sys.stdout.encoding != "utf-8":  # Python's escapes are not those of JSON
+        text = re.sub(r"[^\x00-\x7f]+", lambda match: json.dumps(match[0])[1:-1], text)
+    sys.stdout.write(text + "\n")
 
 
 def print_result(value: object, as_json: bool) -> None:

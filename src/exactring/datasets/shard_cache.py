@@ -119,7 +119,8 @@ class ShardCache:
 
     def is_deleted(self) -> bool:
         """Return whether directory was deleted or emptied since cache_metadata."""
-        return not (self.directory / _METADATA_LOCK_NAME).exists()
+        names = _METADATA_LOCK_NAME, *METADATA_NAMES.values()
+        return not any((self.directory / name).exists() for name in names)
 
     def delete_if_damaged(self, shard: int) -> None:
         """Verify all pages of shard, unless its file is absent or was verified as it is."""

@@ -242,7 +242,7 @@ class DriftCheck:
     def _find_unknown_value(self, column: int) -> _FillValue:
         """Return the unknown keys, or the more frequent of the column's two extremes."""
         if column >= self._numeric_count:
-            count = int(self._histograms.counts[column, [OTHER_CATEGORY, NEW_KEY_BIN]].sum())
+            count = int(self._histograms.counts[column, OTHER_CATEGORY])
             expected_count = self._profile.unknown_shares[column] * self._row_count
             return _FillValue(count, count - 2 * expected_count, "unknown keys")
         side = self._extreme_counts[:, column].argmax()

@@ -103,7 +103,7 @@ class StoreAccess:
     def restore_metadata(self, client: PageClient, peers: Sequence[Address]) -> None:
         """Fetch the manifest and index again if the open cache's directory has been deleted."""
         if self.cache and self.cache.is_deleted() and self._directory.parent.exists():
-            with suppress(StoreUnavailableError):
+            with suppress(ExactringError):  # the download of a shard reports it
                 self._fetch_metadata(client, peers)
 
     def _fetch_metadata(self, client: PageClient, peers: Sequence[Address]) -> ShardCache:
