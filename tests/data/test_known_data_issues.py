@@ -103,3 +103,12 @@ def test_range_selects_an_undeclared_key_that_is_a_missing_value(preparer):
 def test_zero_fraction_of_a_comma_separated_file_is_its_integer(preparer):
     result = preparer.prepare_text(format_table(["2,0", "2", "A"] * 2), categorical=["id"])
     assert result.manifest.preprocessing.categorical_columns[0].cardinality == 4
+
+
+@expect_failure("a week counts as a date that is not in ISO form", InputError)
+def test_job_on_a_dataset_of_format_1_excludes_a_range_of_weeks(preparer):
+    select_rows(
+        preparer, [f"2019-W{week}" for week in range(37, 43)], keys=["id"], format_version=1
+    )
+    selection = 'column = "id"\nminimum = "2019-W38"\nmaximum = "2019-W40"'
+    assert list_job_excluded(preparer.output, selection) == [1, 2, 3]

@@ -1,5 +1,7 @@
 """The comparison of categories whose vocabulary `prepare --preprocessing` has changed."""
 
+import json
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -85,6 +87,23 @@ def test_prepare_refuses_a_filled_category(trained, key_counts, filters):
 )
 def test_prepare_accepts_other_changes(trained, key_counts, options):
     prepare_week(trained, key_counts, **options)
+
+
+def test_prepare_accepts_a_growing_key_beside_excluded_missing_values(preparer):
+    preparer.prepare_inputs(build_rows({"ACME": 30_000, "ZENITH": 67_000, None: 3000}))
+    key_counts = {"ACME": 32_000, "ZENITH": 65_000, None: 3000}
+    result = prepare_week(preparer, key_counts, excluded_filters=[exclude_values("servicer", "")])
+    assert result.manifest.included_count == 97_000
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it stored no rare_keys")
+def test_released_model_refuses_an_added_key_as_a_fill_value(preparer):
+    preparer.prepare_inputs(build_rows(SMALL_KEYS | {None: 400}))
+    prepare_week(preparer, WEEK_2)
+    fields = json.loads((path := preparer.output / "distributions.json").read_text())
+    path.write_text(json.dumps({name: fields[name] for name in ("dataset_hash", "columns")}))
+    with pytest.raises(InputError, match="instead of filling them"):
+        preparer.encode_inputs(build_rows(FILLED))
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its count is an estimate")

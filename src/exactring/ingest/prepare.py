@@ -241,7 +241,7 @@ def _write_dataset(
     manifest = writer.write_files()
     _check_label_counts(data, manifest)
     if drift_check is not None and not is_rebuild:  # its dataset hash checks the rows
-        drift_check.report_findings(data.warn)
+        drift_check.report_findings(data.warn, manifest.record_count - manifest.included_count)
     sample = writer.get_sample()
     for index, auc in find_label_leaks(sample).items():
         spelling = schema.spellings[preprocessing.list_feature_names()[index]]

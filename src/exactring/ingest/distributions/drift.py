@@ -161,12 +161,15 @@ class DriftCheck:
                 maxima = np.fmax(self._first_values, np.fmax.reduce(values, axis=1))
                 self._first_values, self._is_varied = minima, self._is_varied | (minima < maxima)
 
-    def report_findings(self, warn: Warn) -> None:
-        """Warn of each column that differs, and raise InputError for those that are refused."""
+    def report_findings(self, warn: Warn, excluded_count: int = 0) -> None:
+        """Warn of each column that differs, and raise InputError for those that are refused.
+
+        excluded_count rows of the input were not passed to add_rows.
+        """
         findings: dict[int, _Finding] = {}
         for column, finding in (
             *self._compare_missing_shares(),
-            *self._find_fill_values(),
+            *self._find_fill_values(excluded_count),
             *self._find_new_sentinels(),
             *self._compare_unknown_shares(),
             *self._compare_magnitudes(),
@@ -201,7 +204,7 @@ class DriftCheck:
                         self._extremes[index], self._extreme_counts[index] = extreme, 0
                     self._extreme_counts[index] += count * (extreme == self._extremes[index])
 
-    def _find_fill_values(self) -> Iterator[tuple[int, _Finding]]:
+    def _find_fill_values(self, excluded_count: int) -> Iterator[tuple[int, _Finding]]:
         """Find the columns whose missing values have become one value, as after fillna."""
         profile, counts, total = self._profile, self._histograms.counts, self._row_count
         if profile.histograms is None:
@@ -215,7 +218,13 @@ class DriftCheck:
             expected_count = expected_counts[column]
             # Renumbered keys, such as a new period, do not excuse the fill value of a number.
             column_count = self._compared_count if column < self._compared_count else len(counts)
-            for fill in filter(None, (self._find_unknown_value(column), spikes[column])):
+            max_missing_count = counts[column, MISSING_BIN] + excluded_count
+            # A key's ordinary growth looks like a fill value if the missing values were excluded.
+            is_explained = (
+                column >= self._compared_count and 4 * max_missing_count >= expected_count
+            )
+            spike = None if is_explained else spikes[column]
+            for fill in filter(None, (self._find_unknown_value(column), spike)):
                 excess_count = fill.excess_count
                 if max(expected_count / 2, MIN_REFUSED_COUNT) <= excess_count <= 2 * expected_count:
                     text = (
