@@ -274,3 +274,15 @@ def test_stability_index_has_the_keys_that_a_later_week_added(tmp_path, has_data
     write_report(bundle, tmp_path / "a.html", inputs=rows)
     match = re.search(r"servicer([\d.e-]+)(large|small)", Page(tmp_path / "a.html").text)
     assert float(match[1]) == pytest.approx(1.76, abs=0.05)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stored only the rounded range")
+def test_released_dataset_has_a_valid_training_window(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        "exactring.ingest.distributions.training_statistics.describe_time_ranges",
+        lambda *_: {"opened": ("20221032", "20230332")},  # as commit e7e2432 stored it
+    )
+    rows = build_loans(60, 1).append_column("opened", pa.array([20221031, 20230331] * 30))
+    write_report(train_bundle(rows, tmp_path, numeric=["opened"]), tmp_path / "a.html")
+    assert "20230332" not in Page(tmp_path / "a.html").text
