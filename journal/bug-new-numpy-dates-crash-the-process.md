@@ -11,3 +11,5 @@
 **Test.** `test_only_a_column_that_is_read_needs_one_type` and `test_numpy_number_among_numpy_dates_is_refused_in_an_index_and_in_categories` in `tests/data/test_data_frames.py` crashed before.
 
 **Cost.** One pass over the cells of each column of Python objects: 0.09 s for a million cells.
+
+**Still open.** The same mix inside list or dict cells still crashes; its test is an expected failure.

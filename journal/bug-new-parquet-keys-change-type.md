@@ -13,3 +13,5 @@ Other mixed inputs, such as UUIDs beside a CSV file, still share the converted t
 **Test.** `test_parquet_output_keeps_the_type_of_a_key` and `test_keys_of_files_with_different_types_have_a_common_type` in `tests/audit/test_scored_keys.py`.
 
 **Cost.** With `--key` and a Parquet output, each input's footer is read once more.
+
+**Still open.** Files that mix UUID and binary keys are refused, and durations of mixed units become floats. Both have expected failures.

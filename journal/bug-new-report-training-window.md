@@ -12,3 +12,5 @@
 **Test.** `test_time_range_is_not_rounded_to_float32` and `test_partition_window_is_chronological` in `tests/audit/test_report.py`.
 
 **Cost.** No hash changes. An earlier dataset stored only the rounded range, and keeps it.
+
+**Still open.** That rounded range, and the order of `month=012023` and `year/day/month`, have expected failures.

@@ -25,6 +25,8 @@ from tests.audit.conftest import build_loans
 from tests.data.test_reused_key_drift import SMALL_KEYS, WEEK_2, build_rows
 from tests.support.bundles import edit_summary, forge_ledger, remove_checkpoint, train_and_export
 
+MISORDERED = pytest.mark.xfail(strict=True, reason="these numbers are compared as written")
+
 
 class Page(HTMLParser):
     def __init__(self, path):
@@ -256,6 +258,8 @@ def test_time_range_is_not_rounded_to_float32(tmp_path, monkeypatch, cells, expe
         ["date=31.12.2022", "date=31.01.2023", "date=28.02.2023"],
         ["date=12-31-2022", "date=01-31-2023", "date=02-01-2023"],
         ["date=2022-12-31", "date=2023-01-31", "date=2023-02-01"],
+        pytest.param(["year=2022/day=9/month=1", "year=2022/day=1/month=2"], marks=MISORDERED),
+        pytest.param(["month=122022", "month=012023"], marks=MISORDERED),
     ],
 )
 def test_partition_window_is_chronological(partitions):

@@ -94,3 +94,17 @@ def test_keys_of_files_with_different_types_have_a_common_type(run_directory, tm
     assert predict_keys(run_directory, tmp_path, *arrays).to_pylist() == [None, b"a", b"b\xff"]
     arrays = pa.array([key.bytes], pa.uuid()), pa.nulls(1)
     assert predict_keys(run_directory, tmp_path, *arrays).to_pylist() == [key, None]
+
+
+@pytest.mark.xfail(strict=True, reason="only keys of one stored type keep it")
+@pytest.mark.parametrize(
+    ("keys", "other_type"),
+    [
+        (pa.array([uuid.UUID(int=7**40).bytes], pa.uuid()), pa.binary(16)),
+        (pa.array([2000], pa.duration("us")), pa.duration("ms")),
+    ],
+    ids=["uuid", "duration"],
+)
+def test_equal_keys_of_similar_types_keep_a_stored_type(run_directory, tmp_path, keys, other_type):
+    actual = predict_keys(run_directory, tmp_path, keys, keys.cast(other_type))
+    assert actual.type in (keys.type, other_type)

@@ -1,5 +1,7 @@
 """The parts of a pandas data frame that Arrow does not convert to columns."""
 
+import subprocess
+import sys
 from datetime import date, datetime, time, timedelta
 
 import numpy as np
@@ -144,3 +146,12 @@ def test_numpy_number_among_numpy_dates_is_refused_in_an_index_and_in_categories
     for source in frame.set_axis(cells), frame.assign(opened=pd.Categorical(cells)):
         with pytest.raises(InputError, match="int64 is among values of type datetime64"):
             preparer.prepare_inputs(source)
+
+
+@pytest.mark.xfail(strict=True, reason="the items of a cell are not checked")
+def test_numpy_number_beside_a_numpy_date_in_one_cell_does_not_crash(tmp_path):
+    code = (
+        "import numpy as np; from exactring.ingest.tables.data_frames import convert_to_table; "
+        "convert_to_table({'a': [[np.datetime64(5, 's'), np.int64(7)]]})"
+    )
+    assert subprocess.run([sys.executable, "-c", code], cwd=tmp_path).returncode == 0
