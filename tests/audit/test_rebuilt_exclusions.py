@@ -170,3 +170,28 @@ def test_a_lift_selects_the_same_key_in_a_rebuilt_dataset(tmp_path):
     )
     result = api.prepare(source, tmp_path / "next", label=options)
     assert result.manifest.excluded_ranges == ((0, 1), (2, 3))
+
+
+@pytest.mark.parametrize(
+    "column_filter",
+    [
+        ColumnFilter(column="rate", minimum="1,50", maximum="4,25"),
+        ColumnFilter(column="rate", minimum="1,25"),
+        exclude_values("phone", "4915100007"),
+    ],
+)
+def test_an_item_that_selects_a_key_but_not_its_cell_is_the_datasets(tmp_path, column_filter):
+    phones = ["+4915100007" if index == 12 else 4915100000 + index for index in range(60)]
+    lines = [
+        f"L{index};{phone};{index // 10},{index % 10}0;{index % 7};none;{index % 2}\n"
+        for index, phone in enumerate(phones)
+    ]
+    source = tmp_path / "loans.csv"
+    source.write_text("id;phone;rate;income;note;default\n" + "".join(lines))
+    job_text, dialect = f'{JOB}{SECTION}values = ["L12"]', api.Dialect(reader_version=3)
+    options = {"keys": ["id", "phone", "rate"], "excluded_filters": [column_filter]}
+    bundle = build_bundle(tmp_path, source, job_text, dialect, **options)
+    edit_lineage(bundle, lambda lineage: lineage["exclusions"].pop("job_items"))
+    rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+    expected = read_dataset_exclusions(tmp_path / "dataset")
+    assert expected.items and read_dataset_exclusions(tmp_path / "rebuilt") == expected

@@ -9,9 +9,14 @@ import numpy as np
 
 from exactring.audit.source_pairing import Pairing
 from exactring.datasets.manifest import ValueRules
-from exactring.datasets.stored_exclusions import StoredExclusions, list_dataset_items
+from exactring.datasets.stored_exclusions import (
+    StoredExclusion,
+    StoredExclusions,
+    list_dataset_items,
+)
 from exactring.datasets.stored_lineage import LINEAGE_NAME, CellHashes
 from exactring.errors import InputError, MismatchError
+from exactring.ingest.exclusions.carried_exclusions import StoredMatcher, find_selecting_items
 from exactring.ingest.exclusions.key_columns import match_stored_keys
 from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
 from exactring.ingest.options import PrepareOptions, normalize_name
@@ -60,6 +65,8 @@ class LineageChecker:
         self.unchecked_columns = {*self.column_names} - {*self._stored_columns}
         self.is_finished = False  # if so, a later error concerns the output and not the rows
         self._selectors: dict[tuple[str, bool], RowSelector] = {}
+        self._matchers: dict[str, dict[StoredExclusion, StoredMatcher]] = {}  # by column
+        self.unapplied_items: set[StoredExclusion] = set()
         self._retained_records: set[tuple[int, str]] = set()  # with the column that excludes each
         self._job_only_records: set[tuple[int, str]] = set()  # that an item of the dataset selects
         # By column, the first trained record that only the comparison of `prepare` selects.
@@ -90,7 +97,10 @@ class LineageChecker:
             except InputError:  # a job compared a key column that is not of the exclusion's kind
                 self.unchecked_columns.add(column)
                 continue
-            is_job_only = is_selected & ~is_trained & (column not in self._unattributed_columns)
+            is_job_only = is_selected & ~is_trained
+            if column in self._unattributed_columns and is_job_only.any():
+                self._add_unapplied_items(chunk, column, rules, is_job_only)
+                is_job_only[:] = False
             if column in self._job_matches and is_job_only.any():
                 try:
                     is_job_only &= self._match_rows(chunk, column, rules, has_job_items=False)
@@ -163,6 +173,19 @@ class LineageChecker:
                     f"{item.record.name!r} had, in {min(columns)}; erase only the excluded "
                     "records, with a tool that keeps all other values and columns"
                 )
+
+    def _add_unapplied_items(
+        self, chunk: Chunk, name: str, rules: ValueRules, is_selected: Mask
+    ) -> None:
+        """`prepare` compared the cells, so a match in the key file does not attribute an item."""
+        if chunk.notation.reader_version > 3:  # the bundle has job_items
+            return
+        if name not in self._matchers:
+            self._matchers[name] = {x: StoredMatcher(x) for x in self._items if x.column == name}
+        notation = chunk.notation.get_selection_notation().copy_without_history()
+        column = replace(chunk, notation=notation, summaries={}).get_column(name, rules)
+        column = column.take_rows(np.flatnonzero(is_selected))
+        self.unapplied_items.update(list(find_selecting_items(column, self._matchers[name])))
 
     def _check_job_matches(self, directory: Path, column: str, bitmaps: dict[int, bytes]) -> None:
         """A job compared the key file and not the cells, so only a match in both is a mismatch."""

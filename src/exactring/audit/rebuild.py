@@ -155,8 +155,6 @@ class _DatasetBuilder:
         original = OriginalDataset(
             lineage.dataset_hash, self._excluded, exclusions, checker, form, notation, *readings
         )
-        if self._unattributed_columns and dialect.reader_version < 4:
-            original = original._replace(skipped_records=self._skipped)
         sources = [item.source for item in pairing if item.source]
         result = prepare_dataset(
             sources,

@@ -2,7 +2,7 @@
 
 import functools
 import itertools
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -127,6 +127,19 @@ def digest_cells(column: Column, items: Iterable[StoredExclusion]) -> Iterator[S
         seconds = parse_valid_dates(column)
         for prefix, times in ("day", floor_to_days(seconds)), ("time", seconds):
             yield digest_tokens(name, "date", _format_tokens(prefix, times))
+
+
+def find_selecting_items(
+    column: Column, matchers: Mapping[StoredExclusion, "StoredMatcher"]
+) -> Iterator[StoredExclusion]:
+    """Yield the ranges and the digests of reader versions 1 to 3 that select a cell of column."""
+    for item, matcher in matchers.items():
+        if item.kind in ("text", "number", "date", "range"):
+            rows = np.flatnonzero(match_valid_cells(column, matcher.match_rows)[0])
+            if len(rows) > 0 and item.kind == "range":
+                yield item
+            elif len(rows) > 0:
+                yield from digest_cells(column.take_rows(rows), matchers)
 
 
 def format_date_tokens(seconds: FloatArray, is_day: Mask) -> pa.Array:

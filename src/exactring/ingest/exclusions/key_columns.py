@@ -27,13 +27,11 @@ from exactring.datasets.stored_exclusions import (
     VARIANT_KINDS,
     StoredExclusion,
     read_dataset_exclusions,
-    subtract_items,
 )
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.exclusions.carried_exclusions import (
     StoredMatcher,
     convert_valid_cells,
-    digest_cells,
     digest_tokens,
     match_valid_cells,
     parse_valid_dates,
@@ -308,38 +306,6 @@ def match_stored_keys(
                     matcher.match_rows, column, named if names_values else column
                 )
         yield first_index, is_match
-
-
-def remove_unapplied_items(
-    directory: Path, items: tuple[StoredExclusion, ...], skipped: ExcludedRecords
-) -> tuple[StoredExclusion, ...]:
-    """Return items without those of a job, for a dataset of reader version 1 to 3.
-
-    skipped has the records that the job skips. Those that `prepare` excluded have no key, so an
-    item that selects the key of one is the job's.
-    """
-    manifest, removed = read_manifest(directory), set[StoredExclusion]()
-    for index, key in enumerate(manifest.key_columns):
-        own_items = [item for item in items if item.column == key.name]
-        matchers = {
-            item: StoredMatcher(item)
-            for item in own_items
-            if item.kind in ("text", "number", "date", "range")
-        }
-        path, rules = directory / get_keys_name(index), _get_stored_rules(manifest)
-        for start, content in _read_blocks(path, key.file_hash) if matchers else ():
-            column = _build_stored_column(path, key.name, content, rules, start)
-            is_skipped = skipped.build_mask(start, start + len(column.cells))
-            rows = np.flatnonzero(is_skipped & convert_to_mask(pc.not_equal(column.cells, "")))
-            notation = _get_stored_notation(manifest, key.name)
-            column = replace(column, notation=notation).take_rows(rows)
-            for item, matcher in matchers.items() if len(rows) > 0 else ():
-                matches = np.flatnonzero(match_valid_cells(column, matcher.match_rows)[0])
-                if len(matches) > 0 and item.kind == "range":
-                    removed.add(item)
-                elif len(matches) > 0:
-                    removed.update(digest_cells(column.take_rows(matches), own_items))
-    return subtract_items(items, removed)
 
 
 def _split_missing_values(lines: Column) -> tuple[Column, Column]:

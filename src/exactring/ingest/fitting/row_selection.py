@@ -14,11 +14,11 @@ from exactring.datasets.stored_exclusions import (
     StoredExclusion,
     StoredExclusions,
     encode_exclusions,
+    subtract_items,
 )
 from exactring.datasets.stored_notation import CellReading, ExclusionReading, StoredNotation
 from exactring.errors import InputError, MismatchError
 from exactring.files import write_durably
-from exactring.ingest.exclusions.key_columns import remove_unapplied_items
 from exactring.ingest.exclusions.option_values import FilterNotation
 from exactring.ingest.exclusions.row_filter import RowFilter, match_in_any_notation
 from exactring.ingest.options import PrepareOptions, normalize_name
@@ -41,6 +41,7 @@ class RowChecker(Protocol):
     """Checks of `rebuild` that the dataset hash does not imply. They raise MismatchError."""
 
     column_names: list[str]  # that the original's exclusions read
+    unapplied_items: set[StoredExclusion]  # that select an included row, and so are a job's
 
     def check_rows(self, rows: IncludedRows, rules: ValueRules) -> None:
         """Called in every pass, on any thread."""
@@ -60,8 +61,6 @@ class OriginalDataset(NamedTuple):
     notation: StoredNotation | None = None  # decides what only erased records showed
     cell_readings: dict[str, tuple[CellReading, ...]] | None = None  # of its exclusions
     exclusion_readings: dict[str, ExclusionReading] | None = None
-    # The records that the bundle's job skips, if exclusions may still have items of that job.
-    skipped_records: ExcludedRecords | None = None
 
 
 class RowSelector:
@@ -177,9 +176,8 @@ class RowSelector:
             self._original.checker.finish_checks(directory)
         if self._original is not None:
             exclusions = self._original.exclusions
-            if (skipped := self._original.skipped_records) is not None:
-                items = remove_unapplied_items(directory, exclusions.items, skipped)
-                exclusions = msgspec.structs.replace(exclusions, items=items)
+            items = subtract_items(exclusions.items, self._original.checker.unapplied_items)
+            exclusions = msgspec.structs.replace(exclusions, items=items)
         else:
             exclusions = msgspec.structs.replace(self._lifted, items=self.row_filter.list_items())
         if exclusions != StoredExclusions() and (self._stores_exclusions or self._original):

@@ -1,0 +1,14 @@
+# `rebuild` dropped an exclusion of a released dataset
+
+**Found by** the independent test of the audit fixes. It was a regression of 44ac0cf9.
+
+**Symptom.** e7e2432 excluded `rate=1,50..4,25` in `prepare`, and the job excluded a loan with the rate `1,20`. `prepare --preprocessing REBUILT` excluded 0 records
+instead of 276. An excluded `4915100007` was lost likewise if the job skipped a record with `+4915100007`.
+
+**Cause.** An item counted as the job's if it selected the stored key of a skipped record. But `prepare` had compared the cell, and the key is normalized (`1.2`).
+
+**Fix.** `LineageChecker` attributes an item to the job only if it selects the cell of an included record, as `prepare` compares it.
+
+**Test.** `test_an_item_that_selects_a_key_but_not_its_cell_is_the_datasets` in tests/audit/test_rebuilt_exclusions.py.
+
+**Cost.** A job's item that selects only a stored key, and no cell, stays in the rebuilt dataset. A released bundle does not show which of the two had it.
