@@ -4,9 +4,11 @@ import shutil
 
 import pytest
 
+from exactring import api
 from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES
 from exactring.cluster.run_reader import open_run
 from exactring.datasets.stored_notation import StoredNotation, encode_notation
+from tests.audit.test_rebuild import JOB, build_rows, write_rows
 from tests.cli.test_job_edits import prepare_customers, write_customer_job
 from tests.support.backups import train_job
 from tests.support.commands import run_command
@@ -74,3 +76,36 @@ def test_a_restart_repairs_the_sidecars_from_the_dataset(expected_sidecars, tmp_
             path.unlink()
     train_job(tmp_path / "job.toml", tmp_path / "run")
     assert read_sidecars(tmp_path / "run") == expected_sidecars
+
+
+def test_an_empty_notation_yields_to_that_of_a_format_2_dataset(tmp_path):
+    api.prepare(
+        write_rows(tmp_path / "loans.csv", build_rows(0)),
+        tmp_path / "dataset",
+        label=api.PrepareOptions(label="default", format_version=2),
+    )
+    (tmp_path / "job.toml").write_text(JOB)
+    (tmp_path / "dataset/notation.json").unlink()
+    train_job(tmp_path / "job.toml", tmp_path / "run")
+    expected = encode_notation(StoredNotation(decimal_mark=","))
+    (tmp_path / "dataset/notation.json").write_bytes(expected)
+    train_job(tmp_path / "job.toml", tmp_path / "run")
+    assert read_sidecars(tmp_path / "run")["notation.json"] == expected
+
+
+@pytest.mark.parametrize(("source", "run_name"), [("backup", "restored"), ("job.toml", "run")])
+@pytest.mark.parametrize("is_flipped", [True, False])
+def test_the_dataset_only_repairs_a_notation_without_a_checksum(
+    expected_sidecars, tmp_path, source, run_name, is_flipped
+):
+    expected, flipped = (encode_notation(StoredNotation(decimal_mark=mark)) for mark in ",.")
+    (tmp_path / "dataset/notation.json").write_bytes(expected)
+    train_job(tmp_path / "job.toml", tmp_path / "run", "--backup", tmp_path / "backup")
+    for name in "run/coordinator", "backup":
+        (path,) = (tmp_path / name / "preprocessing").glob("*.notation")
+        path.with_suffix(".notation.sha256").unlink()
+        path.write_bytes(flipped if is_flipped else expected)
+    if not is_flipped:
+        (tmp_path / "dataset/notation.json").write_bytes(expected_sidecars["notation.json"])
+    train_job(tmp_path / source, tmp_path / run_name)
+    assert read_sidecars(tmp_path / run_name)["notation.json"] == expected

@@ -13,7 +13,7 @@ from exactring.audit.lineage import collect_lineage
 from exactring.audit.replay_directory import REPLAY_MARKER_NAME, reserve_replay_directory
 from exactring.audit.verify import check_bundle
 from exactring.audit.warm_start import read_warm_start, resolve_warm_start
-from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES
+from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES, add_checksums
 from exactring.cluster.disk.resolved_job import restore_run_settings
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY
 from exactring.cluster.settings import Origin, ReplayedBundle, RunOptions, RunSettings
@@ -106,10 +106,12 @@ def load_run_settings(
         options=options,
         expected_ledger=tuple(bundle.read_entries()),
         lineage=bundle.read_lineage(),
-        sidecars={
-            kind: bundle.read_optional_file(f"{PREPROCESSING_NAME}/{name}")
-            for kind, name in SIDECAR_NAMES.items()
-        },
+        sidecars=add_checksums(
+            {
+                kind: bundle.read_optional_file(f"{PREPROCESSING_NAME}/{name}")
+                for kind, name in SIDECAR_NAMES.items()
+            }
+        ),
         origin=_find_origin(bundle, from_step, keeps_archives=replay_from_step is None),
     )
     if replay_from_step is None:

@@ -3,6 +3,7 @@
 Files are named by their SHA-256, so a start with another job's dataset overwrites nothing.
 """
 
+import operator
 import os
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
@@ -23,6 +24,7 @@ from exactring.datasets.manifest import (
     read_manifest,
     read_verified_file,
 )
+from exactring.datasets.regular_files import read_regular_file
 from exactring.datasets.stored_distributions import (
     DISTRIBUTIONS_NAME,
     StoredDistributions,
@@ -68,35 +70,64 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
             with replace_durably(run_directory / PREPROCESSING_DIRECTORY / bitmap_hash) as file:
                 file.write(bitmap.data)
     dataset_hash = hash_manifest(manifest)
-    stored = list(run.sidecars.items())
+    sources = [run.sidecars]
     with suppress(OSError):  # unreadable files are replaced
         if HistoryStore(run_directory).read_stored_record():
-            stored += find_intact_sidecars(run_directory, dataset_hash).items()
+            sources.append(find_intact_sidecars(run_directory, dataset_hash))
     # A dataset with the same hash may have other sidecars than the one that the run began with.
-    contents = {kind: item for kind, item in stored if _is_valid_sidecar(kind, item, manifest)}
+    contents = {
+        kind: source[kind]
+        for source in sources
+        for kind in SIDECAR_NAMES
+        if _is_valid_sidecar(kind, source.get(kind, b""), dataset_hash)
+        and (source.get(kind + _CHECKSUM_SUFFIX) or not _is_corrupted(kind, source[kind], dataset))
+    }
     if manifest.format_version > 1 and "notation" not in contents:
         contents["notation"] = encode_notation(read_notation(dataset))
     if distributions := read_distributions(dataset, dataset_hash):
         contents.setdefault("distributions", encode_distributions(distributions))
-    store_hashed_files(run_directory, {hash_content(item): item for item in contents.values()})
-    contents |= {
-        kind + _CHECKSUM_SUFFIX: hash_content(item).encode() for kind, item in contents.items()
+    _store_sidecars(run_directory, dataset_hash, contents)
+    path = run_directory / PREPROCESSING_DIRECTORY / f"{dataset_hash}.path"
+    write_durably(path, os.fsencode(str(dataset.absolute())))
+
+
+def add_checksums(sidecars: dict[str, bytes]) -> dict[str, bytes]:
+    """Return sidecars, which are by kind, with the SHA-256 of each under KIND.sha256."""
+    return sidecars | {
+        kind + _CHECKSUM_SUFFIX: hash_content(item).encode() for kind, item in sidecars.items()
     }
-    contents["path"] = os.fsencode(str(dataset.absolute()))
-    for kind, content in contents.items():
-        write_durably(run_directory / PREPROCESSING_DIRECTORY / f"{dataset_hash}.{kind}", content)
 
 
-def _is_valid_sidecar(kind: str, content: bytes, manifest: Manifest) -> bool:
-    """Earlier releases stored no checksum. From format 3 on, only a missing notation is empty."""
+def _store_sidecars(
+    run_directory: Path, dataset_hash: str, sidecars: dict[str, bytes]
+) -> dict[str, bytes]:
+    """Write both copies and the checksum of each of sidecars, and return the files HASH.KIND."""
+    store_hashed_files(run_directory, {hash_content(item): item for item in sidecars.values()})
+    files = {f"{dataset_hash}.{kind}": item for kind, item in add_checksums(sidecars).items()}
+    for name, content in files.items():
+        write_durably(run_directory / PREPROCESSING_DIRECTORY / name, content)
+    return files
+
+
+def _is_corrupted(kind: str, content: bytes, dataset: Path) -> bool:
+    """Return whether content, which has no checksum, is the dataset's file but for one byte."""
+    try:
+        expected = read_regular_file(dataset / SIDECAR_NAMES[kind])
+    except OSError:
+        return False
+    return len(content) == len(expected) and sum(map(operator.ne, content, expected)) == 1
+
+
+def _is_valid_sidecar(kind: str, content: bytes, dataset_hash: str) -> bool:
+    """Earlier releases stored no checksum. An empty notation may stand for a missing file."""
     sidecar_type = StoredNotation if kind == "notation" else StoredDistributions
     try:
         sidecar = msgspec.json.decode(content, type=sidecar_type)
     except DECODE_ERRORS:
         return False
     if isinstance(sidecar, StoredDistributions):
-        return sidecar.dataset_hash == hash_manifest(manifest)
-    return manifest.format_version < 3 or sidecar != StoredNotation()
+        return sidecar.dataset_hash == dataset_hash
+    return sidecar != StoredNotation()
 
 
 def store_hashed_files(run_directory: Path, files: Mapping[str, bytes]) -> None:
@@ -164,11 +195,13 @@ def find_sidecar(run_directory: Path, dataset_hash: str, kind: str) -> bytes:
 
 
 def find_intact_sidecars(run_directory: Path, dataset_hash: str) -> dict[str, bytes]:
-    """Return by kind the results of find_sidecar, without the damaged ones."""
+    """Return by kind the results of find_sidecar and their checksums, without damaged ones."""
     sidecars = {}
     for kind in SIDECAR_NAMES:
         try:
             sidecars[kind] = find_sidecar(run_directory, dataset_hash, kind)
+            if _read_optional_file(run_directory, f"{dataset_hash}.{kind}{_CHECKSUM_SUFFIX}"):
+                sidecars |= add_checksums({kind: sidecars[kind]})
         except (OSError, MismatchError) as error:
             if isinstance(error, OSError) and not is_media_error(error):
                 raise

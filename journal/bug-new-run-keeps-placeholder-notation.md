@@ -1,0 +1,14 @@
+# A run kept an empty or corrupted notation
+
+**Found by** the independent test of the audit fixes. It was a regression of 04d936c5.
+
+**Symptom.** A format 2 dataset lacked `notation.json` at one start, or one bit of an e7e2432 run's copy flipped. Later starts kept that notation, and a row scored 0.031 instead of 0.847.
+
+**Cause.** Every stored notation that decoded had precedence over the dataset's, also the empty one that stands for a missing file, and one without a checksum.
+
+**Fix.** An empty notation yields to the dataset's in every format. So does a sidecar without a checksum that differs from the dataset's file in exactly one byte.
+Replacing every copy without a checksum would bring bug-new-restore-replaces-notation.md back for released backups.
+
+**Test.** The two tests of an empty notation and of one without a checksum in tests/audit/test_resumed_sidecars.py.
+
+**Cost.** At its first start with this release, a released run cannot tell a flipped bit from a dataset whose notation differs only in the decimal mark. It takes the dataset's, as e7e2432 did.
