@@ -40,13 +40,7 @@ def expected_sidecars(tmp_path):
         ("backup", "restored"),
         ("bundle", "restored"),
         ("job.toml", "run"),
-        pytest.param(
-            "job.toml",
-            "restored",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="no commit record names the sidecars"
-            ),
-        ),
+        ("job.toml", "restored"),
     ],
 )
 def test_a_resumed_run_keeps_its_sidecars(expected_sidecars, tmp_path, source, run_name):
@@ -60,6 +54,15 @@ def test_a_resumed_run_keeps_its_sidecars(expected_sidecars, tmp_path, source, r
     train_job(tmp_path / source, tmp_path / run_name, *options)
     assert read_sidecars(tmp_path / run_name) == expected_sidecars
     assert read_sidecars(tmp_path / "backup") == expected_sidecars
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no commit record names the sidecars")
+def test_a_new_coordinator_without_a_backup_keeps_the_sidecars(expected_sidecars, tmp_path):
+    train_job(tmp_path / "job.toml", tmp_path / "run", "--until-step", 6)
+    shutil.rmtree(tmp_path / "run/coordinator")
+    replace_sidecars(tmp_path / "dataset")
+    train_job(tmp_path / "job.toml", tmp_path / "run")
+    assert read_sidecars(tmp_path / "run") == expected_sidecars
 
 
 @pytest.mark.parametrize("damage", ["both copies", "no checksum", "incomplete dataset"])

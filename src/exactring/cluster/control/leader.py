@@ -92,6 +92,12 @@ class Leader:
         return self._discovery.newest
 
     @property
+    def mirrored_run_id(self) -> str | None:
+        """The run_id in the coordinator's directory at the start of the term."""
+        mirror = self._context.term.mirror
+        return mirror.record.run_id if mirror else None
+
+    @property
     def publisher(self) -> Publisher | None:
         return self._state.publisher
 

@@ -25,7 +25,11 @@ from exactring.cluster.coordinator.checkpoint_upload import CheckpointUpload, Se
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.coordinator.store_probe import StoreProbe
-from exactring.cluster.disk.preprocessing_files import PREPROCESSING_DIRECTORY, check_sidecars
+from exactring.cluster.disk.preprocessing_files import (
+    PREPROCESSING_DIRECTORY,
+    adopt_sidecars,
+    check_sidecars,
+)
 from exactring.cluster.record import CheckpointId, CommitRecord, History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.errors import ExactringError
@@ -56,6 +60,7 @@ class BackupWriter:
         self._owner = UploadOwner(settings.run_directory)
         self._upload: CheckpointUpload | None = None
         self._has_finished_attempt = False  # the last one, as far as its manifest
+        self._has_compared_sidecars = False
         self._uploaded_head: CheckpointId | None = None
         # Since the last manifest: the uploaded steps, and those whose manifest may be in flight.
         self._uploaded_steps: set[int] = set()
@@ -111,6 +116,9 @@ class BackupWriter:
         # hash, and follow it.
         new_archives = [item for item in record.archives if item not in stored_archives]
         problems = await self._upload_archives(history, new_archives)
+        if not self._has_compared_sidecars and newest and newest.record.run_id == record.run_id:
+            await self._adopt_sidecars(history)
+        self._has_compared_sidecars = True
         is_written = await self._write_metadata(
             history, [item for item in archives.values() if item.step <= record.step]
         )
@@ -174,6 +182,14 @@ class BackupWriter:
             await _call_in_thread(lambda: delete(head_step, retained_steps))
         except (OSError, ExactringError) as error:  # the backup is only larger than it need be
             self._event_log.append("backup_cleanup_failed", {"reason": str(error)})
+
+    async def _adopt_sidecars(self, history: History) -> None:
+        """A directory without the run has the dataset's sidecars, and the backup the run's."""
+        dataset_hash, directory = history.job.data.dataset_hash, self._settings.run_directory
+        if dataset_hash and self._leader.mirrored_run_id != history.record.run_id:
+            files = self._settings.unhashed_files  # the HTTP API and later terms use it too
+            adopt = partial(adopt_sidecars, self._store.directory, directory, dataset_hash, files)
+            files.update(await _call_in_thread(adopt))
 
     async def _write_metadata(self, history: History, archives: Collection[CheckpointId]) -> bool:
         """Write all but the checkpoints, read it back, and return whether a manifest was added."""

@@ -17,7 +17,6 @@ from exactring.cluster.disk.revision_files import read_hashed_file
 from exactring.cluster.record import hash_content
 from exactring.cluster.settings import RunSettings
 from exactring.datasets.manifest import (
-    Manifest,
     compute_max_vocabulary_bytes,
     hash_manifest,
     list_preprocessing_files,
@@ -89,6 +88,27 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
     _store_sidecars(run_directory, dataset_hash, contents)
     path = run_directory / PREPROCESSING_DIRECTORY / f"{dataset_hash}.path"
     write_durably(path, os.fsencode(str(dataset.absolute())))
+
+
+def adopt_sidecars(
+    backup_directory: Path, run_directory: Path, dataset_hash: str, own_files: Mapping[str, bytes]
+) -> dict[str, bytes]:
+    """Store and return the backup's checksummed sidecars that differ from own_files.
+
+    own_files and the result are by name, like that of read_unhashed_files.
+    """
+    try:
+        stored = find_intact_sidecars(backup_directory, dataset_hash)
+    except OSError:  # unreadable files are replaced
+        return {}
+    sidecars = {
+        kind: stored[kind]
+        for kind in SIDECAR_NAMES
+        if kind + _CHECKSUM_SUFFIX in stored
+        and stored[kind] != own_files.get(f"{dataset_hash}.{kind}")
+        and _is_valid_sidecar(kind, stored[kind], dataset_hash)
+    }
+    return _store_sidecars(run_directory, dataset_hash, sidecars)
 
 
 def add_checksums(sidecars: dict[str, bytes]) -> dict[str, bytes]:
