@@ -106,6 +106,7 @@ def test_a_rebuilt_dataset_keeps_the_readings_of_its_exclusions(tmp_path):
         ("L-{}", 'values = ["L-17", "L-18", "L-15"]'),
         ("L{}", 'minimum = "L20"\nmaximum = "L22"'),
         ("{}", "values = [17, 15]"),
+        ("+{}", 'values = ["17"]'),  # it selects the stored key, but not the cell
         ("9000000{}", "values = [900000016]"),  # as a float32 it equals the dataset's value
         ("19{}-03-01", "values = [1917-03-01]"),
     ],
@@ -173,14 +174,23 @@ def test_a_lift_selects_the_same_key_in_a_rebuilt_dataset(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "column_filter",
+    ("column_filter", "section"),
     [
-        ColumnFilter(column="rate", minimum="1,50", maximum="4,25"),
-        ColumnFilter(column="rate", minimum="1,25"),
-        exclude_values("phone", "4915100007"),
+        (ColumnFilter(column="rate", minimum="1,50", maximum="4,25"), f'{SECTION}values = ["L12"]'),
+        (ColumnFilter(column="rate", minimum="1,25"), f'{SECTION}values = ["L12"]'),
+        (exclude_values("phone", "4915100007"), f'{SECTION}values = ["L12"]'),
+        pytest.param(
+            exclude_values("phone", "4915100007"),
+            "[[data.exclusions]]\nstart = 12\nstop = 13",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the item may be the job's"
+            ),
+        ),
     ],
 )
-def test_an_item_that_selects_a_key_but_not_its_cell_is_the_datasets(tmp_path, column_filter):
+def test_an_item_that_selects_a_key_but_not_its_cell_is_the_datasets(
+    tmp_path, column_filter, section
+):
     phones = ["+4915100007" if index == 12 else 4915100000 + index for index in range(60)]
     lines = [
         f"L{index};{phone};{index // 10},{index % 10}0;{index % 7};none;{index % 2}\n"
@@ -188,7 +198,7 @@ def test_an_item_that_selects_a_key_but_not_its_cell_is_the_datasets(tmp_path, c
     ]
     source = tmp_path / "loans.csv"
     source.write_text("id;phone;rate;income;note;default\n" + "".join(lines))
-    job_text, dialect = f'{JOB}{SECTION}values = ["L12"]', api.Dialect(reader_version=3)
+    job_text, dialect = JOB + section, api.Dialect(reader_version=3)
     options = {"keys": ["id", "phone", "rate"], "excluded_filters": [column_filter]}
     bundle = build_bundle(tmp_path, source, job_text, dialect, **options)
     edit_lineage(bundle, lambda lineage: lineage["exclusions"].pop("job_items"))

@@ -17,7 +17,7 @@ from exactring.datasets.stored_exclusions import (
 from exactring.datasets.stored_lineage import LINEAGE_NAME, CellHashes
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.exclusions.carried_exclusions import StoredMatcher, find_selecting_items
-from exactring.ingest.exclusions.key_columns import match_stored_keys
+from exactring.ingest.exclusions.key_columns import find_stored_key_values, match_stored_keys
 from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.tables.chunk import Chunk, Mask
@@ -67,6 +67,9 @@ class LineageChecker:
         self._selectors: dict[tuple[str, bool], RowSelector] = {}
         self._matchers: dict[str, dict[StoredExclusion, StoredMatcher]] = {}  # by column
         self.unapplied_items: set[StoredExclusion] = set()
+        # The records whose cell one of unapplied_items selects.
+        self._is_attributed = np.zeros(excluded.record_count * bool(unattributed_columns), np.bool_)
+        self._may_have_job_values = False  # that no job_items name
         self._retained_records: set[tuple[int, str]] = set()  # with the column that excludes each
         self._job_only_records: set[tuple[int, str]] = set()  # that an item of the dataset selects
         # By column, the first trained record that only the comparison of `prepare` selects.
@@ -89,6 +92,8 @@ class LineageChecker:
             self._editable_names.add(chunk.source_name)
         if not (self._items and chunk.row_count):
             return
+        is_released = chunk.notation.reader_version < 4  # later bundles have job_items
+        self._may_have_job_values = is_released and bool(self._unattributed_columns)
         offsets = np.flatnonzero(rows.is_included)
         is_trained = ~self._skipped.build_mask(start, start + len(rows.is_included))[offsets]
         for column in self._stored_columns:
@@ -98,9 +103,10 @@ class LineageChecker:
                 self.unchecked_columns.add(column)
                 continue
             is_job_only = is_selected & ~is_trained
-            if column in self._unattributed_columns and is_job_only.any():
+            if is_released and column in self._unattributed_columns and is_job_only.any():
                 self._add_unapplied_items(chunk, column, rules, is_job_only)
-                is_job_only[:] = False
+                self._is_attributed[start + offsets[is_job_only]] = True
+            is_job_only &= column not in self._unattributed_columns
             if column in self._job_matches and is_job_only.any():
                 try:
                     is_job_only &= self._match_rows(chunk, column, rules, has_job_items=False)
@@ -118,6 +124,9 @@ class LineageChecker:
 
     def finish_checks(self, directory: Path) -> None:
         self.is_finished = True
+        if self._may_have_job_values:  # a job's value 1100 selects the key of the cell +1100
+            values = find_stored_key_values(directory, self._items, self._build_unattributed_mask)
+            self.unapplied_items.update(values)
         for column, bitmaps in sorted(self._job_matches.items()):
             if bitmaps:
                 self._check_job_matches(directory, column, bitmaps)
@@ -174,12 +183,14 @@ class LineageChecker:
                     "records, with a tool that keeps all other values and columns"
                 )
 
+    def _build_unattributed_mask(self, start: int, stop: int) -> Mask:
+        """Return the skipped records from start to stop of which no item selects a cell."""
+        return self._skipped.build_mask(start, stop) & ~self._is_attributed[start:stop]
+
     def _add_unapplied_items(
         self, chunk: Chunk, name: str, rules: ValueRules, is_selected: Mask
     ) -> None:
-        """`prepare` compared the cells, so a match in the key file does not attribute an item."""
-        if chunk.notation.reader_version > 3:  # the bundle has job_items
-            return
+        """`prepare` compared the cells, so it had no item that selects an included one."""
         if name not in self._matchers:
             self._matchers[name] = {x: StoredMatcher(x) for x in self._items if x.column == name}
         notation = chunk.notation.get_selection_notation().copy_without_history()

@@ -3,7 +3,7 @@
 import contextlib
 import hashlib
 import logging
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -33,6 +33,7 @@ from exactring.ingest.exclusions.carried_exclusions import (
     StoredMatcher,
     convert_valid_cells,
     digest_tokens,
+    find_selecting_items,
     match_valid_cells,
     parse_valid_dates,
 )
@@ -306,6 +307,23 @@ def match_stored_keys(
                     matcher.match_rows, column, named if names_values else column
                 )
         yield first_index, is_match
+
+
+def find_stored_key_values(
+    directory: Path, items: Collection[StoredExclusion], build_mask: Callable[[int, int], Mask]
+) -> Iterator[StoredExclusion]:
+    """Yield the digests of items that select the key of a record in build_mask(start, stop)."""
+    manifest = read_manifest(directory)
+    for index, key in enumerate(manifest.key_columns):
+        values = [item for item in items if item.column == key.name and item.kind != "range"]
+        matchers = {item: StoredMatcher(item) for item in values}
+        path, rules = directory / get_keys_name(index), _get_stored_rules(manifest)
+        for start, content in _read_blocks(path, key.file_hash) if values else ():
+            column = _build_stored_column(path, key.name, content, rules, start)
+            has_key = convert_to_mask(pc.not_equal(column.cells, ""))
+            if len(rows := np.flatnonzero(has_key & build_mask(start, start + len(has_key)))) > 0:
+                column = replace(column, notation=_get_stored_notation(manifest, key.name))
+                yield from find_selecting_items(column.take_rows(rows), matchers)
 
 
 def _split_missing_values(lines: Column) -> tuple[Column, Column]:
