@@ -10,8 +10,11 @@ refused `85.000;4`, which had scored 0.908, and read `85.000,4` as 85.
 **Fix.** A coordinator takes each from its own directory if that has a commit record, else from the backup or bundle that it resumes or replays. The dataset only replaces
 a copy that is absent or damaged.
 
-**Still open.** A coordinator that starts from a job file, in a directory without a commit record, has only the dataset's files, and writes them to the backup. It cannot take the backup's,
-which may be unreachable or of a run that the new one replaces. A fix needs their hashes in the commit record and copies on the voters: a protocol change that was not attempted.
+A coordinator that starts from a job file, in a directory without the run, has only the dataset's files, and cannot yet tell whether the backup is of its run. So before its term's
+first backup, it adopts the checksummed files of a backup whose newest manifest has the same `run_id`. That takes a few more reads, once in such a term.
+A coordinator that had the run keeps its own, since another run may have written to the backup meanwhile.
+
+**Still open.** That coordinator uses the dataset's files until its first backup. It keeps them if there is no backup of the run, or if its term ends before then. A fix needs their hashes in the commit record and copies on the voters: a protocol change that was not attempted.
 
 **Test.** tests/audit/test_resumed_sidecars.py, with a strict xfail for the open case.
 

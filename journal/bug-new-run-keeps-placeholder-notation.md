@@ -6,9 +6,10 @@
 
 **Cause.** Every stored notation that decoded had precedence over the dataset's, also the empty one that stands for a missing file, and one without a checksum.
 
-**Fix.** An empty notation yields to the dataset's in every format. So does a sidecar without a checksum that differs from the dataset's file in exactly one byte.
+**Fix.** An empty notation yields to the dataset's in every format. So does a sidecar without a checksum that differs from the dataset's file in exactly one byte,
+if the dataset has the source files of the run's lineage. Without that condition, the same test found that a source with another decimal mark counted as damage.
 Replacing every copy without a checksum would bring bug-new-restore-replaces-notation.md back for released backups.
 
 **Test.** The two tests of an empty notation and of one without a checksum in tests/audit/test_resumed_sidecars.py.
 
-**Cost.** At its first start with this release, a released run cannot tell a flipped bit from a dataset whose notation differs only in the decimal mark. It takes the dataset's, as e7e2432 did.
+**Cost.** None. A released copy with a flipped bit stays if the dataset was prepared in memory, which records no file hash.

@@ -7,6 +7,7 @@ import pytest
 from exactring import api
 from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES
 from exactring.cluster.run_reader import open_run
+from exactring.datasets.stored_lineage import read_dataset_lineage
 from exactring.datasets.stored_notation import StoredNotation, encode_notation
 from tests.audit.test_rebuild import JOB, build_rows, write_rows
 from tests.cli.test_job_edits import prepare_customers, write_customer_job
@@ -99,8 +100,11 @@ def test_an_empty_notation_yields_to_that_of_a_format_2_dataset(tmp_path):
 @pytest.mark.parametrize(("source", "run_name"), [("backup", "restored"), ("job.toml", "run")])
 @pytest.mark.parametrize("is_flipped", [True, False])
 def test_the_dataset_only_repairs_a_notation_without_a_checksum(
-    expected_sidecars, tmp_path, source, run_name, is_flipped
+    tmp_path, source, run_name, is_flipped
 ):
+    dataset = tmp_path / "dataset"
+    api.prepare(write_rows(tmp_path / "loans.csv", build_rows(0)), dataset, label="default")
+    (tmp_path / "job.toml").write_text(JOB)
     expected, flipped = (encode_notation(StoredNotation(decimal_mark=mark)) for mark in ",.")
     (tmp_path / "dataset/notation.json").write_bytes(expected)
     train_job(tmp_path / "job.toml", tmp_path / "run", "--backup", tmp_path / "backup")
@@ -108,7 +112,9 @@ def test_the_dataset_only_repairs_a_notation_without_a_checksum(
         (path,) = (tmp_path / name / "preprocessing").glob("*.notation")
         path.with_suffix(".notation.sha256").unlink()
         path.write_bytes(flipped if is_flipped else expected)
-    if not is_flipped:
-        (tmp_path / "dataset/notation.json").write_bytes(expected_sidecars["notation.json"])
+    if not is_flipped:  # the dataset was prepared again from a file with decimal points
+        (tmp_path / "dataset/notation.json").write_bytes(flipped)
+        (record,), path = read_dataset_lineage(dataset).sources, dataset / "lineage.json"
+        path.write_text(path.read_text().replace(record.sha256, "0" * 64))
     train_job(tmp_path / source, tmp_path / run_name)
     assert read_sidecars(tmp_path / run_name)["notation.json"] == expected

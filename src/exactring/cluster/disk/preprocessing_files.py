@@ -30,6 +30,7 @@ from exactring.datasets.stored_distributions import (
     encode_distributions,
     read_distributions,
 )
+from exactring.datasets.stored_lineage import read_dataset_lineage
 from exactring.datasets.stored_notation import (
     NOTATION_NAME,
     StoredNotation,
@@ -37,7 +38,7 @@ from exactring.datasets.stored_notation import (
     read_notation,
 )
 from exactring.decoding import DECODE_ERRORS
-from exactring.errors import MismatchError
+from exactring.errors import InputError, MismatchError
 from exactring.files import create_directory, replace_durably, write_durably
 from exactring.job.spec import Job, hash_job, hash_job_settings
 
@@ -79,7 +80,11 @@ def copy_preprocessing_files(run: RunSettings, run_directory: Path) -> None:
         for source in sources
         for kind in SIDECAR_NAMES
         if _is_valid_sidecar(kind, source.get(kind, b""), dataset_hash)
-        and (source.get(kind + _CHECKSUM_SUFFIX) or not _is_corrupted(kind, source[kind], dataset))
+        and (
+            source.get(kind + _CHECKSUM_SUFFIX)
+            or not _is_corrupted(kind, source[kind], dataset)
+            or not _has_original_sources(dataset, run.job, run_directory)
+        )
     }
     if manifest.format_version > 1 and "notation" not in contents:
         contents["notation"] = encode_notation(read_notation(dataset))
@@ -136,6 +141,17 @@ def _is_corrupted(kind: str, content: bytes, dataset: Path) -> bool:
     except OSError:
         return False
     return len(content) == len(expected) and sum(map(operator.ne, content, expected)) == 1
+
+
+def _has_original_sources(dataset: Path, job: Job, run_directory: Path) -> bool:
+    """Return whether the lineage of job's first start names each source file of dataset."""
+    try:
+        lineage = read_dataset_lineage(dataset)
+        stored = [find_lineage(run_directory, h) for h in (hash_job_settings(job), hash_job(job))]
+    except (OSError, InputError):
+        return False
+    hashes = [record.sha256 for record in lineage.sources] if lineage else [None]
+    return all(item and item.encode() in content for item in hashes for content in stored)
 
 
 def _is_valid_sidecar(kind: str, content: bytes, dataset_hash: str) -> bool:
