@@ -201,7 +201,7 @@ def test_an_item_that_selects_a_key_but_not_its_cell_is_the_datasets(
     job_text, dialect = JOB + section, api.Dialect(reader_version=3)
     options = {"keys": ["id", "phone", "rate"], "excluded_filters": [column_filter]}
     bundle = build_bundle(tmp_path, source, job_text, dialect, **options)
-    edit_lineage(bundle, lambda lineage: lineage["exclusions"].pop("job_items"))
+    edit_lineage(bundle, lambda lineage: lineage["exclusions"].pop("job_items", None))
     rebuild_dataset(bundle, source, tmp_path / "rebuilt")
     expected = read_dataset_exclusions(tmp_path / "dataset")
     assert expected.items and read_dataset_exclusions(tmp_path / "rebuilt") == expected
