@@ -251,3 +251,45 @@ def test_machines_that_leave_before_the_first_record_never_vote(leaving_count):
     run_for(world, NOTICE_S)
     assert count_events(world, "handover_finished") == 1
     assert get_leader(world).get_status(True).missing_machines == ()
+
+
+@pytest.mark.parametrize("replicas", [2, "all"])
+@pytest.mark.parametrize("event", ["leader_elected", "generation_started"])
+def test_later_records_omit_machines_that_leave_before_the_first(event, replicas):
+    world = create_world(5, replicas=replicas)
+    names = set(sorted(world.workers)[:3])
+    world.clock.run_until(60, lambda: count_events(world, event))
+    for name in sorted(names):
+        world.workers[name][0].terminate(NOTICE_S)
+
+    def has_leaving_voter():
+        return world.published and not names.isdisjoint(list_voters(world))
+
+    world.clock.run_until(2, has_leaving_voter)
+    assert world.published
+    assert not has_leaving_voter()
+
+
+def test_joiner_stays_usable_while_the_store_records_its_vote(monkeypatch):
+    world = create_world(4)
+    run_until_step(world, 10)
+    name = world.add_machine()
+    coordinator, delayed_calls = world.coordinators["coordinator-0"], []
+    store_record = coordinator._record
+
+    def delay_record(leader, history):
+        if len(history.record.members) == len(world.workers) and not delayed_calls:
+            delayed_calls.append((leader, history))
+        else:
+            store_record(leader, history)
+
+    monkeypatch.setattr(coordinator, "_record", delay_record)
+    world.clock.run_until(60, lambda: delayed_calls)
+    world.workers[name][0].terminate(NOTICE_S)
+    run_for(world, 0.6)
+    assert count_events(world, "handover_started") == 1
+    assert not get_leader(world)._roster.machines[name].is_detached
+    store_record(*delayed_calls[0])
+    run_for(world, NOTICE_S)
+    assert count_events(world, "handover_finished") == 1
+    assert name not in list_voters(world)

@@ -110,6 +110,11 @@ class Publisher:
         """Return the memberships from which another leader may have collected its promises."""
         return (*self._memberships, *([self.recording.record.members] if self.recording else []))
 
+    def list_pending_members(self) -> Membership:
+        """Return the voters of the record that is being written."""
+        pending = self._proposal or self.recording
+        return pending.record.members if pending else ()
+
     def check_record(self) -> None:
         """Raise CorruptionError if latest.record, whose fields all records share, has changed."""
         self._record_checksum.check_value()
@@ -246,9 +251,11 @@ class Publisher:
             # Successors join with a later record, so that this one waits for nobody new.
             is_overdue = self._slow_voters.exclude_overdue(present, fast, usable)
             return choose_voters(fast, members, move_count=0) if is_overdue else []
-        leaving = self._context.leaving_machines
-        if not self._memberships:  # a new run, whose handovers start only after its first record
-            leaving = frozenset(machine.id.name for machine in usable if machine.is_leaving)
+        # A machine that has given notice gets no new vote, even if its handover has not started.
+        incumbents = members if self._memberships else set()
+        leaving = self._context.leaving_machines.union(
+            m.id.name for m in usable if m.id not in incumbents and m.is_leaving
+        )
         staying = [machine for machine in usable if machine.id.name not in leaving]
         candidates = self._slow_voters.list_candidates(staying if len(staying) >= 2 else usable)
         voters = choose_voters(candidates, members, move_count=int(self._is_dirty))

@@ -213,9 +213,8 @@ class Handover:
         """
         assert publisher.published is not None
         record, names = publisher.published.record, self._context.leaving_machines
-        is_named = any(
-            m.name in names for m in itertools.chain(record.members, *record.zone_members)
-        )
+        memberships = record.members, publisher.list_pending_members(), *record.zone_members
+        is_named = any(member.name in names for member in itertools.chain(*memberships))
         is_replacement = len(staying) + len(names) > record.machine_count
         keeps_voters = {machine.id for machine in staying}.issuperset(record.members)
         is_due = self._is_training or is_replacement or keeps_voters
