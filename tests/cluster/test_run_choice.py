@@ -208,3 +208,13 @@ def test_next_job_is_not_edited_while_all_machines_of_the_finished_run_are_down(
     cluster = Cluster(tmp_path, EDITED_JOB)
     cluster.discover_run("b")
     assert cluster.context.epoch == 0
+
+
+@pytest.mark.parametrize("is_current", [False, True])
+@pytest.mark.parametrize(("job", "other_job"), [(JOB, EDITED_JOB), (EDITED_JOB, JOB)])
+def test_unfinished_run_is_preferred_to_an_edit_of_another(tmp_path, job, other_job, is_current):
+    store_run(tmp_path / "a", SECOND_ID, job, 7)
+    store_run(tmp_path / "a", FIRST_ID, other_job, 5, is_current)
+    cluster = Cluster(tmp_path, job)
+    cluster.discover_run("aa")
+    assert cluster.discovery.newest.run_id == SECOND_ID

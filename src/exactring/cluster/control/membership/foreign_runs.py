@@ -60,7 +60,7 @@ class ForeignRuns:
         """Return whether run_id is the run of another job, or another run replaced it."""
         if self._context.run.expected_machines:
             return False
-        deleted_run_ids = self._deleted_steps.keys() - self._revived_run_ids
+        deleted_run_ids = self._list_deleted_run_ids()
         other_run_ids = self._other_job_run_ids | self._next_job_run_ids
         kept_run_ids = self._same_settings_run_ids - other_run_ids - deleted_run_ids
         is_replaced = run_id in deleted_run_ids and bool(kept_run_ids)
@@ -123,11 +123,15 @@ class ForeignRuns:
             self._finished_run_ids.add(run_id)
             self._has_revision[run_id] = True
 
+    def _list_deleted_run_ids(self) -> set[str]:
+        return self._deleted_steps.keys() - self._revived_run_ids
+
     def _is_next_job(self, run_id: str) -> bool:
-        """Return whether run_id lacks this revision, which one of its machines has finished."""
+        """Return whether run_id lacks this revision, of which one of its machines has a run."""
+        matching_run_ids = {key for key, has_revision in self._has_revision.items() if has_revision}
+        own_run_ids = self._finished_run_ids | (matching_run_ids - self._list_deleted_run_ids())
         return not self._has_revision[run_id] and any(
-            run_id in run_ids and run_ids & self._finished_run_ids
-            for run_ids in self._served_run_id_sets
+            run_id in run_ids and run_ids & own_run_ids for run_ids in self._served_run_id_sets
         )
 
     def _has_deleted_run(self, state: protocol.MachineState) -> bool:
