@@ -1,6 +1,5 @@
 """Execution settings. None of them can reach the weights or a published hash."""
 
-import math
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
@@ -170,4 +169,3 @@ class WorkerSettings:
     max_cache_bytes: int | None = None  # for dataset shards; None: half of the free disk space
     credentials: Path | None = None
     exit_when_done: bool = False
-    leave_deadline_s: float = math.inf  # monotonic; of a worker that is restarted after SIGTERM

@@ -16,11 +16,7 @@ from pathlib import Path
 from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.disk.inactive_runs import is_switch_requested
 from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY, MACHINES_DIRECTORY
-from exactring.cluster.handover.final_attempts import (
-    attempt_handover,
-    compute_handover_timeout_s,
-    finish_handover,
-)
+from exactring.cluster.handover.final_attempts import attempt_handover, finish_handover
 from exactring.cluster.handover.peer_book import is_job_running, read_peers
 from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
 from exactring.cluster.launch.kernel_pages import copy_kernel_pages_at_fork
@@ -52,7 +48,6 @@ from exactring.transient_errors import reclassify_disk_faults
 STOP_TIMEOUT_S = 120.0
 DONE_TIMEOUT_FACTOR = 2  # failure timeouts; then the other workers have missed the end of the job
 MAX_LEAVE_RESTART_COUNT = 2  # after a stop signal: one for killed workers, and one for a switch
-FINAL_ATTEMPTS_TIMEOUT_FACTOR = 2  # failure timeouts that finish_handover needs with a silent peer
 SNAPSHOT_DIRECTORY = "intervals"
 MAX_PORT = 65_535
 MAX_NAME_LENGTH = 255
@@ -105,9 +100,7 @@ def run_supervisor(settings: WorkerSettings) -> None:
             exit_codes = {child.exit_code for child in group.children}
             is_exiting = not is_interval_replay or group.stop_signals
             if is_exiting and exit_codes.isdisjoint((0, HANDED_OVER_EXIT_CODE)):
-                deadline_s = _compute_leave_deadline_s(settings.data_directory, noticed_at_s)
-                settings = replace(settings, leave_deadline_s=deadline_s)
-                if time.monotonic() < deadline_s and _needs_restart(settings, group, restart_count):
+                if _needs_restart(settings, group, restart_count):
                     restart_count += 1
                     signal.signal(signal.SIGTERM, signal.SIG_IGN)  # raised for the next group
                     continue
@@ -119,29 +112,15 @@ def run_supervisor(settings: WorkerSettings) -> None:
                 return
 
 
-def _is_switch_pending(directory: Path) -> bool:
-    with suppress(OSError):  # finish_handover reports an unreadable disk
-        return is_switch_requested(directory)
-    return False
-
-
-def _compute_leave_deadline_s(directory: Path, noticed_at_s: float) -> float:
-    """Return when restarted workers must exit, so that finish_handover ends within its timeout."""
-    if _is_switch_pending(directory):  # the handover begins only after the switch
-        return math.inf
-    failure_timeout_s = read_peers(directory).failure_timeout_s
-    reserved_s = FINAL_ATTEMPTS_TIMEOUT_FACTOR * failure_timeout_s
-    return noticed_at_s + compute_handover_timeout_s(failure_timeout_s) - reserved_s
-
-
 def _needs_restart(settings: WorkerSettings, group: ProcessGroup, restart_count: int) -> bool:
     """Return whether a leaving machine must start its workers again, to ask a leader for peers."""
     is_interrupted = signal.SIGINT in group.stop_signals[1:]
     if not group.stop_signals or is_interrupted or restart_count >= MAX_LEAVE_RESTART_COUNT:
         return False
     directory = settings.data_directory
-    if _is_switch_pending(directory):
-        return True
+    with suppress(OSError):  # finish_handover reports an unreadable disk
+        if is_switch_requested(directory):
+            return True
     report_codes = UNRELEASED_EXIT_CODE, LEADER_LOST_EXIT_CODE
     if restart_count or any(child.exit_code in report_codes for child in group.children):
         return False

@@ -230,7 +230,6 @@ class Departure:
         while (now_s := time.monotonic()) < min(
             max(requested_at_s, self._sender.advanced_at_s) + timeout_s,
             requested_at_s + MAX_DURATION_S,
-            max(resources.settings.leave_deadline_s, requested_at_s + resources.failure_timeout_s),
         ):
             generation = self._training.generation
             is_training = False
