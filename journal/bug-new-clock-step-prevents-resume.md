@@ -8,6 +8,6 @@
 
 **Limit.** The clocks still decide for a stop that the store has lost, and for one whose time happens to lie in that interval.
 
-**Test.** `test_restart_resumes_after_a_stop_with_a_later_time`. The tester's script passes.
+**Test.** `test_restart_resumes_after_a_stop_with_a_later_time`. The reproduction script passes.
 
 **Cost.** One more read of the store in each process.

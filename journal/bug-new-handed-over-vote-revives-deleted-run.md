@@ -8,6 +8,6 @@ That reopened [the displacement by an outdated copy](bug-new-stale-copy-displace
 **Fix.** The machine reports whether its copy was continued: it has a mark file, which only a leader's request creates, or its record has a later step or a new public `run_id`.
 Reaching the deleted step proves nothing, because a complete copy is handed over too. Nor does the epoch, because a leader without a store counts on from that of the outdated copy.
 
-**Test.** `test_received_copy_of_a_deleted_run_yields_unless_it_was_continued` fails without the fix. The tester's script passes.
+**Test.** `test_received_copy_of_a_deleted_run_yields_unless_it_was_continued` fails without the fix. The reproduction script passes.
 
 **Cost.** `StoredRun` has the field `is_deleted_copy`.

@@ -7,6 +7,6 @@ The suspected loss of data is real: in the test, both joiners confirmed A's chun
 
 **Fix.** A directory with the same run id comes first. Without one, an inactive run never matches the current directory, and gets its own in `runs/`.
 
-**Test.** `test_inactive_run_stays_apart_from_a_joiners_run_with_equal_settings`. The tester's script passes.
+**Test.** `test_inactive_run_stays_apart_from_a_joiners_run_with_equal_settings`. The reproduction script passes.
 
 **Cost.** Chunks of an inactive run whose id the sender never learned go to `runs/`, even if the receiver trains that run.

@@ -6,6 +6,6 @@
 
 **Fix.** A worker writes the mark again after a promise, if the same connection has announced the end.
 
-**Test.** `test_machines_that_joined_after_until_step_switch_to_the_next_job`. The tester's script passes.
+**Test.** `test_machines_that_joined_after_until_step_switch_to_the_next_job`. The reproduction script passes.
 
 **Cost.** One more small write on such a machine.

@@ -9,6 +9,6 @@ The test for this fix showed the opposite error after a job's end: a paused work
 
 **Limit.** If the coordinator of a running job exits while the worker is paused, its notice is lost, and the exit code stays 5. The machine cannot tell that from a crash.
 
-**Tests.** `test_shutdown_with_a_killed_worker_and_a_coordinator_exits_with_0` and `test_machine_whose_paused_worker_missed_the_replacements_hands_over`. The tester's script passes, also with `--pause`.
+**Tests.** `test_shutdown_with_a_killed_worker_and_a_coordinator_exits_with_0` and `test_machine_whose_paused_worker_missed_the_replacements_hands_over`. The reproduction script passes, also with `--pause`.
 
 **Cost.** One more start of the workers in such a leave.

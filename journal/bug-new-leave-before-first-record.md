@@ -6,6 +6,6 @@
 
 **Fix.** The leader keeps the members of a generation until that save is published, for up to 4T, and the usual handover follows. The first record avoids leaving machines if two others stay, which also covers a save after those 4T.
 
-**Test.** `test_machines_that_leave_before_the_first_record_never_vote`. The tester's script passes.
+**Test.** `test_machines_that_leave_before_the_first_record_never_vote`. The reproduction script passes.
 
-**Cost.** Such a leave now includes a handover. In the tester's script, with 16M parameters, it took 3.3 s, and 17 s on an overloaded host; the tester had measured 3 s.
+**Cost.** Such a leave now includes a handover. In the reproduction script, with 16M parameters, it took 3.3 s, and 17 s on an overloaded host; the tester had measured 3 s.

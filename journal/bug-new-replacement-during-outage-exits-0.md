@@ -10,7 +10,7 @@ The machine then exits with 0 only if two others have confirmed everything, and 
 The independent review of this fix showed that a restarted worker forgot its training, so that flag is now in memory that the supervisor shares (`test_restarted_worker_knows_that_its_leader_was_lost`).
 The independent test then showed the same with a paused worker, which the supervisor kills. If no worker reports, the supervisor reads the flag itself (`test_machine_whose_worker_is_killed_knows_that_its_leader_was_lost`).
 
-**Tests.** `test_machines_are_not_released_beside_replacements_that_no_leader_has_seen` and `test_only_two_copies_release_a_machine_that_has_lost_its_leader`. The tester's script passes, also with `--pause`.
+**Tests.** `test_machines_are_not_released_beside_replacements_that_no_leader_has_seen` and `test_only_two_copies_release_a_machine_that_has_lost_its_leader`. The reproduction script passes, also with `--pause`.
 
 **Cost.** A real shutdown after the crash of a running job's last coordinator exits with 5, where the last release exited with 0. The old machines cannot tell the two apart.
 So does a machine that was paused or cut off during the coordinator's planned exit.

@@ -15,7 +15,9 @@ first backup, it adopts the checksummed files of a backup whose newest manifest 
 A coordinator that had the run keeps its own, since another run may have written to the backup meanwhile.
 
 **Still open.** That coordinator uses the dataset's files until its first backup. It keeps them if there is no backup of the run, or if its term ends before then. A fix needs their hashes in the commit record and copies on the voters: a protocol change that was not attempted.
+The independent test of the adoption found its reverse: if another run on the same rows in another notation wrote to that backup, a new coordinator adopts the wrong files.
+That needs more steps than the case that the adoption fixed, so it stays.
 
-**Test.** tests/audit/test_resumed_sidecars.py, with a strict xfail for the open case.
+**Test.** tests/audit/test_resumed_sidecars.py, with a strict xfail for each open case.
 
 **Cost.** Preparing the same rows in another notation no longer changes an existing run.

@@ -7,7 +7,7 @@
 **Fix.** Machines report the revisions of each run. A run without the leader's revision belongs to another job if one of its machines has, or has deleted, a finished run with that revision.
 Before an edit, a leader without a store waits for further machines as it does before a new run.
 
-**Test.** `test_finished_run_is_preferred_to_an_edit_of_the_next_job` and `test_return_to_a_deleted_run_does_not_edit_the_next_job` fail without the fix. The tester's script passes, also with `--reversed`.
+**Test.** `test_finished_run_is_preferred_to_an_edit_of_the_next_job` and `test_return_to_a_deleted_run_does_not_edit_the_next_job` fail without the fix. The reproduction script passes, also with `--reversed`.
 
 **Cost.** `StoredRun` and `history.summary` have `job_hashes`. An edit of B into exactly A needs B's store.
 

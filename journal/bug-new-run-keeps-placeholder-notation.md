@@ -12,4 +12,7 @@ Replacing every copy without a checksum would bring bug-new-restore-replaces-not
 
 **Test.** The two tests of an empty notation and of one without a checksum in tests/audit/test_resumed_sidecars.py.
 
-**Cost.** None. A released copy with a flipped bit stays if the dataset was prepared in memory, which records no file hash.
+**Still open.** The independent test of this fix found that a validly empty notation, which commit 38c67b3 wrote for plain integers, yields too. It has the bytes of the
+placeholder for a missing file. `test_a_run_keeps_a_validly_empty_notation` is an expected failure.
+
+**Cost.** A released copy with a flipped bit stays if the dataset was prepared in memory, which records no file hash.

@@ -9,6 +9,6 @@ a connected machine had not yet answered its probe, and a machine was switched w
 
 **What failed.** Waiting for the probes before the choice of the epoch delayed all promises. The first generation then had 61 of 64 simulated machines, and six tests failed. Only the choice of the head waits now.
 
-**Test.** The first four tests of `tests/cluster/test_run_choice.py` fail without the fix. The tester's script passes.
+**Test.** The first four tests of `tests/cluster/test_run_choice.py` fail without the fix. The reproduction script passes.
 
 **Cost.** If every such machine is lost after its report, a new run needs a restart of the coordinator, as the status says.

@@ -7,7 +7,7 @@ had served, so the holders of the later run were switched away from it. Before t
 
 **Fix.** A run that a machine has deleted counts as a previous job if some machine has another run of this job that nobody has deleted. The leader then gives it up. A deletion permits only a switch away from the deleted run.
 
-**Test.** `test_copy_of_a_deleted_run_does_not_displace_a_later_run_of_its_job`. The tester's scripts pass.
+**Test.** `test_copy_of_a_deleted_run_does_not_displace_a_later_run_of_its_job`. The reproduction scripts pass.
 
 **What failed.** The independent test of this fix read that a deleted run which was continued since would yield too. A run that a machine has deleted and [then continued](bug-new-handed-over-vote-revives-deleted-run.md) no longer does (`test_revived_runs.py`; not shown with real processes).
 If a job has two such live runs, a leader without a store takes the first that it hears of, as before.

@@ -8,6 +8,6 @@ They exited with 0 and "no other machine runs", or with 5, and handed nothing ov
 **Fix.** If a switch is requested, the supervisor starts the workers again with SIGTERM pending, at most twice. They switch, and hand over with the leader.
 A worker that was asked to switch neither gives up nor takes a release until it has stored the request, or its handover times out.
 
-**Test.** `test_machine_that_switches_after_sigterm_hands_over`. In the tester's script, the three machines exit with 0 after 6 s, and both others have the run.
+**Test.** `test_machine_that_switches_after_sigterm_hands_over`. In the reproduction script, the three machines exit with 0 after 6 s, and both others have the run.
 
 **Cost.** One more start of the workers in such a leave.

@@ -217,6 +217,8 @@ Each known issue of the README has a strict expected failure, and each expected 
 | M10: a blocked disk is quarantined after 3T | **Newly weaker** if most disks hang, in favour of M16, which contradicted it. M16's pause then comes within 3T, not T |
 | I6: an excluded machine stays out | Restored under a new name. **Newly weaker** in words: only within that run. While only one machine is usable, an excluded voter stores commit records |
 | U13: `rebuild` accepts an erased file | Its known issue for far INT96 dates and `24:00:00` became a sentence in `audit.md`. Polars changes those values, so exit code 4 is right |
+| Z10: a handover gives up after 25 s | **Not kept** with a paused peer, or after a kill of the workers; a known issue. The exit code is also 5 if the leader exited while the workers were paused or killed |
+| O7, A10, P14, X7, X11, F1, F3, E15, U13 | **Not kept** in the cases of the README's known issues: a return without a store, mixed key types, a replaced notation, rare spellings of excluded keys, format 1, a crash of PyArrow, and a false exclusion on format 2 |
 
 | New refusal | Can the refused use be correct? |
 |---|---|

@@ -118,3 +118,29 @@ def test_the_dataset_only_repairs_a_notation_without_a_checksum(
         path.write_text(path.read_text().replace(record.sha256, "0" * 64))
     train_job(tmp_path / source, tmp_path / run_name)
     assert read_sidecars(tmp_path / run_name)["notation.json"] == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a missing file")
+def test_a_run_keeps_a_validly_empty_notation(tmp_path):
+    source = write_rows(tmp_path / "loans.csv", build_rows(0))
+    options = api.PrepareOptions(label="default", format_version=2)
+    api.prepare(source, tmp_path / "dataset", label=options)
+    (tmp_path / "job.toml").write_text(JOB)
+    (tmp_path / "dataset/notation.json").write_bytes(expected := encode_notation(StoredNotation()))
+    train_job(tmp_path / "job.toml", tmp_path / "run")
+    replace_sidecars(tmp_path / "dataset")
+    train_job(tmp_path / "job.toml", tmp_path / "run")
+    assert read_sidecars(tmp_path / "run")["notation.json"] == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no commit record names the sidecars")
+def test_a_new_coordinator_adopts_no_sidecars_of_another_run(expected_sidecars, tmp_path):
+    job, options = tmp_path / "job.toml", ("--backup", tmp_path / "backup")
+    train_job(job, tmp_path / "run", *options, "--until-step", 6)
+    replace_sidecars(tmp_path / "dataset")
+    train_job(job, tmp_path / "other", *options, "--until-step", 2)
+    for name, content in expected_sidecars.items():
+        (tmp_path / "dataset" / name).write_bytes(content)
+    shutil.rmtree(tmp_path / "run/coordinator")
+    train_job(job, tmp_path / "run", *options)
+    assert read_sidecars(tmp_path / "run") == expected_sidecars

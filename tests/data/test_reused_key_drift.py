@@ -113,3 +113,11 @@ def test_small_filled_share_of_an_added_key_is_refused(preparer):
     prepare_week(preparer, key_counts | {None: 4000})
     with pytest.raises(InputError, match="instead of filling them"):
         preparer.encode_inputs(build_rows(key_counts | {"ACME": 29_000}))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="they may be the missing ones")
+def test_prepare_refuses_a_filled_category_beside_many_excluded_records(trained):
+    with pytest.raises(InputError, match="instead of filling them"):
+        prepare_week(
+            trained, FILLED | {"TEST": 500}, excluded_filters=[exclude_values("servicer", "TEST")]
+        )
