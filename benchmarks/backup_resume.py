@@ -15,7 +15,7 @@ from pathlib import Path
 
 from benchmarks.observation import read_events, start_training, wait_until
 from benchmarks.workloads import WORKLOADS, write_job_file
-from exactring.cluster.disk.run_directory import read_event_log
+from exactring.storage.directories.run_directory import read_event_log
 from tests.support.s3_server import BUCKET, S3Server
 
 BACKUP_URL = f"s3://{BUCKET}/backup"

@@ -15,8 +15,8 @@ import numpy as np
 from benchmarks.model_health import average_final_losses, measure_active_shares
 from benchmarks.observation import Throughput
 from exactring.cluster.worker.allocator import configure_allocator
+from exactring.compat.readers.job_loading import load_job
 from exactring.datasets.source import open_source
-from exactring.ingest.job_loading import load_job
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.statistics import summarize_statistics
 from exactring.numerics.sampling.schedule import Schedule

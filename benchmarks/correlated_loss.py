@@ -10,7 +10,7 @@ import math
 import numpy as np
 
 from benchmarks.workloads import WORKLOADS, build_job
-from exactring.cluster.control.commit.quorum import count_write_quorum
+from exactring.cluster.consensus.quorum import count_write_quorum
 from exactring.cluster.control.commit.voters import MAX_VOTER_COUNT
 from exactring.cluster.control.copies.placement import place_copies, place_on_machines
 from exactring.cluster.control.copies.spare_saves import count_spare_copies

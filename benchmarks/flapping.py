@@ -22,7 +22,7 @@ import psutil
 from benchmarks.observation import Event, read_events, start_command, wait_until
 from benchmarks.workloads import WORKLOADS, write_job_file
 from exactring.cluster.client import CoordinatorClient
-from exactring.cluster.disk.run_directory import read_cluster_info
+from exactring.storage.directories.run_directory import read_cluster_info
 
 FREEZE_DELAY_S = 0.3  # after the machine's first step
 WARM_UP_S = 20.0

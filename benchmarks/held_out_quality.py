@@ -23,10 +23,10 @@ from exactring.job.spec import Job, hash_json
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.inference import Predictor, compute_probabilities
-from exactring.resources import count_available_cores
 from exactring.saved_state.sources import open_saved_run
 from exactring.scoring.metrics import ScoreHistogram
 from exactring.scoring.saved_model import load_model
+from exactring.system.resources import count_available_cores
 
 DEFAULT_RECORD_COUNT = 10_000_000
 BATCH_SIZE = 1 << 17

@@ -22,8 +22,8 @@ import numpy as np
 
 from benchmarks import workloads
 from benchmarks.model_health import average_final_losses, measure_active_shares
+from exactring.compat.readers.job_loading import load_job
 from exactring.datasets.source import open_source
-from exactring.ingest.job_loading import load_job
 from exactring.job.arrays import Batch
 from exactring.job.layout import CHUNK_VALUE_COUNT
 from exactring.kernels.backend import get_backend_index, get_backend_name

@@ -17,8 +17,8 @@ import msgspec
 import numpy as np
 
 from exactring.cluster.client import CoordinatorClient, UnavailableError
-from exactring.cluster.disk.run_directory import read_cluster_info, read_event_log
 from exactring.cluster.run_reader import DirectoryReader
+from exactring.storage.directories.run_directory import read_cluster_info, read_event_log
 
 PRODUCT = sys.executable, "-m", "exactring"
 JOB = """steps = {step_count}

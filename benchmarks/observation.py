@@ -13,7 +13,7 @@ import numpy as np
 import psutil
 
 from exactring.cluster.client import CoordinatorClient, UnavailableError
-from exactring.cluster.disk.run_directory import read_cluster_info
+from exactring.storage.directories.run_directory import read_cluster_info
 
 EXACTRING = (sys.executable, "-m", "exactring")
 POLL_INTERVAL_S = 0.25

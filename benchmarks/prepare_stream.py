@@ -17,12 +17,12 @@ from dataclasses import dataclass, replace
 import numpy as np
 import pyarrow as pa
 
+from exactring.compat.readers.prepare import prepare_dataset
 from exactring.data.synthetic_files import LABEL_NAME, build_synthetic_loans
 from exactring.datasets.synthetic import SyntheticSource
-from exactring.ingest.fitting import parsed_rows
+from exactring.ingest.fit import parsed_rows
 from exactring.ingest.options import ColumnFilter, PrepareOptions
-from exactring.ingest.prepare import prepare_dataset
-from exactring.ingest.tables.sources import Source
+from exactring.ingest.sources.listing import Source
 from exactring.job.spec import SyntheticSpec
 from exactring.object_store import parse_path
 

@@ -16,11 +16,11 @@ from numpy.typing import NDArray
 
 from benchmarks.float_twin import FloatTwin
 from benchmarks.public_data import HMEQ_PATH
+from exactring.compat.readers.job_loading import load_job
+from exactring.compat.readers.prepare import prepare_dataset
 from exactring.data.encoding import encode_inputs
 from exactring.datasets.source import open_source
-from exactring.ingest.job_loading import load_job
 from exactring.ingest.options import PrepareOptions
-from exactring.ingest.prepare import prepare_dataset
 from exactring.job.arrays import Batch
 from exactring.job.spec import Job
 from exactring.kernels.threads import ThreadPool

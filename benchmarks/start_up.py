@@ -13,8 +13,8 @@ import msgspec
 import psutil
 
 from exactring import api
-from exactring.cluster.disk.run_directory import read_cluster_info
 from exactring.cluster.run_reader import open_run
+from exactring.storage.directories.run_directory import read_cluster_info
 
 JOB = """
 steps = 3

@@ -15,7 +15,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-import exactring.background  # noqa: F401 - must precede each import of ThreadPoolExecutor
+import exactring.system.background  # noqa: F401 - must precede each import of ThreadPoolExecutor
 from exactring.audit.export import export_bundle
 from exactring.audit.replay import ReplayResult, replay_bundle
 from exactring.audit.run_settings import load_run_settings
@@ -24,15 +24,15 @@ from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import LocalClusterSettings
 from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION, RunOptions
 from exactring.cluster.status import Status, check_final_status
-from exactring.decimal_contexts import build_context
+from exactring.compat.readers.prepare import PrepareResult, prepare_dataset
 from exactring.errors import MismatchError
 from exactring.ingest.options import Dialect, PrepareOptions, convert_to_builtin
-from exactring.ingest.prepare import PrepareResult, prepare_dataset
-from exactring.ingest.tables.sources import Inputs
+from exactring.ingest.sources.listing import Inputs
 from exactring.object_store import parse_path
 from exactring.saved_state.sources import Step, open_saved_run
 from exactring.scoring.metrics import Metrics
 from exactring.scoring.prediction import Model
+from exactring.system.decimal_contexts import build_context
 from exactring.tuning.job_writer import InitResult, write_job_file
 from exactring.tuning.next_job import write_next_job_file
 

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from exactring import api
 from exactring.audit.report.page import write_report
 from exactring.audit.verify import verify_bundle
+from exactring.compat.readers.job_loading import load_job
 from exactring.errors import InputError, MismatchError
-from exactring.ingest.job_loading import load_job
 from exactring.job.spec import hash_job
 from exactring.saved_state.bundle import Bundle
 from exactring.scoring.float_export import export_float_model

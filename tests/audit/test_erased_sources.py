@@ -113,7 +113,7 @@ def test_erasure_by_any_tool_is_accepted(erased_bundle, tmp_path, format_record,
 
 
 def test_erased_file_may_be_saved_as_parquet(erased_bundle, tmp_path, monkeypatch):
-    monkeypatch.setattr("exactring.ingest.tables.arrow_reader.CHUNK_ROW_COUNT", 97)
+    monkeypatch.setattr("exactring.ingest.sources.arrow_reader.CHUNK_ROW_COUNT", 97)
     table = pyarrow.csv.read_csv(
         write_records(tmp_path / "loans.csv", build_records(), erasure="delete"),
         parse_options=pyarrow.csv.ParseOptions(newlines_in_values=True),

@@ -5,11 +5,11 @@ import pytest
 from exactring import api
 from exactring.audit.export import export_bundle
 from exactring.audit.verify import verify_bundle
-from exactring.cluster.disk.run_directory import read_cluster_info
 from exactring.errors import InputError
 from exactring.saved_state import sources
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
+from exactring.storage.directories.run_directory import read_cluster_info
 from tests.support.bundles import train_and_export
 from tests.support.commands import (
     run_command,

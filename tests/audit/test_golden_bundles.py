@@ -12,9 +12,9 @@ import pytest
 from exactring import api
 from exactring.audit.replay import replay_bundle
 from exactring.audit.verify import verify_bundle
+from exactring.compat.readers.prepare import prepare_dataset
 from exactring.errors import MismatchError
 from exactring.ingest.options import PrepareOptions
-from exactring.ingest.prepare import prepare_dataset
 
 GOLDEN = Path(__file__).parent / "golden"
 LOANS = GOLDEN / "loans" / "loans.csv"

@@ -14,9 +14,9 @@ from exactring.cluster.client import merge_event_logs
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import ColumnFilter
 from exactring.saved_state.checksums import hash_file, write_checksums
-from tests.audit.conftest import build_loans
 from tests.support.bundles import train_and_export
 from tests.support.commands import run_json_command
+from tests.support.loan_runs import build_loans
 
 JOB = 'steps = 2\nglobal_batch_size = 64\ndata.path = "dataset"\nmodel.hidden_sizes = [8]\n'
 

@@ -7,11 +7,11 @@ import pytest
 
 from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
+from exactring.compat.readers.job_loading import collect_value_exclusions
 from exactring.datasets.lineage_revisions import merge_lineages
 from exactring.datasets.stored_exclusions import encode_exclusions, read_dataset_exclusions
 from exactring.datasets.stored_notation import read_notation
 from exactring.errors import MismatchError
-from exactring.ingest.job_loading import collect_value_exclusions
 from exactring.ingest.options import ColumnFilter
 from tests.audit.test_rebuild import JOB, build_bundle, build_rows, edit_lineage, write_rows
 from tests.support.bundles import train_and_export

@@ -21,9 +21,9 @@ from exactring.errors import InputError, MismatchError
 from exactring.ingest.distributions.histograms import ColumnHistograms
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.checksums import hash_file
-from tests.audit.conftest import build_loans
-from tests.data.test_reused_key_drift import SMALL_KEYS, WEEK_2, build_rows
+from tests.ingest.test_reused_key_drift import SMALL_KEYS, WEEK_2, build_rows
 from tests.support.bundles import edit_summary, forge_ledger, remove_checkpoint, train_and_export
+from tests.support.loan_runs import build_loans
 
 MISORDERED = pytest.mark.xfail(strict=True, reason="these numbers are compared as written")
 
@@ -236,7 +236,7 @@ def test_samples_have_every_month_of_a_panel(tmp_path, monkeypatch, loan_count):
     ],
 )
 def test_time_range_is_not_rounded_to_float32(tmp_path, monkeypatch, cells, expected, cache_bytes):
-    monkeypatch.setattr("exactring.ingest.fitting.parsed_rows.MAX_CACHE_BYTES", cache_bytes)
+    monkeypatch.setattr("exactring.ingest.fit.parsed_rows.MAX_CACHE_BYTES", cache_bytes)
     rows = build_loans(60, 1).append_column("opened", pa.array(cells * 20))
     numeric = [] if isinstance(cells[0], str) else ["opened"]
     options = api.PrepareOptions(label="default", numeric=numeric)

@@ -14,12 +14,12 @@ from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.audit.run_settings import load_job_or_bundle
 from exactring.audit.verify import verify_bundle
-from exactring.checkpoint.model_file import ModelFile, write_model_file
-from exactring.checkpoint.model_stream import ModelStream
-from exactring.checkpoint.parent_model import NEW_ROW, ParentModel, build_row_map
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import ColumnFilter
 from exactring.job.layout import Layout
+from exactring.storage.checkpoints.model_file import ModelFile, write_model_file
+from exactring.storage.checkpoints.model_stream import ModelStream
+from exactring.storage.checkpoints.parent_model import NEW_ROW, ParentModel, build_row_map
 from tests.support.bundles import train_and_export
 from tests.support.commands import run_command, run_json_command
 from tests.support.jobs import build_job

@@ -7,7 +7,7 @@ from benchmarks import prepare_stream
 from exactring import api
 from exactring.datasets.synthetic import SyntheticSource
 from exactring.ingest.options import ColumnFilter, PrepareOptions
-from exactring.ingest.tables import arrow_reader
+from exactring.ingest.sources import arrow_reader
 from exactring.job.spec import SyntheticSpec
 
 

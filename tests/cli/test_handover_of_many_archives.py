@@ -4,7 +4,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from exactring.cluster.disk.history import HistoryStore
+from exactring.storage.directories.history import HistoryStore
 from tests.faults.handover_audit import count_fewest_copies
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,

@@ -6,9 +6,9 @@ import pyarrow as pa
 import pytest
 
 from exactring import api
+from exactring.compat.readers.job_loading import load_job
 from exactring.datasets.manifest import read_data_summary
 from exactring.errors import InputError
-from exactring.ingest.job_loading import load_job
 from exactring.job.job_file import ModelSection, OptimizerSection
 from exactring.job.layout import Layout
 from exactring.job.spec import DataSummary, hash_job

@@ -4,8 +4,8 @@ from contextlib import ExitStack
 
 import pytest
 
-from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.run_reader import open_run
+from exactring.storage.directories.history import HistoryStore
 from tests.cli.test_next_job import Coordinators
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,

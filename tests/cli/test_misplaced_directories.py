@@ -9,8 +9,8 @@ import pytest
 
 from exactring import api
 from exactring.errors import InputError
-from exactring.locks import DirectoryLock, is_directory_locked
 from exactring.object_store import S3Path, parse_path
+from exactring.system.locks import DirectoryLock, is_directory_locked
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
     run_command,

@@ -10,8 +10,8 @@ from typer.testing import CliRunner
 from exactring import api
 from exactring.cli.main import app
 from exactring.errors import InputError
-from exactring.files import write_durably
 from exactring.saved_state.outputs import write_output_file
+from exactring.system.files import write_durably
 from tests.support.tables import build_loan_columns, format_csv
 
 

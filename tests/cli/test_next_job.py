@@ -7,11 +7,11 @@ import shutil
 
 import pytest
 
-from exactring.cluster.disk import inactive_runs
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import describe_runs, finish_switch, request_switch
 from exactring.cluster.protocol import Promise
 from exactring.cluster.run_reader import open_run
+from exactring.storage.directories import inactive_runs
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.inactive_runs import describe_runs, finish_switch, request_switch
 from tests.cli.test_run_switching import Weeks
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,

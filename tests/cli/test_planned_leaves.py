@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from exactring.cluster.control.copies.placement import sort_into_holder_order
-from exactring.cluster.disk.history import HistoryStore
+from exactring.storage.directories.history import HistoryStore
 from tests.faults.faults import flip_bits
 from tests.faults.handover_audit import count_fewest_copies
 from tests.support.commands import (

@@ -16,7 +16,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from exactring.cluster.client import CoordinatorClient
 from exactring.cluster.network.addresses import split_url
 from exactring.cluster.protocol import MAX_MESSAGE_BYTES
-from exactring.locks import is_directory_locked
+from exactring.system.locks import is_directory_locked
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
     count_terms,

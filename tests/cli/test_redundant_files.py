@@ -6,8 +6,8 @@ import subprocess
 import pytest
 
 from exactring import api
-from exactring.cluster.record import CheckpointId
 from exactring.saved_state.best_checkpoint import BestCheckpoint, BestRecord
+from exactring.storage.commit_record import CheckpointId
 from tests.support.commands import COMMAND, COMMAND_TIMEOUT_S, write_job_file
 
 

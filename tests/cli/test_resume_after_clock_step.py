@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from exactring.cluster.disk.history import HistoryStore
+from exactring.storage.directories.history import HistoryStore
 from tests.cli.test_run_switching import weeks  # noqa: F401
 from tests.support import commands
 

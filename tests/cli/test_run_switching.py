@@ -10,12 +10,12 @@ from msgspec.structs import replace
 
 from exactring import api
 from exactring.audit.export import export_bundle
-from exactring.checkpoint.chunk_file import ChunkState
-from exactring.checkpoint.manifest import hash_chunk_state
 from exactring.cluster.client import CoordinatorClient
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import describe_runs, finish_switch, request_switch
 from exactring.cluster.protocol import Commit, Promise
+from exactring.storage.checkpoints.chunk_file import ChunkState
+from exactring.storage.checkpoints.manifest import hash_chunk_state
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.inactive_runs import describe_runs, finish_switch, request_switch
 from tests.cluster.test_history_store import JOB, LEDGER, MANIFEST, commit_entries
 from tests.support import commands
 from tests.support.commands import (
@@ -188,7 +188,7 @@ def test_machine_with_a_full_disk_deletes_its_exported_run_for_the_next_job(tmp_
     program = """
 import errno, pathlib
 from exactring.cli.main import main
-from exactring.cluster.disk import inactive_runs
+from exactring.storage.directories import inactive_runs
 
 def write_durably(path, content, write=inactive_runs.write_durably):
     if path.name == "switch.json" and any(path.parent.glob("checkpoints/*/*.chunks")):

@@ -7,8 +7,8 @@ import msgspec
 import pytest
 
 from exactring import api
+from exactring.compat.readers.job_loading import load_job
 from exactring.errors import InputError
-from exactring.ingest.job_loading import load_job
 from exactring.job.job_file import JobFile, describe_job_file, resolve_job
 from exactring.job.spec import OptimizerSpec, hash_job
 from exactring.tuning import job_writer, large_batch

@@ -6,7 +6,7 @@ import signal
 import psutil
 import pytest
 
-from exactring.cluster.disk.run_directory import read_cluster_info
+from exactring.storage.directories.run_directory import read_cluster_info
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
     is_alive,

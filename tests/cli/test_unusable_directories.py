@@ -9,9 +9,10 @@ from functools import partial
 
 import pytest
 
-from exactring import api, locks
+from exactring import api
 from exactring.cli.main import main
 from exactring.datasets import manifest
+from exactring.system import locks
 from tests.support.commands import COMMAND, COMMAND_TIMEOUT_S, run_command, write_job_file
 
 

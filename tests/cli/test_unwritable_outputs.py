@@ -61,7 +61,8 @@ def test_existing_directory_needs_no_access_to_its_parent(tmp_path):
     (tmp_path / "home/user").mkdir(parents=True)
     (tmp_path / "home").chmod(0o111)
     program = (
-        "import pathlib, sys, exactring.files as f; f.create_directory(pathlib.Path(sys.argv[1]))"
+        "import pathlib, sys, exactring.system.files as f; "
+        "f.create_directory(pathlib.Path(sys.argv[1]))"
     )
     without_override = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
     command = [*without_override * (os.geteuid() == 0), sys.executable, "-c", program]

@@ -5,8 +5,8 @@ import sys
 import psutil
 import pytest
 
-from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.handover.peer_book import read_peers
+from exactring.storage.directories.history import HistoryStore
 from tests.cli.test_leaderless_leaves import terminate_machines
 from tests.cli.test_run_switching import TIMEOUT_S, weeks  # noqa: F401
 from tests.support import commands

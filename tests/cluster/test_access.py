@@ -12,11 +12,11 @@ from contextlib import ExitStack, closing, contextmanager
 import psutil
 import pytest
 
-from exactring.cluster.disk.run_directory import read_cluster_info
 from exactring.cluster.network.addresses import parse_listen_address, split_url
 from exactring.cluster.network.certificates import create_credentials
 from exactring.errors import InputError
-from exactring.files import create_directory, write_durably
+from exactring.storage.directories.run_directory import read_cluster_info
+from exactring.system.files import create_directory, write_durably
 from exactring.transport.endpoint import TlsContexts, open_request_connection
 from exactring.transport.sockets import check_peer_user, create_listener, find_peer_uid
 from tests.support.commands import (

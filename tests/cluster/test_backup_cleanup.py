@@ -8,12 +8,12 @@ from contextlib import ExitStack
 
 import pytest
 
-from exactring.cluster.backup.shards import ShardStore, list_files, read_file, write_file
-from exactring.cluster.backup.store import MANIFEST_TIMEOUT_S, BackupStore
-from exactring.cluster.backup.upload_owner import UploadOwner
 from exactring.cluster.run_reader import open_run
 from exactring.errors import ExactringError
 from exactring.object_store import parse_path
+from exactring.storage.backups.shards import ShardStore, list_files, read_file, write_file
+from exactring.storage.backups.store import MANIFEST_TIMEOUT_S, BackupStore
+from exactring.storage.backups.upload_owner import UploadOwner
 from tests.support.backups import flip_bit, train_job, write_revision
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 

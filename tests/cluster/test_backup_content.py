@@ -12,14 +12,14 @@ import pytest
 from msgspec.structs import replace
 
 from exactring import api
-from exactring.cluster.backup import shards as backup_shards
-from exactring.cluster.backup.store import BackupStore
 from exactring.cluster.coordinator.backups import check_backup_path
 from exactring.cluster.run_reader import open_run
 from exactring.cluster.settings import RunOptions, RunSettings
 from exactring.errors import InputError
-from exactring.locks import is_directory_locked
 from exactring.object_store.client import PreconditionError
+from exactring.storage.backups import shards as backup_shards
+from exactring.storage.backups.store import BackupStore
+from exactring.system.locks import is_directory_locked
 from tests.support.backups import flip_bit, train_job, write_revision
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,

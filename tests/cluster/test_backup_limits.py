@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from exactring.cluster.backup.store import BackupStore
-from exactring.ledger.entry import link_entry
+from exactring.storage.backups.store import BackupStore
+from exactring.storage.ledger.entry import link_entry
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history

@@ -9,15 +9,15 @@ import pyarrow as pa
 import pytest
 
 from exactring import api
-from exactring.cluster.backup.shards import list_files
-from exactring.cluster.backup.store import BackupStore
 from exactring.cluster.coordinator import checkpoint_upload
 from exactring.cluster.protocol import ChunksUploaded, UploadChunks
-from exactring.cluster.record import Shard
 from exactring.cluster.run_reader import open_run
 from exactring.cluster.status import ChunkHolder
 from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.object_store import parse_path
+from exactring.storage.backups.shards import list_files
+from exactring.storage.backups.store import BackupStore
+from exactring.storage.commit_record import Shard
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
     list_events,

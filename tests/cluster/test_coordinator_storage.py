@@ -11,10 +11,10 @@ from msgspec.structs import force_setattr
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.job_guard import JobGuard
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
-from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.store.election import EPOCH_KEY, RECORD_KEY, ControlStore
-from exactring.locks import DirectoryLock
+from exactring.storage.directories.history import HistoryStore
+from exactring.system.locks import DirectoryLock
 from tests.cluster.test_damaged_histories import fail_reads
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger

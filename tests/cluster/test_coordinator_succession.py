@@ -12,7 +12,7 @@ from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.storage import CoordinatorStorage
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.store.election import ControlStore
-from exactring.locks import DirectoryLock, is_directory_locked
+from exactring.system.locks import DirectoryLock, is_directory_locked
 from tests.cli.test_job_edits import prepare_customers, write_customer_job
 from tests.cluster.test_coordinator_storage import JOB, MemoryBackend
 from tests.support.backups import train_job, write_revision

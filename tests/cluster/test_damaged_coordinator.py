@@ -8,7 +8,7 @@ from contextlib import ExitStack, suppress
 import httpx
 import pytest
 
-from exactring.cluster.disk.run_directory import read_cluster_info
+from exactring.storage.directories.run_directory import read_cluster_info
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     run_json_command,

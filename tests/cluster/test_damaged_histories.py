@@ -7,13 +7,13 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from exactring.checkpoint.chunk_file import ChunkState
-from exactring.checkpoint.manifest import hash_chunk_state
 from exactring.cluster import protocol
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.record import Retention
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.errors import CorruptionError
+from exactring.storage.checkpoints.chunk_file import ChunkState
+from exactring.storage.checkpoints.manifest import hash_chunk_state
+from exactring.storage.commit_record import Retention
+from exactring.storage.directories.history import HistoryStore
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history

@@ -6,12 +6,12 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.disk import inactive_runs
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import describe_runs, store_run_summary
 from exactring.cluster.handover.final_attempts import HANDOVER_TIMEOUT_S, finish_handover
 from exactring.cluster.handover.sender import CopySender
 from exactring.errors import IncompleteCopyError
+from exactring.storage.directories import inactive_runs
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.inactive_runs import describe_runs, store_run_summary
 from tests.cli.test_run_switching import store_exported_run, switch_twice
 from tests.cluster.test_handover_copies import TIMEOUT_S, build_chunk, create_directories
 from tests.support.backups import flip_bit

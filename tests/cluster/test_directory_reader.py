@@ -8,13 +8,13 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.cluster.client import UnavailableError
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.run_directory import STORE_FILE, ClusterInfo, write_cluster_info
 from exactring.cluster.protocol import Commit, Promise
-from exactring.cluster.record import MachineId
 from exactring.cluster.run_reader import DirectoryReader
-from exactring.ledger.entry import decode_entries
-from exactring.locks import DirectoryLock
+from exactring.storage.commit_record import MachineId
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.run_directory import STORE_FILE, ClusterInfo, write_cluster_info
+from exactring.storage.ledger.entry import decode_entries
+from exactring.system.locks import DirectoryLock
 from tests.cluster.test_history_store import JOB, LEDGER, commit_entries
 from tests.support.commands import run_command
 

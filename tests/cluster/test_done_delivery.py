@@ -7,7 +7,7 @@ import pytest
 
 from exactring.cluster import protocol
 from exactring.cluster.coordinator import done_delivery
-from exactring.cluster.record import MachineId
+from exactring.storage.commit_record import MachineId
 
 HELLO = protocol.Hello(
     machine=MachineId("a", "disk"),

@@ -10,11 +10,11 @@ from aiohttp.test_utils import make_mocked_request
 
 from exactring.cluster.client import CoordinatorClient, UnreachableError
 from exactring.cluster.coordinator.forwarding import Forwarder
-from exactring.cluster.disk.run_directory import ClusterInfo, ProcessInfo, write_cluster_info
 from exactring.cluster.network.addresses import format_url
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
-from exactring.locks import DirectoryLock
+from exactring.storage.directories.run_directory import ClusterInfo, ProcessInfo, write_cluster_info
+from exactring.system.locks import DirectoryLock
 from exactring.transport import sockets
 from exactring.transport.endpoint import open_request_connection
 from tests.cluster.test_access import OTHER_UID, act_as_other_user, requires_ipv6, requires_root

@@ -10,10 +10,6 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from exactring.checkpoint.chunk_file import ChunkState
-from exactring.checkpoint.manifest import hash_chunk_state
-from exactring.checkpoint.store import CheckpointStore
-from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.handover.final_attempts import (
     HANDOVER_TIMEOUT_S,
     attempt_handover,
@@ -25,11 +21,15 @@ from exactring.cluster.handover.sender import CopySender
 from exactring.cluster.network.chunk_transfer import DiskRequest, receive_request, send_chunks
 from exactring.cluster.network.handover_messages import PeerNotice
 from exactring.cluster.protocol import DeleteSurplus, Peer, Peers, Promise, SurplusCopy
-from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.surplus_deletion import delete_surplus
 from exactring.errors import IncompleteCopyError
+from exactring.storage.checkpoints.chunk_file import ChunkState
+from exactring.storage.checkpoints.manifest import hash_chunk_state
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.commit_record import MachineId
+from exactring.storage.directories.history import HistoryStore
 from exactring.transport.endpoint import Endpoint
 from tests.cluster.test_history_store import LEDGER, commit_entries
 

@@ -2,11 +2,11 @@
 
 from types import SimpleNamespace
 
-from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.protocol import CopyHistory, Promise
 from exactring.cluster.worker import watchdog
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state import history_copy
+from exactring.storage.directories.history import HistoryStore
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history

@@ -5,19 +5,19 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from exactring import files
-from exactring.checkpoint.chunk_file import ChunkState
-from exactring.checkpoint.manifest import hash_chunk_state, hash_manifest
 from exactring.cluster.chunk_listing import ChunkListing
-from exactring.cluster.disk import blobs, ledger_spool
-from exactring.cluster.disk.blobs import DamagedHistoryError
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
 from exactring.cluster.protocol import Commit, Promise, Start
-from exactring.cluster.record import CheckpointId, CommitRecord, MachineId, Retention
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.job.spec import Exclusion, hash_job, hash_job_settings
-from exactring.ledger.entry import decode_entries
+from exactring.storage.checkpoints.chunk_file import ChunkState
+from exactring.storage.checkpoints.manifest import hash_chunk_state, hash_manifest
+from exactring.storage.commit_record import CheckpointId, CommitRecord, MachineId, Retention
+from exactring.storage.directories import blobs, ledger_spool
+from exactring.storage.directories.blobs import DamagedHistoryError
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.ledger_spool import LedgerSpool, encode_page
+from exactring.storage.ledger.entry import decode_entries
+from exactring.system import files
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 
@@ -265,11 +265,13 @@ def test_a_state_is_reported_only_after_its_directory_is_synced(store, tmp_path,
         raise OSError("the directory was not synced")
 
     with monkeypatch.context() as patch:
-        patch.setattr("exactring.files.sync_directory", fail_sync)
+        patch.setattr("exactring.system.files.sync_directory", fail_sync)
         with pytest.raises(OSError, match="not synced"):
             store.store_promise(Promise(2, "successor"))
     synced_directories = []
-    monkeypatch.setattr("exactring.cluster.disk.history.sync_directory", synced_directories.append)
+    monkeypatch.setattr(
+        "exactring.storage.directories.history.sync_directory", synced_directories.append
+    )
     for reader in (store, store, HistoryStore(tmp_path)):
         assert reader.read_machine_state().promised_epoch == 2
     assert synced_directories == [tmp_path / "history"] * 2  # once for each process

@@ -9,8 +9,8 @@ import psutil
 import pytest
 
 from exactring.cluster.client import CoordinatorClient, UnavailableError
-from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.run_reader import open_run
+from exactring.storage.directories.history import HistoryStore
 from tests.support import commands
 from tests.support.backups import train_job
 from tests.support.commands import (

@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 from exactring.cluster.coordinator.storage import EventLog
-from exactring.cluster.disk.run_directory import read_event_log
 from exactring.cluster.launch import local_cluster
 from exactring.cluster.launch.local_cluster import (
     LocalClusterSettings,
@@ -21,8 +20,9 @@ from exactring.cluster.launch.supervisor import list_worker_settings, lock_data_
 from exactring.cluster.processes import MAX_BACKOFF_S, compute_backoff_s
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
 from exactring.errors import InputError
-from exactring.ledger.entry import LedgerEntry
-from exactring.locks import DirectoryLock, is_directory_locked
+from exactring.storage.directories.run_directory import read_event_log
+from exactring.storage.ledger.entry import LedgerEntry
+from exactring.system.locks import DirectoryLock, is_directory_locked
 from tests.support.jobs import build_job
 
 

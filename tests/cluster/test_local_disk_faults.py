@@ -7,13 +7,13 @@ from contextlib import ExitStack
 import psutil
 import pytest
 
-from exactring import locks
-from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.launch.supervisor import run_supervisor
 from exactring.cluster.network import certificates
 from exactring.cluster.network.credentials import load_client_context
 from exactring.cluster.settings import WorkerSettings
 from exactring.errors import ExactringError, InputError
+from exactring.storage.directories.history import HistoryStore
+from exactring.system import locks
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
     start_coordinator,

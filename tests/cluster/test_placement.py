@@ -4,9 +4,9 @@ import pytest
 from exactring.cluster.control.copies.placement import defer_moves, place_on_workers
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
-from exactring.collective.plan import RingMember, RingPlan
-from exactring.collective.routes import NO_PEER, compute_routes
 from exactring.job.layout import Layout
+from exactring.step.collective.plan import RingMember, RingPlan
+from exactring.step.collective.routes import NO_PEER, compute_routes
 from tests.support.jobs import build_job
 
 LAYOUT = Layout(build_job(hidden_sizes=(2048, 2048), categorical_cardinalities=(4_000_000,)))

@@ -3,9 +3,9 @@ import logging
 from random import Random
 
 from exactring.cluster.coordinator.storage import BURST_EVENT_COUNT, EventLog
-from exactring.cluster.disk.run_directory import read_event_log
 from exactring.cluster.logs import BURST_LINE_COUNT, RateLimitFilter
 from exactring.cluster.rate_limit import RateLimiter
+from exactring.storage.directories.run_directory import read_event_log
 
 
 def test_every_line_is_admitted_or_counted():

@@ -2,8 +2,8 @@ import os
 
 import pytest
 
-from exactring import resources
 from exactring.cluster.launch.kernel_cache import PROCESS_MEMORY_BYTES, choose_process_count
+from exactring.system import resources
 from tests.support.commands import run_command, write_job_file
 
 

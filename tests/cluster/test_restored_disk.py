@@ -4,10 +4,10 @@ import shutil
 
 import pytest
 
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import describe_runs, finish_switch, request_switch
 from exactring.cluster.protocol import Promise
-from exactring.cluster.record import MachineId
+from exactring.storage.commit_record import MachineId
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.inactive_runs import describe_runs, finish_switch, request_switch
 from tests.cluster.test_history_store import LEDGER, commit_entries
 
 

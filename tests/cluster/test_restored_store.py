@@ -9,12 +9,12 @@ import pytest
 
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.storage import CoordinatorStorage
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.run_directory import STORE_FILE
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.store.election import ControlStore
 from exactring.cluster.store.sqlite import SqliteBackend
-from exactring.locks import DirectoryLock
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.run_directory import STORE_FILE
+from exactring.system.locks import DirectoryLock
 from tests.cluster.test_restored_disk import publish_record
 from tests.support.jobs import build_job
 

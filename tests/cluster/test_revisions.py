@@ -14,8 +14,14 @@ from exactring.cluster.control.commit.revisions import cache_exclusion_hashes, c
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Resign, Term, Tick
 from exactring.cluster.control.leader import Leader
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.record import (
+from exactring.cluster.run_checks import check_run_settings
+from exactring.cluster.settings import Origin, RunSettings
+from exactring.datasets.lineage_revisions import merge_lineages
+from exactring.errors import InputError, MismatchError
+from exactring.job import record_sets
+from exactring.job.layout import Layout
+from exactring.job.spec import Exclusion, RecordSet, hash_job, hash_job_settings
+from exactring.storage.commit_record import (
     EMPTY_HASH,
     CheckpointId,
     CommitRecord,
@@ -24,13 +30,7 @@ from exactring.cluster.record import (
     LostHead,
     hash_content,
 )
-from exactring.cluster.run_checks import check_run_settings
-from exactring.cluster.settings import Origin, RunSettings
-from exactring.datasets.lineage_revisions import merge_lineages
-from exactring.errors import InputError, MismatchError
-from exactring.job import record_sets
-from exactring.job.layout import Layout
-from exactring.job.spec import Exclusion, RecordSet, hash_job, hash_job_settings
+from exactring.storage.directories.history import HistoryStore
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.lineages import encode_lineage

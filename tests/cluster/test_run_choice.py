@@ -10,12 +10,12 @@ from exactring.cluster.control.commit.discovery import Discovery
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Resign, Send, Term
 from exactring.cluster.control.roster import Roster
-from exactring.cluster.disk import inactive_runs
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.record import MachineId
 from exactring.cluster.settings import RunOptions, RunSettings
 from exactring.job.layout import Layout
 from exactring.job.spec import Exclusion
+from exactring.storage.commit_record import MachineId
+from exactring.storage.directories import inactive_runs
+from exactring.storage.directories.history import HistoryStore
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history

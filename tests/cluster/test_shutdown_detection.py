@@ -7,15 +7,15 @@ from types import SimpleNamespace
 
 import pytest
 
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import finish_switch, request_switch
 from exactring.cluster.handover import final_attempts
 from exactring.cluster.handover.final_attempts import HANDOVER_TIMEOUT_S, finish_handover
 from exactring.cluster.handover.peer_book import read_peers, write_peers
 from exactring.cluster.handover.receiver import CopyReceiver
 from exactring.cluster.protocol import Peer, Peers
-from exactring.cluster.record import MachineId
 from exactring.errors import IncompleteCopyError
+from exactring.storage.commit_record import MachineId
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.inactive_runs import finish_switch, request_switch
 from tests.cluster.test_handover_copies import DataDirectory
 
 

@@ -9,8 +9,6 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.cluster.control.commit.vote_transfers import list_holders
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import list_run_directories
 from exactring.cluster.handover import peer_book
 from exactring.cluster.handover.final_attempts import finish_handover
 from exactring.cluster.handover.held_runs import map_run_directories
@@ -18,10 +16,12 @@ from exactring.cluster.handover.peer_book import read_peers, write_peers
 from exactring.cluster.handover.peer_client import PeerClient
 from exactring.cluster.handover.votes import VoteSender
 from exactring.cluster.protocol import Commit, Peer, Peers
-from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.leader.departure import Departure
 from exactring.cluster.worker.resources import Resources
+from exactring.storage.commit_record import MachineId
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.inactive_runs import list_run_directories
 from tests.cluster.test_handover_copies import TIMEOUT_S, build_chunk
 from tests.cluster.test_history_store import LEDGER, commit_entries
 from tests.cluster.test_vote_transfers import create_cluster, read_states  # noqa: F401

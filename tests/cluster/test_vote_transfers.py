@@ -10,16 +10,16 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.control.commit import quorum
+from exactring.cluster.consensus import quorum
 from exactring.cluster.control.commit.vote_transfers import list_holders
-from exactring.cluster.disk import history
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import describe_runs, list_run_directories
 from exactring.cluster.handover.peer_client import PeerClient
 from exactring.cluster.handover.sender import CopySender
 from exactring.cluster.handover.votes import balance_votes
 from exactring.cluster.protocol import Commit, Promise
-from exactring.cluster.record import MachineId
+from exactring.storage.commit_record import MachineId
+from exactring.storage.directories import history
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.inactive_runs import describe_runs, list_run_directories
 from tests.cluster.test_handover_copies import TIMEOUT_S, DataDirectory, build_chunk
 from tests.cluster.test_history_store import LEDGER, commit_entries
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from exactring.cluster.control.copies.placement import defer_moves, place_copies, place_on_workers
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
-from exactring.collective.routes import NO_PEER
+from exactring.step.collective.routes import NO_PEER
 from tests.cluster.test_placement import (
     LAYOUT,
     build_members,

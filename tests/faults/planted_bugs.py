@@ -119,7 +119,7 @@ def double_segment():
 
 
 def keep_every_checkpoint():
-    from exactring.checkpoint.store import CheckpointStore
+    from exactring.storage.checkpoints.store import CheckpointStore
 
     CheckpointStore.delete_steps = lambda *_: None
 
@@ -286,7 +286,7 @@ def flip_bit_in_dataset_page(create_counter=count_across_restarts):
 
 def omit_frames():
     """From the generation's FAULTY_STEP-th collective on, send no partial sums."""
-    from exactring.collective.links import Links
+    from exactring.step.collective.links import Links
     from exactring.transport.frames import Kind
 
     real_send = Links.send

@@ -7,9 +7,9 @@ from collections import Counter
 
 import pytest
 
-from exactring.background import start_daemon_call
 from exactring.cluster.client import CoordinatorClient
 from exactring.saved_state.sources import ClusterSource
+from exactring.system.background import start_daemon_call
 from tests.faults import faults
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 from tests.support.commands import wait_for_status

@@ -7,18 +7,23 @@ import pytest
 
 from exactring import api
 from exactring.audit.run_settings import load_run_settings
-from exactring.cluster.backup.store import BackupStore
-from exactring.cluster.disk.run_directory import INTERVALS_FILE
 from exactring.cluster.intervals.messages import MachineReport, Reply
 from exactring.cluster.intervals.progress import ProgressStore
 from exactring.cluster.settings import RunOptions
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import ExactringError, InputError
 from exactring.job.spec import hash_job
 from exactring.saved_state.bundle import Bundle
-from tests.audit.simulated_intervals import SimulatedMachine, build_run, create_scheduler, run_ticks
-from tests.compatibility.archives import extract_archive
+from exactring.storage.backups.store import BackupStore
+from exactring.storage.directories.run_directory import INTERVALS_FILE
+from exactring.system.decoding import DECODE_ERRORS
+from tests.compat.archives import extract_archive
 from tests.fuzz.cases import mutate_bytes, mutate_json, mutate_msgpack, restore_files
+from tests.replay.simulated_intervals import (
+    SimulatedMachine,
+    build_run,
+    create_scheduler,
+    run_ticks,
+)
 
 MUTATORS = {".json": mutate_json, ".index": mutate_msgpack}
 

@@ -15,18 +15,18 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring.audit.verify import verify_bundle
+from exactring.compat.readers.job_loading import load_job
 from exactring.data.encoding import encode_inputs
 from exactring.datasets.dataset import DatasetSource
 from exactring.datasets.source import open_source
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError, OverflowRefusal
-from exactring.ingest.job_loading import load_job
 from exactring.job.record_sets import pack_ranges
 from exactring.job.spec import Exclusion, Job, hash_job
 from exactring.kernels.threads import ThreadPool
 from exactring.saved_state.checksums import write_checksums
 from exactring.step.local_trainer import LocalTrainer
-from tests.compatibility.archives import extract_archive
+from exactring.system.decoding import DECODE_ERRORS
+from tests.compat.archives import extract_archive
 from tests.fuzz.cases import mutate_bytes, mutate_document, mutate_json, restore_files
 from tests.support.bundles import edit_summary, forge_ledger
 from tests.support.jobs import build_job

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import encode_listing
-from exactring.decoding import DECODE_ERRORS
+from exactring.system.decoding import DECODE_ERRORS
 from tests.fuzz.cases import mutate_bytes, mutate_document
 from tests.simulation.coordinator import Coordinator
 from tests.simulation.faults import Faults

@@ -9,7 +9,7 @@ import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter
-from exactring.ingest.tables.sources import list_sources
+from exactring.ingest.sources.listing import list_sources
 from tests.fuzz.cases import mutate_bytes, mutate_json, restore_files
 from tests.support.tables import Preparer, build_loan_columns, format_csv
 

@@ -13,14 +13,14 @@ import numpy as np
 import pytest
 
 from exactring.cluster.network.chunk_transfer import DiskRequest, MemoryRequest, receive_request
-from exactring.codec.packing import MalformedFrame, add_packed, pack_values, unpack_values
-from exactring.collective import links
 from exactring.job.arrays import SparseRows
 from exactring.job.layout import Layout
+from exactring.step.codec.packing import add_packed, pack_values, unpack_values
+from exactring.step.collective import links
 from exactring.step.rows.codec import RowCodec
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import Endpoint, open_request_connection
-from exactring.transport.errors import ChecksumError, LinkError, RingAborted
+from exactring.transport.errors import ChecksumError, LinkError, MalformedFrame, RingAborted
 from exactring.transport.frames import Kind
 from tests.fuzz.cases import HANG_TIMEOUT_S, NESTING_DEPTH, mutate_bytes, mutate_document
 from tests.support.jobs import build_job

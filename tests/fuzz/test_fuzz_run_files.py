@@ -7,18 +7,18 @@ import shutil
 import msgspec
 import pytest
 
-from exactring.checkpoint.chunk_file import ChunkState, read_chunk, read_chunk_index
-from exactring.checkpoint.manifest import hash_chunk_state, hash_manifest
-from exactring.checkpoint.store import CheckpointStore
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.run_directory import ClusterInfo, read_cluster_info
-from exactring.cluster.record import CheckpointId, CommitRecord, History
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import RECORD_KEY, ControlStore, Lease
 from exactring.cluster.store.sqlite import SqliteBackend
-from exactring.decoding import DECODE_ERRORS
 from exactring.job.spec import hash_job, hash_job_settings
-from exactring.ledger.entry import decode_entries, encode_entries, find_broken_link
+from exactring.storage.checkpoints.chunk_file import ChunkState, read_chunk, read_chunk_index
+from exactring.storage.checkpoints.manifest import hash_chunk_state, hash_manifest
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.commit_record import CheckpointId, CommitRecord, History
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.run_directory import ClusterInfo, read_cluster_info
+from exactring.storage.ledger.entry import decode_entries, encode_entries, find_broken_link
+from exactring.system.decoding import DECODE_ERRORS
 from tests.fuzz.cases import mutate_bytes, mutate_json, restore_files
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger

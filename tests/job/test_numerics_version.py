@@ -5,8 +5,8 @@ import pyarrow as pa
 import pytest
 
 from exactring import api
+from exactring.compat.readers.job_loading import load_job
 from exactring.errors import InputError
-from exactring.ingest.job_loading import load_job
 from exactring.job.spec import WarmStart, decode_job, hash_job
 from tests.support.jobs import build_job
 

@@ -8,8 +8,8 @@ import pytest
 from msgspec import UNSET
 
 from exactring import api
+from exactring.compat.readers.job_loading import load_job
 from exactring.errors import InputError
-from exactring.ingest.job_loading import load_job
 from exactring.job.layout import Layout
 from exactring.job.revision import find_revision_problem
 from exactring.numerics.model.gradients.keep_probability import compute_threshold

@@ -11,9 +11,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
-from exactring.cluster.control.commit import acceptance, quorum, vote_transfers, voters
-from exactring.cluster.record import History, MachineId, VoteTransfer, continues_record
+from exactring.cluster.consensus import acceptance, quorum
+from exactring.cluster.control.commit import vote_transfers, voters
 from exactring.job.spec import Exclusion
+from exactring.storage.commit_record import History, MachineId, VoteTransfer, continues_record
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 

@@ -2,8 +2,9 @@ import itertools
 
 import pytest
 
-from exactring.cluster.control.commit import quorum, voters
-from exactring.cluster.record import MachineId, VoteTransfer
+from exactring.cluster.consensus import quorum
+from exactring.cluster.control.commit import voters
+from exactring.storage.commit_record import MachineId, VoteTransfer
 from tests.model_check import model
 from tests.model_check.model import Configuration, InvariantError, Record, search_states
 

@@ -6,11 +6,11 @@ import hashlib
 
 from msgspec.structs import replace
 
-from exactring.checkpoint.manifest import hash_manifest
 from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import encode_listing
-from exactring.cluster.control.commit.acceptance import accepts_commit, find_commit_defect
-from exactring.cluster.record import find_first_missing_step
+from exactring.cluster.consensus.acceptance import accepts_commit, find_commit_defect
+from exactring.storage.checkpoints.manifest import hash_manifest
+from exactring.storage.commit_record import find_first_missing_step
 
 
 @functools.lru_cache(maxsize=1 << 16)

@@ -4,8 +4,8 @@ import dataclasses
 
 from msgspec.structs import replace
 
-from exactring.cluster.record import hash_content
 from exactring.job.spec import Exclusion
+from exactring.storage.commit_record import hash_content
 from tests.support.lineages import encode_lineage, encode_values
 
 POLL_INTERVAL_S = 0.3

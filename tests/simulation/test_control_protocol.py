@@ -2,7 +2,8 @@ from random import Random
 
 import pytest
 
-from exactring.cluster.control.commit import quorum, reads
+from exactring.cluster.consensus import quorum
+from exactring.cluster.control.commit import reads
 from tests.simulation.faults import run_history
 from tests.simulation.world import Scenario, World
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from exactring.cluster.record import hash_content
 from exactring.job.spec import hash_job
+from exactring.storage.commit_record import hash_content
 from tests.simulation.faults import run_history
 from tests.simulation.world import Scenario
 from tests.support.ledgers import build_ledger

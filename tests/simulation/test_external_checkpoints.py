@@ -5,11 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from exactring.checkpoint.manifest import hash_manifest
 from exactring.cluster.control import events
 from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoint
-from exactring.cluster.record import CheckpointId
 from exactring.cluster.settings import Origin
+from exactring.storage.checkpoints.manifest import hash_manifest
+from exactring.storage.commit_record import CheckpointId
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import count_events, kill_machines, run_until_event
 from tests.simulation.test_correlated_faults import (

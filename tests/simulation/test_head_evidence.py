@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.cluster.control.commit.vote_transfers import build_next_transfer
-from exactring.cluster.record import MachineId, VoteTransfer
 from exactring.job.spec import Exclusion
+from exactring.storage.commit_record import MachineId, VoteTransfer
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import kill_machines
 from tests.simulation.test_correlated_faults import create_world, destroy_machines, run_until_step

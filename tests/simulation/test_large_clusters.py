@@ -6,8 +6,9 @@ from itertools import product
 import pytest
 
 from exactring.cluster import protocol
+from exactring.cluster.consensus import quorum
 from exactring.cluster.control import events
-from exactring.cluster.control.commit import quorum, voters
+from exactring.cluster.control.commit import voters
 from exactring.cluster.control.commit.voters import MAX_VOTER_COUNT
 from tests.simulation.disk import Disk
 from tests.simulation.meter import LeaderMeter

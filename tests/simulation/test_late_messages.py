@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from exactring.cluster.control.commit.quorum import count_read_quorum
+from exactring.cluster.consensus.quorum import count_read_quorum
 from tests.simulation.scaling import count_events, kill_machines
 from tests.simulation.test_correlated_faults import (
     create_world,

@@ -13,13 +13,13 @@ from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.control.roster import Roster
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
-from exactring.cluster.record import hash_content
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.generation import WorkerGeneration
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.errors import CorruptionError
-from exactring.ledger import entry
+from exactring.storage.commit_record import hash_content
+from exactring.storage.ledger import entry
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import count_events, kill_machines
 from tests.simulation.test_correlated_faults import create_world, run_until_step

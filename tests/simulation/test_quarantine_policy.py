@@ -12,9 +12,9 @@ from exactring.cluster.control.health.quarantine_policy import (
     RULES,
     QuarantinePolicy,
 )
-from exactring.cluster.record import MachineId
 from exactring.cluster.settings import RunOptions, RunSettings
 from exactring.job.layout import Layout
+from exactring.storage.commit_record import MachineId
 from tests.simulation.scaling import (
     count_events,
     create_large_world,

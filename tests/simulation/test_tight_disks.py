@@ -7,8 +7,8 @@ from dataclasses import replace
 import pytest
 
 from exactring.cluster.control import events
-from exactring.cluster.disk.file_systems import compute_file_system_id
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
+from exactring.storage.directories.file_systems import compute_file_system_id
 from tests.simulation.scaling import kill_machines, run_until_event
 from tests.simulation.test_correlated_faults import (
     count_fewest_copies,

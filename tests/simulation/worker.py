@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from exactring.cluster import protocol
 from exactring.cluster.control.health.heartbeats import HEARTBEAT_INTERVAL
-from exactring.cluster.record import Failure, MachineId
 from exactring.cluster.worker.leader.reporter import Reporter
 from exactring.job.spec import hash_job
+from exactring.storage.commit_record import Failure, MachineId
 from tests.simulation.clock import Pipe, Process
 
 # Shared between the workers, which would otherwise take quadratic time and memory.

@@ -9,9 +9,9 @@ from decimal import Decimal
 
 import pytest
 
-from exactring.collective.dataflow import Dataflow
 from exactring.datasets.source import open_source
 from exactring.kernels.threads import ThreadPool
+from exactring.step.collective.dataflow import Dataflow
 from exactring.step.dense import waves
 from exactring.step.in_flight import InFlightStep
 from exactring.step.local_trainer import LocalTrainer

@@ -11,11 +11,17 @@ import pytest
 
 from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_tls_contexts
-from exactring.codec.packing import MalformedFrame, pack_values, unpack_values
+from exactring.step.codec.packing import pack_values, unpack_values
 from exactring.step.rows import routes as sparse_routes
 from exactring.transport import link_io
 from exactring.transport.endpoint import make_generation_key
-from exactring.transport.errors import ChecksumError, LinkError, RingAborted, RingError
+from exactring.transport.errors import (
+    ChecksumError,
+    LinkError,
+    MalformedFrame,
+    RingAborted,
+    RingError,
+)
 from exactring.transport.frames import FrameKey, Header, Kind, encode_header
 from tests.support.jobs import build_job
 from tests.support.rings import RingCluster, build_members, start_cluster

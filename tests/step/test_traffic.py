@@ -4,9 +4,9 @@ import functools
 
 import pytest
 
-from exactring.collective.topology import NO_TILE
 from exactring.job.layout import Layout
 from exactring.numerics.model.gradients.keep_probability import estimate_backward_share
+from exactring.step.collective.topology import NO_TILE
 from exactring.step.factors.tiling import (
     ClusterShape,
     choose_plan_tiling,

@@ -9,16 +9,16 @@ import msgspec
 
 from exactring.audit.export import export_bundle
 from exactring.audit.run_settings import load_run_settings
-from exactring.checkpoint.chunk_file import ChunkState
-from exactring.checkpoint.manifest import hash_chunk_state, hash_manifest, split_hashes
-from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import LocalClusterSettings
 from exactring.cluster.settings import RunOptions
 from exactring.job.spec import Job, hash_job
-from exactring.ledger.entry import decode_entries, encode_entries, link_entry
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.checksums import write_checksums
+from exactring.storage.checkpoints.chunk_file import ChunkState
+from exactring.storage.checkpoints.manifest import hash_chunk_state, hash_manifest, split_hashes
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.ledger.entry import decode_entries, encode_entries, link_entry
 
 
 @dataclass(frozen=True)

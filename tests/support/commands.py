@@ -7,9 +7,9 @@ from contextlib import contextmanager
 
 import psutil
 
-from exactring.cluster.disk.run_directory import read_cluster_info, read_event_log
 from exactring.cluster.run_reader import open_run
 from exactring.errors import ExactringError
+from exactring.storage.directories.run_directory import read_cluster_info, read_event_log
 from tests.support.waiting import wait_until
 
 COMMAND = [sys.executable, "-m", "exactring"]

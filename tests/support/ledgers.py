@@ -1,6 +1,6 @@
 """Well-chained ledgers with arbitrary hashes, for tests that do not train."""
 
-from exactring.ledger.entry import LedgerEntry, link_entry
+from exactring.storage.ledger.entry import LedgerEntry, link_entry
 
 
 def build_ledger(job, variant=0):

@@ -1,8 +1,8 @@
 """Commit records and histories for tests that do not train."""
 
-from exactring.checkpoint.manifest import hash_manifest
-from exactring.cluster.record import CheckpointId, CommitRecord, History
 from exactring.job.spec import hash_job, hash_job_settings
+from exactring.storage.checkpoints.manifest import hash_manifest
+from exactring.storage.commit_record import CheckpointId, CommitRecord, History
 
 
 def build_history(job, entries, sequence=1, archive_steps=()):

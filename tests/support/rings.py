@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from exactring.collective.plan import RingMember, RingPlan
 from exactring.datasets.source import open_source
 from exactring.job.layout import Layout
 from exactring.kernels.threads import ThreadPool
@@ -14,6 +13,7 @@ from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.slice_trainer import SliceTrainer
+from exactring.step.collective.plan import RingMember, RingPlan
 from exactring.step.executor import StepExecutor
 from exactring.step.pipeline import StepPipeline
 from exactring.transport.endpoint import Endpoint

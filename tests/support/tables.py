@@ -8,10 +8,10 @@ from datetime import date, timedelta
 
 import numpy as np
 
+from exactring.compat.readers.prepare import prepare_dataset
 from exactring.data.encoding import encode_inputs
 from exactring.datasets.dataset import DatasetSource
 from exactring.ingest.options import PrepareOptions
-from exactring.ingest.prepare import prepare_dataset
 from exactring.job.arrays import Batch
 
 

@@ -3,10 +3,10 @@
 import numpy as np
 
 from exactring.cluster.control.copies.placement import place_on_machines
-from exactring.collective.factor_routes import list_factor_frames, list_subgroups
-from exactring.collective.plan import RingPlan
-from exactring.collective.routes import NO_PEER, compute_routes
-from exactring.collective.topology import NO_TILE, Topology
+from exactring.step.collective.factor_routes import list_factor_frames, list_subgroups
+from exactring.step.collective.plan import RingPlan
+from exactring.step.collective.routes import NO_PEER, compute_routes
+from exactring.step.collective.topology import NO_TILE, Topology
 from exactring.step.factors.flow import list_frame_parts, list_needed_strips
 from exactring.step.factors.traffic import (
     PACKED_DIFFERENCE_BYTES,

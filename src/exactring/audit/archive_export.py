@@ -3,16 +3,16 @@
 import errno
 import logging
 
-from exactring.background import ThreadExecutor
-from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.client import UnavailableError, UnreachableError
-from exactring.cluster.record import CheckpointId, History
 from exactring.cluster.run_reader import RunReader
 from exactring.errors import InputError
+from exactring.object_store.transient_errors import is_transient_error
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
 from exactring.saved_state.job_paths import read_job_paths
 from exactring.saved_state.sources import ClusterSource
-from exactring.transient_errors import is_transient_error
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.commit_record import CheckpointId, History
+from exactring.system.background import ThreadExecutor
 
 COPY_THREAD_COUNT = 4
 _logger = logging.getLogger(__name__)

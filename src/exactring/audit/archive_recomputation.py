@@ -3,12 +3,7 @@
 from collections.abc import Callable, Iterator
 from contextlib import closing
 
-from exactring.checkpoint.chunk_file import ChunkState
-from exactring.checkpoint.manifest import hash_chunk_state, hash_manifest, split_hashes
-from exactring.checkpoint.parent_model import ParentModel
-from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.intervals.sizing import count_useful_threads
-from exactring.cluster.record import CheckpointId, History
 from exactring.datasets.bitmaps import Bitmaps
 from exactring.datasets.source import open_source
 from exactring.errors import ExactringError, InputError, MismatchError
@@ -16,8 +11,13 @@ from exactring.job.arrays import Int32Array
 from exactring.job.layout import Layout
 from exactring.job.spec import Job, JobPaths
 from exactring.kernels.threads import ThreadPool
-from exactring.resources import count_available_cores
 from exactring.step.local_trainer import LocalTrainer
+from exactring.storage.checkpoints.chunk_file import ChunkState
+from exactring.storage.checkpoints.manifest import hash_chunk_state, hash_manifest, split_hashes
+from exactring.storage.checkpoints.parent_model import ParentModel
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.commit_record import CheckpointId, History
+from exactring.system.resources import count_available_cores
 
 
 def recompute_archive(

@@ -8,12 +8,6 @@ from pathlib import Path
 import msgspec
 
 from exactring.audit.dataset_check import check_dataset
-from exactring.background import start_daemon_call
-from exactring.cluster.backup.shards import is_backup
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.preprocessing_files import find_intact_sidecars
-from exactring.cluster.disk.resolved_job import restore_run_settings
-from exactring.cluster.record import History
 from exactring.cluster.run_reader import BackupReader
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
 from exactring.datasets.manifest import Manifest, read_manifest
@@ -22,6 +16,12 @@ from exactring.job.spec import hash_job, hash_job_settings, hash_json
 from exactring.object_store import StoreUnavailableError
 from exactring.saved_state.bundle import is_bundle
 from exactring.saved_state.job_paths import read_job_paths
+from exactring.storage.backups.shards import is_backup
+from exactring.storage.commit_record import History
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.preprocessing_files import find_intact_sidecars
+from exactring.storage.directories.resolved_job import restore_run_settings
+from exactring.system.background import start_daemon_call
 
 PROBE_TIMEOUT_S = 5.0
 _logger = logging.getLogger(__name__)

@@ -11,19 +11,13 @@ import exactring
 from exactring.audit.archive_export import export_archives
 from exactring.audit.signatures import SigningKey, encode_public_key, load_signing_key, sign_file
 from exactring.audit.verify import Verification, check_bundle, verify_bundle
-from exactring.checkpoint.manifest import split_hashes
-from exactring.checkpoint.model_file import write_model_file
-from exactring.checkpoint.store import CheckpointStore
-from exactring.cluster.record import EMPTY_HASH, CheckpointId, History
 from exactring.cluster.run_reader import RunReader, open_run
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, SIGNATURE_SUFFIX, SIGNER_NAME
 from exactring.datasets.regular_files import open_regular_file
 from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.errors import IncompleteCopyError, InputError
-from exactring.files import create_directory, replace_durably, write_durably
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_job, hash_json
-from exactring.ledger.entry import encode_entries
 from exactring.saved_state.bundle import (
     CHECKPOINTS_NAME,
     EVENTS_NAME,
@@ -44,7 +38,13 @@ from exactring.saved_state.sources import (
     open_saved_run,
 )
 from exactring.saved_state.weights import extract_master
-from exactring.version import read_version
+from exactring.storage.checkpoints.manifest import split_hashes
+from exactring.storage.checkpoints.model_file import write_model_file
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.commit_record import EMPTY_HASH, CheckpointId, History
+from exactring.storage.ledger.entry import encode_entries
+from exactring.system.files import create_directory, replace_durably, write_durably
+from exactring.system.version import read_version
 
 _RECORDED_PACKAGES = ("llvmlite", "msgspec", "numba", "numpy", "pyarrow")
 

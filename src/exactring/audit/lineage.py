@@ -14,12 +14,12 @@ from exactring.datasets.stored_lineage import (
     read_dataset_lineage,
     redact_source,
 )
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import MismatchError
 from exactring.ingest.options import normalize_name
 from exactring.job.spec import MAX_INDEX, Index, Job, JobPaths
 from exactring.numerics.sampling.excluded_records import ExcludedRecords, collect_excluded_records
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
+from exactring.system.decoding import DECODE_ERRORS
 
 
 class ParentBundle(msgspec.Struct, frozen=True, kw_only=True):

@@ -8,6 +8,15 @@ import msgspec
 import numpy as np
 
 from exactring.audit.source_pairing import Pairing
+from exactring.compat.readers.exclusions.carried_exclusions import (
+    StoredMatcher,
+    find_selecting_items,
+)
+from exactring.compat.readers.exclusions.key_columns import (
+    find_stored_key_values,
+    match_stored_keys,
+)
+from exactring.compat.readers.fitting.row_selection import IncludedRows, RowSelector
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import (
     StoredExclusion,
@@ -16,11 +25,8 @@ from exactring.datasets.stored_exclusions import (
 )
 from exactring.datasets.stored_lineage import LINEAGE_NAME, CellHashes
 from exactring.errors import InputError, MismatchError
-from exactring.ingest.exclusions.carried_exclusions import StoredMatcher, find_selecting_items
-from exactring.ingest.exclusions.key_columns import find_stored_key_values, match_stored_keys
-from exactring.ingest.fitting.row_selection import IncludedRows, RowSelector
 from exactring.ingest.options import PrepareOptions, normalize_name
-from exactring.ingest.tables.chunk import Chunk, Mask
+from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 
 

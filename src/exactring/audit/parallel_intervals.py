@@ -3,11 +3,6 @@
 from dataclasses import replace
 from pathlib import Path
 
-from exactring.cluster.disk.run_directory import (
-    COORDINATOR_DIRECTORY,
-    INTERVALS_FILE,
-    list_machine_directories,
-)
 from exactring.cluster.intervals.sizing import estimate_interval_bytes, is_faster_than_ring
 from exactring.cluster.launch.local_cluster import (
     MAX_THREAD_COUNT,
@@ -24,7 +19,12 @@ from exactring.cluster.settings import (
 )
 from exactring.errors import InputError
 from exactring.object_store import S3Path
-from exactring.resources import count_available_cores, read_available_memory_bytes
+from exactring.storage.directories.run_directory import (
+    COORDINATOR_DIRECTORY,
+    INTERVALS_FILE,
+    list_machine_directories,
+)
+from exactring.system.resources import count_available_cores, read_available_memory_bytes
 
 
 def plan_local_intervals(

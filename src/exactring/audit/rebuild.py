@@ -17,6 +17,8 @@ from exactring.audit.lineage import (
 )
 from exactring.audit.lineage_checks import FalseLineageError, LineageChecker
 from exactring.audit.source_pairing import MAX_PAIRING_COUNT, PairedSource, Pairing, SourceMatcher
+from exactring.compat.readers.fitting.row_selection import ExcludedRowForm, OriginalDataset
+from exactring.compat.readers.prepare import prepare_dataset
 from exactring.datasets.manifest import Manifest, read_manifest
 from exactring.datasets.stored_exclusions import (
     StoredExclusions,
@@ -27,11 +29,9 @@ from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, Sour
 from exactring.datasets.stored_notation import StoredNotation, read_notation
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.dataset_output import check_dataset_output
-from exactring.ingest.fitting.row_selection import ExcludedRowForm, OriginalDataset
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
-from exactring.ingest.prepare import prepare_dataset
-from exactring.ingest.tables.binary_uuids import has_byte_column
-from exactring.ingest.tables.sources import Inputs
+from exactring.ingest.sources.binary_uuids import has_byte_column
+from exactring.ingest.sources.listing import Inputs
 from exactring.object_store import parse_path
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
 

@@ -22,16 +22,16 @@ from exactring.audit.signatures import (
 from exactring.cluster.client import UnavailableError
 from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import LocalClusterSettings
-from exactring.cluster.record import CheckpointId
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION, RunOptions, RunSettings
 from exactring.cluster.status import State, Status
 from exactring.datasets.bundle_files import check_outside_bundles
 from exactring.datasets.regular_files import read_regular_file
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError, build_error
-from exactring.files import sync_directory, write_durably
-from exactring.ledger.comparison import describe_differing_moments
+from exactring.storage.commit_record import CheckpointId
+from exactring.storage.ledger.comparison import describe_differing_moments
+from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.files import sync_directory, write_durably
 
 RESULT_NAME = "replay-result.json"
 SIGNED_RESULT_NAME = "replay-result.signed.json"

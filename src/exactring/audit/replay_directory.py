@@ -5,8 +5,8 @@ from pathlib import Path
 import msgspec
 
 from exactring.errors import InputError
-from exactring.files import create_directory, write_durably
 from exactring.saved_state.bundle import Bundle
+from exactring.system.files import create_directory, write_durably
 
 REPLAY_MARKER_NAME = "replay.json"
 

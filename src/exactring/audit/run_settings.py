@@ -13,17 +13,14 @@ from exactring.audit.lineage import collect_lineage
 from exactring.audit.replay_directory import REPLAY_MARKER_NAME, reserve_replay_directory
 from exactring.audit.verify import check_bundle
 from exactring.audit.warm_start import read_warm_start, resolve_warm_start
-from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES, add_checksums
-from exactring.cluster.disk.resolved_job import restore_run_settings
-from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY
 from exactring.cluster.settings import Origin, ReplayedBundle, RunOptions, RunSettings
+from exactring.compat.readers.job_loading import collect_value_exclusions, load_job
 from exactring.datasets.bundle_files import SUMMARY_NAME, check_outside_bundles
 from exactring.datasets.lineage_revisions import encode_job_values
 from exactring.datasets.manifest import hash_manifest, read_manifest
 from exactring.datasets.remote_dataset import read_records_version
 from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions
 from exactring.errors import InputError, MismatchError
-from exactring.ingest.job_loading import collect_value_exclusions, load_job
 from exactring.ingest.training_counts import count_training_records
 from exactring.job.job_file import parse_job_file
 from exactring.job.spec import Job, JobPaths, hash_json
@@ -32,6 +29,9 @@ from exactring.object_store.client import PROBE_LIMITS
 from exactring.object_store.operations import read_version
 from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
 from exactring.saved_state.checksums import hash_file
+from exactring.storage.directories.preprocessing_files import SIDECAR_NAMES, add_checksums
+from exactring.storage.directories.resolved_job import restore_run_settings
+from exactring.storage.directories.run_directory import COORDINATOR_DIRECTORY
 
 _logger = logging.getLogger(__name__)
 

@@ -18,7 +18,7 @@ from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 
 from exactring.datasets.bundle_files import SIGNATURE_SUFFIX, read_unlisted_file
 from exactring.errors import InputError, MismatchError
-from exactring.files import write_durably
+from exactring.system.files import write_durably
 
 SigningKey = Ed25519PrivateKey
 PASSPHRASE_VARIABLE = "EXACTRING_SIGNING_KEY_PASSPHRASE"

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from exactring.datasets.stored_lineage import LINEAGE_NAME, SourceRecord, redact_source
 from exactring.errors import MismatchError
 from exactring.ingest.lineage import LineageRecorder
-from exactring.ingest.tables.sources import (
+from exactring.ingest.sources.listing import (
     Inputs,
     Source,
     is_table_file,

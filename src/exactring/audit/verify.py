@@ -10,9 +10,6 @@ import msgspec
 from exactring.audit.lineage import check_excluded_rows, decode_lineage
 from exactring.audit.selection_proof import check_selected_names, prove_selection
 from exactring.audit.signatures import check_signature
-from exactring.background import ThreadExecutor
-from exactring.checkpoint.model_file import MODEL_FILE_NAME
-from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES
 from exactring.datasets.bitmaps import get_bitmap_name
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, SIGNER_NAME, encode_checksums
 from exactring.datasets.manifest import (
@@ -30,7 +27,6 @@ from exactring.job.constraints import describe_constraints
 from exactring.job.job_file import summarize_synthetic
 from exactring.job.layout import Layout
 from exactring.job.spec import Direction, hash_job_settings
-from exactring.ledger.entry import LedgerEntry, link_entry
 from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.saved_state.bundle import (
     EVENTS_NAME,
@@ -46,6 +42,10 @@ from exactring.saved_state.weights import (
     read_bundle_masters,
     read_checkpoint_masters,
 )
+from exactring.storage.checkpoints.model_file import MODEL_FILE_NAME
+from exactring.storage.directories.preprocessing_files import SIDECAR_NAMES
+from exactring.storage.ledger.entry import LedgerEntry, link_entry
+from exactring.system.background import ThreadExecutor
 
 ExpectedHashes = str | Collection[str] | None
 

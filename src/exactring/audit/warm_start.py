@@ -9,8 +9,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactring.audit.verify import read_verified_model
-from exactring.checkpoint.model_stream import ModelStream
-from exactring.checkpoint.parent_model import NEW_ROW, ParentModel, build_row_map
 from exactring.datasets.manifest import (
     OTHER_CATEGORY,
     RESERVED_CATEGORY_COUNT,
@@ -32,6 +30,8 @@ from exactring.job.layout import Layout
 from exactring.job.spec import Job, JobPaths, RowMap, WarmStart
 from exactring.numerics.weights_hash import combine_digests, hash_master_chunk
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
+from exactring.storage.checkpoints.model_stream import ModelStream
+from exactring.storage.checkpoints.parent_model import NEW_ROW, ParentModel, build_row_map
 
 _logger = logging.getLogger(__name__)
 
@@ -175,8 +175,8 @@ def _find_parent_rows(paths: list[Path], columns: tuple[CategoricalColumn, ...])
     if columns[0] == columns[1]:
         return np.arange(columns[0].cardinality)
     # Imported here, so that only a job with other vocabularies loads PyArrow.
-    from exactring.ingest.encoding import read_vocabulary
-    from exactring.ingest.fitting.vocabularies.vocabulary import Vocabularies
+    from exactring.compat.readers.encoding import read_vocabulary
+    from exactring.ingest.fit.vocabularies.vocabulary import Vocabularies
 
     parent_keys, keys = map(read_vocabulary, paths, columns)
     rows = Vocabularies([parent_keys]).find_categories(keys)

@@ -142,12 +142,12 @@ def run_coordinator(
     from exactring.audit.replay import conclude_replay
     from exactring.audit.run_settings import load_run_settings
     from exactring.audit.signatures import load_signing_key
-    from exactring.cluster.backup.shards import is_backup
     from exactring.cluster.coordinator import server
     from exactring.cluster.intervals.server import run_interval_coordinator
     from exactring.cluster.logs import configure_logging
+    from exactring.object_store.transient_errors import reclassify_disk_faults
     from exactring.saved_state.bundle import is_bundle
-    from exactring.transient_errors import reclassify_disk_faults
+    from exactring.storage.backups.shards import is_backup
 
     configure_logging("coordinator")
     host, port = parse_listen_address(listen)

@@ -25,7 +25,7 @@ from exactring.ingest.options import (
 from exactring.object_store import parse_path
 
 if TYPE_CHECKING:
-    from exactring.ingest.prepare import PrepareResult
+    from exactring.compat.readers.prepare import PrepareResult
 
 _PRINTED_INDEX_COUNT = 1 << 16
 
@@ -199,7 +199,7 @@ def run_prepare(
     )
     dialect = dataclasses.replace(dialect, reader_version=reader_version)
     with shorten_imports():
-        from exactring.ingest.prepare import prepare_dataset
+        from exactring.compat.readers.prepare import prepare_dataset
 
     _print_dataset(prepare_dataset(inputs, output, options, dialect, workers), as_json)
 
@@ -216,8 +216,8 @@ def run_samples(
     """Print the records of a step, or the steps of a record, one per line."""
     if (step is None) == (record is None):
         raise InputError("pass exactly one of --step and --record")
+    from exactring.compat.readers.job_loading import load_job
     from exactring.datasets.bitmaps import open_bitmaps
-    from exactring.ingest.job_loading import load_job
     from exactring.job.spec import NUMERICS_VERSIONS, WarmStart
     from exactring.numerics.sampling.schedule import Schedule
 
@@ -239,7 +239,7 @@ def _read_stored_label(preprocessing: Path | None) -> str:
     if preprocessing is None:
         raise InputError("pass --label COLUMN, or --preprocessing DIR")
     with shorten_imports():
-        from exactring.ingest.fitting.reuse import StoredFeatures
+        from exactring.compat.readers.fitting.reuse import StoredFeatures
 
     return StoredFeatures(parse_path(preprocessing)).preprocessing.label
 

@@ -38,7 +38,7 @@ app = typer.Typer(
 
 def _print_version(is_requested: bool) -> None:
     if is_requested:
-        from exactring.version import read_version
+        from exactring.system.version import read_version
 
         print(f"exactring {read_version()}")
         raise typer.Exit

@@ -38,8 +38,8 @@ def run_ledger(
 ) -> None:
     """Print the published entries as JSON Lines."""
     from exactring.cluster.run_reader import is_url, open_run
-    from exactring.ledger.entry import encode_entries
     from exactring.saved_state.bundle import Bundle, is_bundle
+    from exactring.storage.ledger.entry import encode_entries
 
     stop_step = None if until_step is None else until_step + 1
     if not is_url(run) and is_bundle(parse_path(run)):

@@ -9,8 +9,8 @@ from typer import Option
 
 from exactring.cluster.launch.local_cluster import MAX_WORKER_COUNT, MIN_MACHINE_COUNT
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, RunOptions
-from exactring.collective.plan import Collective
 from exactring.errors import InputError
+from exactring.step.collective.plan import Collective
 
 MachinesOption = Annotated[
     int | None,

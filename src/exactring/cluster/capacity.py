@@ -11,13 +11,13 @@ from msgspec import Struct
 
 from exactring.cluster.control.copies.spare_saves import count_spare_copies
 from exactring.cluster.settings import RunOptions
-from exactring.collective.offset_trees import RING_SIZE
-from exactring.collective.plan import RingMember, RingPlan
 from exactring.errors import InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
 from exactring.numerics.model import early_blocks
 from exactring.numerics.model.gradients.keep_probability import estimate_backward_share
+from exactring.step.collective.offset_trees import RING_SIZE
+from exactring.step.collective.plan import RingMember, RingPlan
 from exactring.step.dense.waves import assign_waves
 from exactring.step.factors.tiling import (
     CORE_BYTE_NS,

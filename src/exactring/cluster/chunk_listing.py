@@ -10,8 +10,8 @@ import struct
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
-from exactring.checkpoint.manifest import HASH_SIZE
-from exactring.cluster.record import CheckpointId
+from exactring.storage.checkpoints.manifest import HASH_SIZE
+from exactring.storage.commit_record import CheckpointId
 
 _PREFIX_SIZE = 8  # only selects sources; the full hash is verified when a chunk is read
 _ROW = struct.Struct(f"<I{_PREFIX_SIZE}s")

@@ -20,10 +20,10 @@ import msgspec
 
 from exactring.cluster.network.addresses import parse_coordinator_urls, split_url
 from exactring.cluster.network.credentials import load_client_context
-from exactring.cluster.record import History
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, Status
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import ExactringError, InputError
+from exactring.storage.commit_record import History
+from exactring.system.decoding import DECODE_ERRORS
 from exactring.transport.sockets import check_server_user
 
 REQUEST_TIMEOUT_S = 15.0

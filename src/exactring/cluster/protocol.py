@@ -6,7 +6,10 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from exactring.cluster.record import (
+from exactring.cluster.settings import ArchiveSchedule
+from exactring.job.spec import Job, RowMap
+from exactring.step.collective.plan import Collective
+from exactring.storage.commit_record import (
     CommitRecord,
     Failure,
     Hash,
@@ -16,10 +19,7 @@ from exactring.cluster.record import (
     Shard,
     VoteTransfer,
 )
-from exactring.cluster.settings import ArchiveSchedule
-from exactring.collective.plan import Collective
-from exactring.job.spec import Job, RowMap
-from exactring.ledger.entry import LedgerEntry
+from exactring.storage.ledger.entry import LedgerEntry
 
 PROTOCOL_VERSION = 5  # it covers the ring's frames too
 WORKER_PATH = "/v1/worker"

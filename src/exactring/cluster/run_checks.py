@@ -3,13 +3,13 @@
 from pathlib import Path
 from typing import get_args
 
-from exactring.cluster.record import CommitRecord
 from exactring.cluster.settings import RunSettings
-from exactring.collective.plan import Collective
 from exactring.errors import InputError
 from exactring.job.revision import describe_refusal, list_changed_settings
 from exactring.job.spec import Job
 from exactring.object_store import parse_path
+from exactring.step.collective.plan import Collective
+from exactring.storage.commit_record import CommitRecord
 
 MIN_FAILURE_TIMEOUT_S = 0.25  # the leader checks heartbeats every 50 ms
 MAX_DURATION_S = 86_400

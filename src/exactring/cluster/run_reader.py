@@ -9,28 +9,32 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from exactring.cluster.backup.shards import is_backup
-from exactring.cluster.backup.store import BackupStore
 from exactring.cluster.client import (
     RETRY_INTERVAL_S,
     CoordinatorClient,
     UnavailableError,
     UnreachableError,
 )
-from exactring.cluster.control.commit.quorum import (
+from exactring.cluster.consensus.quorum import (
     ROLLBACK_TOLERANT_MEMBER_COUNT,
     count_required_readers,
 )
-from exactring.cluster.disk.blobs import is_media_error
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.preprocessing_files import (
+from exactring.cluster.status import Status
+from exactring.errors import InputError, MismatchError
+from exactring.object_store import parse_path
+from exactring.storage.backups.shards import is_backup
+from exactring.storage.backups.store import BackupStore
+from exactring.storage.commit_record import EMPTY_HASH, CommitRecord, History, hash_content
+from exactring.storage.directories.blobs import is_media_error
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.preprocessing_files import (
     check_sidecars,
     find_dataset_path,
     find_lineage,
     find_preprocessing_file,
     find_sidecar,
 )
-from exactring.cluster.disk.run_directory import (
+from exactring.storage.directories.run_directory import (
     CLUSTER_FILE,
     COORDINATOR_DIRECTORY,
     MACHINES_DIRECTORY,
@@ -38,12 +42,8 @@ from exactring.cluster.disk.run_directory import (
     read_cluster_info,
     read_event_log,
 )
-from exactring.cluster.record import EMPTY_HASH, CommitRecord, History, hash_content
-from exactring.cluster.status import Status
-from exactring.errors import InputError, MismatchError
-from exactring.ledger.entry import encode_entries
-from exactring.locks import is_directory_locked
-from exactring.object_store import parse_path
+from exactring.storage.ledger.entry import encode_entries
+from exactring.system.locks import is_directory_locked
 
 UNKNOWN_HEAD_REASON = "no coordinator is running here, and the run may be ahead of this directory"
 

@@ -4,10 +4,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
 
-from exactring.cluster.record import CheckpointId
-from exactring.collective.plan import Collective
 from exactring.job.spec import Job, JobPaths, hash_job_settings, hash_json
-from exactring.ledger.entry import LedgerEntry
+from exactring.step.collective.plan import Collective
+from exactring.storage.commit_record import CheckpointId
+from exactring.storage.ledger.entry import LedgerEntry
 
 DEFAULT_FAILURE_TIMEOUT_S = 5.0
 DEFAULT_BACKUP_INTERVAL_S = 300.0

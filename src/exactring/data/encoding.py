@@ -4,9 +4,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from exactring.ingest.encoding import InputEncoder
+from exactring.compat.readers.encoding import InputEncoder
 from exactring.ingest.parallel import OrderedPool
-from exactring.ingest.tables.sources import Inputs
+from exactring.ingest.sources.listing import Inputs
 from exactring.job.arrays import Batch
 
 

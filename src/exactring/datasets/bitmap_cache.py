@@ -6,11 +6,11 @@ from pathlib import Path
 
 from exactring.datasets.bitmaps import Bitmaps, get_bitmap_name, open_bitmap
 from exactring.errors import InputError
-from exactring.files import create_directory, replace_durably
 from exactring.job.arrays import Bytes
 from exactring.job.spec import Job
-from exactring.locks import LOCK_FILE, wait_for_lock
 from exactring.object_store import StoreUnavailableError
+from exactring.system.files import create_directory, replace_durably
+from exactring.system.locks import LOCK_FILE, wait_for_lock
 
 BITMAP_DIRECTORY = "exclusions"
 BITMAP_PART_BYTES = 4 << 20

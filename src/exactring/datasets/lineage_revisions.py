@@ -16,7 +16,7 @@ from exactring.datasets.stored_exclusions import (
     read_dataset_exclusions,
     subtract_items,
 )
-from exactring.decoding import DECODE_ERRORS
+from exactring.system.decoding import DECODE_ERRORS
 
 
 class _Lineage(msgspec.Struct):

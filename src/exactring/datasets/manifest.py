@@ -10,7 +10,6 @@ import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
 from exactring.datasets.regular_files import MAX_DOCUMENT_BYTES, InvalidFileError, read_regular_file
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.job.spec import (
     MAX_LISTED_RANGE_COUNT,
@@ -21,6 +20,7 @@ from exactring.job.spec import (
     Spec,
     count_included_records,
 )
+from exactring.system.decoding import DECODE_ERRORS
 
 DATASET_FORMAT_VERSIONS = (1, 2, 3)
 DEFAULT_FORMAT_VERSION = 3

@@ -8,8 +8,8 @@ import os
 import shutil
 from pathlib import Path
 
-from exactring.files import sync_directory
 from exactring.object_store import S3Path
+from exactring.system.files import sync_directory
 
 INNER_STAGING_NAME = ".exactring.partial"
 

@@ -4,7 +4,6 @@ from pathlib import Path
 
 import numpy as np
 
-from exactring.background import ThreadExecutor
 from exactring.datasets.batches import check_indices
 from exactring.datasets.dataset import PageReader, PageTable, check_file_size
 from exactring.datasets.manifest import RECORDS_NAME
@@ -14,6 +13,7 @@ from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.object_store import S3Path
 from exactring.object_store.client import READ_LIMITS, RequestLimits
 from exactring.object_store.operations import ObjectVersion, read_range, read_version
+from exactring.system.background import ThreadExecutor
 
 _MAX_GAP_BYTES = 256 << 10  # reading through a smaller gap is cheaper than another request
 MAX_REQUEST_BYTES = 8 << 20

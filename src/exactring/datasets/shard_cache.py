@@ -18,9 +18,15 @@ from exactring.datasets.dataset import PageReader, PageTable
 from exactring.datasets.manifest import INDEX_NAME, MANIFEST_NAME
 from exactring.datasets.remote_dataset import MAX_REQUEST_BYTES, RemoteDataset
 from exactring.errors import InputError
-from exactring.files import create_directory, open_output, sync_directory, sync_file, write_durably
 from exactring.job.arrays import Bytes, Int64Array
-from exactring.locks import wait_for_lock
+from exactring.system.files import (
+    create_directory,
+    open_output,
+    sync_directory,
+    sync_file,
+    write_durably,
+)
+from exactring.system.locks import wait_for_lock
 
 # A request for pages opens the file of each shard, so the count of shards is bounded.
 MAX_SHARD_COUNT = 2048

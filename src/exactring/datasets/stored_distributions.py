@@ -10,9 +10,9 @@ import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
 from exactring.datasets.regular_files import read_regular_file
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.job.spec import Spec
+from exactring.system.decoding import DECODE_ERRORS
 
 DISTRIBUTIONS_NAME = "distributions.json"
 BIN_COUNT = 256

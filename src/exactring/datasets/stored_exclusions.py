@@ -17,9 +17,9 @@ from numpy.typing import NDArray
 from exactring.datasets.bundle_files import BundleFiles
 from exactring.datasets.regular_files import read_regular_file
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, read_dataset_lineage
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.job.spec import Spec
+from exactring.system.decoding import DECODE_ERRORS
 
 EXCLUSIONS_NAME = "exclusions.json"
 DIGEST_TYPE = np.dtype("S16")

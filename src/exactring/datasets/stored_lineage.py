@@ -7,8 +7,8 @@ from typing import Any
 import msgspec
 
 from exactring.datasets.regular_files import read_regular_file
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
+from exactring.system.decoding import DECODE_ERRORS
 
 LINEAGE_NAME = "lineage.json"
 _TIME_PARTITION = re.compile(

@@ -10,9 +10,9 @@ import msgspec
 
 from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.datasets.regular_files import read_regular_file
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.job.spec import Spec
+from exactring.system.decoding import DECODE_ERRORS
 
 NOTATION_NAME = "notation.json"
 

@@ -14,11 +14,11 @@ from numpy.typing import NDArray
 
 from exactring.datasets.manifest import ValueRules
 from exactring.errors import InputError
-from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
-from exactring.ingest.tables.chunk import Chunk, Column, allocate_array
-from exactring.ingest.tables.values.dates import parse_dates
-from exactring.ingest.tables.values.numbers import FloatArray, parse_numbers, parse_plain_numbers
-from exactring.ingest.tables.values.text import build_text_array, encode_texts, list_missing_values
+from exactring.ingest.sources.arrow_types import SECONDS_PER_DAY
+from exactring.ingest.sources.chunk import Chunk, Column, allocate_array
+from exactring.ingest.values.dates import parse_dates
+from exactring.ingest.values.numbers import FloatArray, parse_numbers, parse_plain_numbers
+from exactring.ingest.values.text import build_text_array, encode_texts, list_missing_values
 from exactring.job.arrays import Int32Array, Int64Array
 from exactring.kernels.jit import compile_kernel
 

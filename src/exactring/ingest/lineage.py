@@ -13,7 +13,6 @@ from typing import Self
 import msgspec
 import numpy as np
 
-from exactring.background import ThreadExecutor
 from exactring.datasets.stored_lineage import (
     CellHashes,
     DatasetLineage,
@@ -22,7 +21,8 @@ from exactring.datasets.stored_lineage import (
 )
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
-from exactring.ingest.tables.sources import Inputs, Source, list_sources
+from exactring.ingest.sources.listing import Inputs, Source, list_sources
+from exactring.system.background import ThreadExecutor
 
 _HASH_THREAD_COUNT = 2
 _READ_BYTES = 8 << 20

@@ -6,10 +6,10 @@ from concurrent.futures import Future
 from contextlib import contextmanager
 from typing import Self, TypeVar
 
-from exactring.background import ThreadExecutor
 from exactring.errors import InputError
-from exactring.forks import call_after_fork
-from exactring.resources import count_available_cores
+from exactring.system.background import ThreadExecutor
+from exactring.system.forks import call_after_fork
+from exactring.system.resources import count_available_cores
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")

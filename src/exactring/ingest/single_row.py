@@ -20,12 +20,12 @@ from exactring.datasets.stored_notation import StoredNotation
 from exactring.errors import InputError
 from exactring.ingest.features import Features, round_to_float32
 from exactring.ingest.options import normalize_name
-from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
-from exactring.ingest.tables.chunk import Column
-from exactring.ingest.tables.values.dates import parse_dates
-from exactring.ingest.tables.values.notation import Notation
-from exactring.ingest.tables.values.numbers import list_stored_sentinels
-from exactring.ingest.tables.values.text import (
+from exactring.ingest.sources.arrow_types import SECONDS_PER_DAY
+from exactring.ingest.sources.chunk import Column
+from exactring.ingest.values.dates import parse_dates
+from exactring.ingest.values.notation import Notation
+from exactring.ingest.values.numbers import list_stored_sentinels
+from exactring.ingest.values.text import (
     BARE_FRACTION,
     SPACES,
     build_text_array,
@@ -33,7 +33,7 @@ from exactring.ingest.tables.values.text import (
     get_canonicalizer,
     list_stored_missing_keys,
 )
-from exactring.ingest.tables.values.text_guards import GUARD_PREFIXES
+from exactring.ingest.values.text_guards import GUARD_PREFIXES
 
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d(?:[ T].*)?")  # needs no order of day and month
 _NUMBER_TYPES = frozenset({float, int, bool, type(None)})

@@ -22,7 +22,7 @@ import numba
 from numba.core import registry, typeinfer
 
 from exactring.kernels.kernel_file import KernelFile
-from exactring.locks import wait_for_lock
+from exactring.system.locks import wait_for_lock
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 

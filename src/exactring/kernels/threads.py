@@ -10,7 +10,6 @@ from typing import TypeVar
 
 import numpy as np
 
-from exactring.background import ThreadExecutor
 from exactring.job.arrays import Bytes
 from exactring.kernels.buffers import allocate_arrays
 from exactring.kernels.parallel import THREAD_STATE_BYTES
@@ -22,6 +21,7 @@ from exactring.kernels.task_queue import (
     initialize_queue,
     serve_loops,
 )
+from exactring.system.background import ThreadExecutor
 
 Result = TypeVar("Result")
 

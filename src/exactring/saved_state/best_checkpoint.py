@@ -10,14 +10,14 @@ from pathlib import Path
 
 import msgspec
 
-from exactring.checkpoint.file_deletion import delete_matching_files
-from exactring.checkpoint.store import CheckpointStore
-from exactring.cluster.checksummed_json import decode_value, encode_value
-from exactring.cluster.record import CheckpointId
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
-from exactring.files import create_directory, write_durably
-from exactring.locks import LOCK_FILE, wait_for_lock
+from exactring.storage.checkpoints.file_deletion import delete_matching_files
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.checksummed_json import decode_value, encode_value
+from exactring.storage.commit_record import CheckpointId
+from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.files import create_directory, write_durably
+from exactring.system.locks import LOCK_FILE, wait_for_lock
 
 BEST_DIRECTORY = "best"
 _RECORD_NAME = "best.json"

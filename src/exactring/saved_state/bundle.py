@@ -8,25 +8,25 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from exactring.checkpoint.store import CheckpointStore
-from exactring.cluster.record import CheckpointId, Failure, Hash, Natural
 from exactring.cluster.status import State, Status
 from exactring.datasets.bundle_files import PREPROCESSING_NAME as PREPROCESSING_NAME
 from exactring.datasets.bundle_files import SUMMARY_NAME as SUMMARY_NAME
 from exactring.datasets.bundle_files import BundleFiles
 from exactring.datasets.bundle_files import is_bundle as is_bundle
 from exactring.datasets.stored_lineage import LINEAGE_NAME
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError, MismatchError
 from exactring.job.constraints import index_constraints
 from exactring.job.job_file import JobFile, describe_job_file, resolve_job
 from exactring.job.spec import Job, check_numerics_version, hash_job
-from exactring.ledger.entry import (
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.commit_record import CheckpointId, Failure, Hash, Natural
+from exactring.storage.ledger.entry import (
     LedgerEntry,
     compute_chain_hash,
     decode_entries,
     hash_job_input,
 )
+from exactring.system.decoding import DECODE_ERRORS
 
 BUNDLE_FORMAT_VERSION = 1
 JOB_NAME = "job.json"

@@ -3,9 +3,9 @@
 import hashlib
 from pathlib import Path
 
-from exactring.background import ThreadExecutor
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, encode_checksums, list_file_names
-from exactring.files import write_durably
+from exactring.system.background import ThreadExecutor
+from exactring.system.files import write_durably
 
 HASH_THREAD_COUNT = 8
 

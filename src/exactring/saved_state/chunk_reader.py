@@ -4,18 +4,18 @@ import logging
 import time
 from collections.abc import Iterator
 
-from exactring.background import ThreadExecutor
-from exactring.checkpoint.manifest import split_hashes
-from exactring.checkpoint.store import CheckpointStore
-from exactring.cluster.backup.shards import ShardStore
 from exactring.cluster.client import CoordinatorClient, UnavailableError
-from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.network.chunk_transfer import fetch_disk_chunks
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.run_reader import BackupReader, DirectoryReader, RunReader, find_client
 from exactring.cluster.status import CheckpointHolders
 from exactring.errors import ExactringError, InputError
 from exactring.saved_state.best_checkpoint import BEST_DIRECTORY
+from exactring.storage.backups.shards import ShardStore
+from exactring.storage.checkpoints.manifest import split_hashes
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.directories.history import HistoryStore
+from exactring.system.background import ThreadExecutor
 
 WINDOW_CHUNK_COUNT = 64  # at most 32 MiB of chunk states are in memory
 FETCH_THREAD_COUNT = 8

@@ -2,10 +2,10 @@
 
 import msgspec
 
-from exactring.cluster.disk.resolved_job import RESOLVED_JOB_KIND, decode_parent_paths
 from exactring.cluster.run_reader import RunReader
 from exactring.job.spec import Job, JobPaths, hash_job_settings
 from exactring.object_store import parse_path
+from exactring.storage.directories.resolved_job import RESOLVED_JOB_KIND, decode_parent_paths
 
 
 def read_job_paths(reader: RunReader, job: Job) -> JobPaths:

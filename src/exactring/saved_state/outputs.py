@@ -18,10 +18,15 @@ from exactring.datasets.output_directories import (
     needs_inner_staging,
 )
 from exactring.errors import InputError
-from exactring.files import create_directory, replace_durably, stage_directory, sync_directory
 from exactring.object_store import S3Path
 from exactring.object_store.exclusive_upload import DirectoryUpload, upload_output_file
 from exactring.saved_state.bundle import SUMMARY_NAME
+from exactring.system.files import (
+    create_directory,
+    replace_durably,
+    stage_directory,
+    sync_directory,
+)
 
 # What the upload of a bundle writes before CHECKSUMS_NAME.
 _UPLOADED_NAME = re.compile(

@@ -4,9 +4,9 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
-from exactring.background import start_daemon_call
 from exactring.cluster.client import CoordinatorClient
 from exactring.errors import ExactringError
+from exactring.system.background import start_daemon_call
 
 RENEWAL_INTERVAL_S = 10.0  # a sixth of the leader's PIN_DURATION_S
 

@@ -9,21 +9,14 @@ from typing import Literal, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
-from exactring.checkpoint.chunk_file import ChunkState
-from exactring.checkpoint.manifest import split_hashes
-from exactring.checkpoint.store import CheckpointStore
-from exactring.cluster.disk.preprocessing_files import SIDECAR_NAMES
-from exactring.cluster.record import CheckpointId, History
 from exactring.cluster.run_reader import DirectoryReader, find_client, is_url, open_run
 from exactring.cluster.status import Status
 from exactring.datasets.bitmaps import Bitmaps, get_bitmap_name, open_bitmaps
 from exactring.datasets.manifest import MANIFEST_NAME, list_preprocessing_files, read_manifest
 from exactring.errors import ExactringError, InputError, MismatchError
-from exactring.files import create_directory, write_durably
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import Layout
 from exactring.job.spec import Job, JobPaths, hash_job, hash_job_settings
-from exactring.ledger.entry import LedgerEntry
 from exactring.object_store import parse_path
 from exactring.saved_state.best_checkpoint import BestCheckpoint
 from exactring.saved_state.bundle import (
@@ -41,6 +34,13 @@ from exactring.saved_state.weights import (
     read_bundle_masters,
     read_checkpoint_masters,
 )
+from exactring.storage.checkpoints.chunk_file import ChunkState
+from exactring.storage.checkpoints.manifest import split_hashes
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.commit_record import CheckpointId, History
+from exactring.storage.directories.preprocessing_files import SIDECAR_NAMES
+from exactring.storage.ledger.entry import LedgerEntry
+from exactring.system.files import create_directory, write_durably
 
 HEAD_ATTEMPT_COUNT = 4
 

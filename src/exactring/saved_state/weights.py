@@ -4,15 +4,15 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
-from exactring.checkpoint.chunk_file import encode_chunk_index
-from exactring.checkpoint.manifest import hash_chunk_state, split_hashes
-from exactring.checkpoint.model_file import MODEL_FILE_NAME, ModelFile
 from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
-from exactring.ledger.entry import TENSOR_HASH_LENGTH, LedgerEntry
 from exactring.numerics.weights_hash import combine_digests, hash_master_chunk
 from exactring.saved_state.bundle import Bundle, get_chunks_name
+from exactring.storage.checkpoints.chunk_file import encode_chunk_index
+from exactring.storage.checkpoints.manifest import hash_chunk_state, split_hashes
+from exactring.storage.checkpoints.model_file import MODEL_FILE_NAME, ModelFile
+from exactring.storage.ledger.entry import TENSOR_HASH_LENGTH, LedgerEntry
 
 
 def extract_master(state: bytes) -> Int32Array:

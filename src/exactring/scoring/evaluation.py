@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from exactring.ingest.tables.chunk import Column
+from exactring.ingest.sources.chunk import Column
 from exactring.job.arrays import Bytes, Int32Array
 from exactring.scoring.comparison import PairHistogram
 from exactring.scoring.metrics import Difference, Evaluation, Float64Array, ScoreHistogram

@@ -11,16 +11,15 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from exactring.compat.readers.encoding import EncodedRows, InputEncoder
 from exactring.datasets.stored_exclusions import BundleLineage, StoredExclusions
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import ExactringError, InputError
 from exactring.ingest.distributions.drift import DriftError
-from exactring.ingest.encoding import EncodedRows, InputEncoder
 from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, convert_to_builtin, normalize_name
 from exactring.ingest.parallel import OrderedPool
-from exactring.ingest.tables.chunk import Column
-from exactring.ingest.tables.sources import Inputs, list_sources
+from exactring.ingest.sources.chunk import Column
+from exactring.ingest.sources.listing import Inputs, list_sources
 from exactring.job.spec import Job
 from exactring.saved_state.sources import Source
 from exactring.scoring.attribution import NO_REASON, Explainer, select_reasons
@@ -35,6 +34,7 @@ from exactring.scoring.training_partitions import (
     is_excluded_source,
     is_recorded_period,
 )
+from exactring.system.decoding import DECODE_ERRORS
 
 PROBABILITY_COLUMN = "probability"
 

@@ -14,9 +14,9 @@ import pyarrow.parquet
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect, normalize_name
-from exactring.ingest.tables.chunk import Column
-from exactring.ingest.tables.sources import list_sources
-from exactring.ingest.tables.stored_fields import find_stored_fields
+from exactring.ingest.sources.chunk import Column
+from exactring.ingest.sources.listing import list_sources
+from exactring.ingest.sources.stored_fields import find_stored_fields
 from exactring.saved_state.outputs import check_output_file, write_output_file
 from exactring.scoring.prediction import Model
 

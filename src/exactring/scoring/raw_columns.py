@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from exactring.compat.readers.encoding import get_reading_rules, list_aliases, read_vocabulary
 from exactring.datasets.manifest import (
     MISSING_CATEGORY,
     RESERVED_CATEGORY_COUNT,
@@ -20,12 +21,11 @@ from exactring.datasets.manifest import (
     read_manifest,
 )
 from exactring.datasets.stored_notation import StoredNotation, read_notation
-from exactring.ingest.encoding import get_reading_rules, list_aliases, read_vocabulary
-from exactring.ingest.key_hashes import hash_keys
-from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
-from exactring.ingest.tables.values.dates import DateRules, list_date_formats, list_date_sentinels
-from exactring.ingest.tables.values.numbers import is_compared_as_float32, list_stored_sentinels
-from exactring.ingest.tables.values.text import (
+from exactring.ingest.keys.key_hashes import hash_keys
+from exactring.ingest.sources.arrow_types import SECONDS_PER_DAY
+from exactring.ingest.values.dates import DateRules, list_date_formats, list_date_sentinels
+from exactring.ingest.values.numbers import is_compared_as_float32, list_stored_sentinels
+from exactring.ingest.values.text import (
     build_text_array,
     list_missing_values,
     list_stored_missing_keys,

@@ -6,18 +6,18 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactring.forks import call_after_fork
 from exactring.job.arrays import Batch
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.threads import ThreadPool
-from exactring.ledger.entry import LedgerEntry
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.inference import Predictor, compute_probabilities
 from exactring.numerics.optimizer.quantization import to_compute_bytes
-from exactring.resources import count_available_cores
 from exactring.saved_state.sources import Snapshot, Source
 from exactring.scoring.metrics import Evaluation, Float64Array, ScoreHistogram
+from exactring.storage.ledger.entry import LedgerEntry
+from exactring.system.forks import call_after_fork
+from exactring.system.resources import count_available_cores
 
 
 class SavedModel(NamedTuple):

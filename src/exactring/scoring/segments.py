@@ -8,8 +8,8 @@ import numpy as np
 
 from exactring.errors import InputError
 from exactring.ingest.options import normalize_name
-from exactring.ingest.tables.chunk import Column
-from exactring.ingest.tables.values.text import encode_texts
+from exactring.ingest.sources.chunk import Column
+from exactring.ingest.values.text import encode_texts
 from exactring.job.arrays import Int64Array
 
 MAX_SEGMENT_COUNT = 10_000  # for each column

@@ -2,17 +2,17 @@
 
 from collections.abc import Sequence
 
+from exactring.compat.readers.fitting.row_selection import RowSelector
+from exactring.compat.readers.table_reader import TableReader
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import StoredExclusion
 from exactring.datasets.stored_lineage import DatasetLineage, list_time_partitions
 from exactring.errors import InputError
-from exactring.ingest.fitting.row_selection import RowSelector
 from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.parallel import OrderedPool
-from exactring.ingest.tables.reader import TableReader
-from exactring.ingest.tables.request import ReadRequest
-from exactring.ingest.tables.sources import Source
+from exactring.ingest.sources.listing import Source
+from exactring.ingest.sources.request import ReadRequest
 
 
 def is_recorded_period(source: Source, column: str, lineage: DatasetLineage) -> bool:

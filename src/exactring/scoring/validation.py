@@ -13,18 +13,15 @@ from typing import IO
 import msgspec
 import numpy as np
 
-from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY, EVENTS_FILE
-from exactring.cluster.record import History
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import Status
 from exactring.data.encoding import encode_inputs
 from exactring.datasets.manifest import read_manifest
 from exactring.datasets.stored_lineage import SourceRecord
 from exactring.errors import ExactringError, InputError
-from exactring.files import open_output
 from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect
-from exactring.ingest.tables.sources import Inputs
+from exactring.ingest.sources.listing import Inputs
 from exactring.job.arrays import Batch
 from exactring.job.spec import Job, hash_job
 from exactring.object_store import StoreUnavailableError
@@ -33,6 +30,9 @@ from exactring.saved_state.sources import ClusterSource
 from exactring.scoring.metrics import Metrics
 from exactring.scoring.prediction import require_dataset_hash
 from exactring.scoring.saved_model import evaluate_batches, quantize_snapshot
+from exactring.storage.commit_record import History
+from exactring.storage.directories.run_directory import COORDINATOR_DIRECTORY, EVENTS_FILE
+from exactring.system.files import open_output
 
 VALIDATION_EVENT = "validation"
 VALIDATION_STARTED_EVENT = "validation_started"

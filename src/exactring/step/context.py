@@ -6,10 +6,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactring.collective.dataflow import Dataflow
-from exactring.collective.links import Links
-from exactring.collective.plan import RingPlan
-from exactring.collective.routes import Routes
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import Layout
 from exactring.kernels.sha256 import DIGEST_BYTES
@@ -17,6 +13,10 @@ from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.slice_trainer import SliceTrainer
+from exactring.step.collective.dataflow import Dataflow
+from exactring.step.collective.links import Links
+from exactring.step.collective.plan import RingPlan
+from exactring.step.collective.routes import Routes
 from exactring.step.rows.routes import RowDelivery, choose_row_delivery
 from exactring.transport.frames import FrameKey, Header
 from exactring.transport.link_io import URGENT

@@ -18,11 +18,6 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from exactring.collective.dataflow import Dataflow, Graph
-from exactring.collective.links import Links
-from exactring.collective.plan import RingPlan
-from exactring.collective.routes import compute_routes, list_all_peers
-from exactring.collective.topology import NO_TILE
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout
 from exactring.kernels.random import MASK_64
@@ -34,6 +29,11 @@ from exactring.numerics.model.gradients.keep_probability import estimate_backwar
 from exactring.numerics.model.statistics import DENSE_TOTAL_INDEX, get_statistic_count
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.numerics.weights_hash import WeightsDigest
+from exactring.step.collective.dataflow import Dataflow, Graph
+from exactring.step.collective.links import Links
+from exactring.step.collective.plan import RingPlan
+from exactring.step.collective.routes import compute_routes, list_all_peers
+from exactring.step.collective.topology import NO_TILE
 from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
 from exactring.step.dense.flow import DenseFlow
 from exactring.step.factors.tiling import choose_plan_tiling, describe_cluster

@@ -8,10 +8,10 @@ import threading
 import time
 from concurrent.futures import Future
 
-from exactring import tracing
 from exactring.numerics.model.forward import ALL_UNITS
 from exactring.step.context import StepRecords
 from exactring.step.slice_pass import SlicePass
+from exactring.system import tracing
 from exactring.transport.errors import RingAborted
 
 

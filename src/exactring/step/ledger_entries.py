@@ -3,10 +3,10 @@
 from msgspec.structs import replace
 
 from exactring.job.spec import Job
-from exactring.ledger.entry import LedgerEntry, link_entry
 from exactring.numerics.sampling.step_samples import StepSamples
 from exactring.numerics.step_summary import StepSummary
 from exactring.numerics.weights_hash import WeightsDigest
+from exactring.storage.ledger.entry import LedgerEntry, link_entry
 
 
 def build_start_entry(job: Job, recorded: LedgerEntry | None, digest: WeightsDigest) -> LedgerEntry:

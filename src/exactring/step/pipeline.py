@@ -7,7 +7,6 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
-from exactring.background import ThreadExecutor
 from exactring.job.arrays import Int64Array
 from exactring.numerics.model.forward import ALL_UNITS
 from exactring.numerics.sampling.schedule import Schedule
@@ -19,6 +18,7 @@ from exactring.step.recomputation import Recomputation, list_check_rounds
 from exactring.step.reports import decode_report, review_reports
 from exactring.step.slice_pass import ReadRecords, SlicePass
 from exactring.step.work_split import WorkSplit
+from exactring.system.background import ThreadExecutor
 from exactring.transport.errors import ChecksumError
 
 

@@ -10,9 +10,9 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from exactring.collective.plan import RingMember
 from exactring.job.arrays import Int64Array
 from exactring.numerics.model.statistics import get_statistic_count
+from exactring.step.collective.plan import RingMember
 from exactring.step.executor import StepExecutor, StepOutcome
 from exactring.step.row_checks import assign_checkers
 from exactring.step.slice_pass import SlicePass

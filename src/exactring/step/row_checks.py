@@ -10,11 +10,11 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-from exactring.codec.packing import MalformedFrame
-from exactring.collective.dataflow import Graph
-from exactring.collective.plan import RingMember
 from exactring.numerics.model.checks.checked_rows import count_record_bytes
+from exactring.step.collective.dataflow import Graph
+from exactring.step.collective.plan import RingMember
 from exactring.step.context import RingContext, get_layer_event
+from exactring.transport.errors import MalformedFrame
 from exactring.transport.frames import FrameKey, Kind
 
 _OWN_ROWS = "own checked rows"

@@ -8,15 +8,14 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 import numpy as np
 
-from exactring import failpoints
-from exactring.codec.packing import MalformedFrame
-from exactring.collective.dataflow import Graph
-from exactring.decoding import DECODE_ERRORS
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.sha256 import DIGEST_BYTES
 from exactring.numerics.weights_hash import WeightsDigest, combine_digests
+from exactring.step.collective.dataflow import Graph
 from exactring.step.context import RingContext
-from exactring.transport.errors import ChecksumError
+from exactring.system import failpoints
+from exactring.system.decoding import DECODE_ERRORS
+from exactring.transport.errors import ChecksumError, MalformedFrame
 from exactring.transport.frames import FrameKey, Kind
 
 # A hop between machines takes as long as sending to 30 children (journal/summary-tree.md).

@@ -6,16 +6,15 @@ from typing import Any
 
 import numpy as np
 
-from exactring import failpoints
-from exactring.codec.checksums import checksum_bytes, checksum_chunks
-from exactring.codec.packing import MalformedFrame
-from exactring.collective.dataflow import Graph
-from exactring.collective.routes import Mask, list_peers
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.numerics.weights_hash import WeightsDigest
+from exactring.step.codec.checksums import checksum_bytes, checksum_chunks
+from exactring.step.collective.dataflow import Graph
+from exactring.step.collective.routes import Mask, list_peers
 from exactring.step.context import RingContext, cut_segments
 from exactring.step.summary import Result, Summary, SummaryTree
-from exactring.transport.errors import ChecksumError
+from exactring.system import failpoints
+from exactring.transport.errors import ChecksumError, MalformedFrame
 from exactring.transport.frames import FrameKey, Kind
 from exactring.transport.link_io import URGENT
 

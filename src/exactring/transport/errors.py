@@ -9,6 +9,10 @@ def is_resource_error(error: OSError) -> bool:
     return error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS)
 
 
+class MalformedFrame(ValueError):
+    """A payload does not follow the wire format."""
+
+
 class RingError(Exception):
     """The generation is over, and the step in flight must be discarded."""
 

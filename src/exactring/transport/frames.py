@@ -6,9 +6,9 @@ import zlib
 from enum import IntEnum
 from typing import NamedTuple
 
-from exactring.codec.packing import MalformedFrame
 from exactring.job.arrays import Bytes
 from exactring.transport.endpoint import GenerationKey
+from exactring.transport.errors import MalformedFrame
 
 # run digest, generation, step, collective number, kind, item, payload bytes, send time
 _FIELDS = struct.Struct("<8sQQQBQQQ")

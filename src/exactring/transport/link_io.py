@@ -21,10 +21,9 @@ from typing import Protocol
 
 import numpy as np
 
-from exactring.codec.packing import MalformedFrame
 from exactring.job.arrays import Bytes
 from exactring.transport.connection import Connection
-from exactring.transport.errors import LinkError, RingAborted
+from exactring.transport.errors import LinkError, MalformedFrame, RingAborted
 from exactring.transport.frames import (
     HEADER,
     Frame,

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 from exactring.cluster.intervals.sizing import RING_STEP_FLOOR_S, estimate_step_ns
 from exactring.cluster.launch.local_cluster import MAX_WORKER_COUNT
 from exactring.cluster.run_checks import check_range
-from exactring.decimal_contexts import build_context
 from exactring.errors import InputError
 from exactring.job.job_file import MAX_DECIMAL_PLACES
 from exactring.job.spec import Job
+from exactring.system.decimal_contexts import build_context
 
 MAX_BATCH_SIZE = 2_097_152
 MIN_STEP_COUNT = 2500

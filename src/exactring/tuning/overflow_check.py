@@ -6,8 +6,6 @@ from contextlib import closing
 import numpy as np
 
 from exactring.audit.verify import read_verified_model
-from exactring.checkpoint.model_stream import ModelStream
-from exactring.checkpoint.parent_model import ParentModel
 from exactring.datasets.bitmaps import open_bitmaps
 from exactring.datasets.source import open_source
 from exactring.errors import InputError, OverflowRefusal
@@ -16,9 +14,11 @@ from exactring.job.layout import Layout
 from exactring.job.spec import Job, JobPaths
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
-from exactring.resources import count_available_cores
 from exactring.saved_state.bundle import Bundle
 from exactring.step.local_trainer import LocalTrainer
+from exactring.storage.checkpoints.model_stream import ModelStream
+from exactring.storage.checkpoints.parent_model import ParentModel
+from exactring.system.resources import count_available_cores
 
 _MAX_HALVING_COUNT = 8
 _MAX_UNCHECKED_WEIGHT = 4 * UNIT_SAMPLE_WEIGHT

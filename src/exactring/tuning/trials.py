@@ -7,7 +7,6 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from exactring.background import ThreadExecutor
 from exactring.datasets.bitmaps import Bitmaps
 from exactring.datasets.source import RecordSource
 from exactring.errors import OverflowRefusal
@@ -19,9 +18,10 @@ from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.formats import LOGIT_LIMIT, LOSS_FRACTION
 from exactring.numerics.model.inference import compute_logits, compute_probabilities
 from exactring.numerics.model.loss import SOFTPLUS_TABLE
-from exactring.resources import count_available_cores
 from exactring.scoring.metrics import ScoreHistogram
 from exactring.step.local_trainer import LocalTrainer
+from exactring.system.background import ThreadExecutor
+from exactring.system.resources import count_available_cores
 from exactring.tuning.column_ranking import rank_columns
 from exactring.tuning.records import (
     draw_sort_keys,

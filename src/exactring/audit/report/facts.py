@@ -17,12 +17,10 @@ from exactring.cluster.status import Status
 from exactring.datasets.source import open_source
 from exactring.datasets.stored_lineage import SourceRecord
 from exactring.datasets.synthetic import SyntheticSource
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.ingest.distributions.sample_indices import choose_sample_indices
 from exactring.job.arrays import Batch, Int64Array
 from exactring.job.spec import Job
-from exactring.ledger.entry import LedgerEntry, find_broken_link
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
 from exactring.object_store import parse_path
 from exactring.saved_state.sources import BundleSource, Source, open_saved_run
@@ -30,6 +28,8 @@ from exactring.scoring.metrics import Curves, Evaluation, Metrics
 from exactring.scoring.prediction import Model, require_dataset_hash
 from exactring.scoring.saved_model import SavedModel, evaluate_batches, load_model
 from exactring.scoring.validation import VALIDATION_EVENT, VALIDATION_STARTED_EVENT
+from exactring.storage.ledger.entry import LedgerEntry, find_broken_link
+from exactring.system.decoding import DECODE_ERRORS
 
 SAMPLE_ROW_COUNT = 20_000
 

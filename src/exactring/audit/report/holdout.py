@@ -10,7 +10,7 @@ from exactring.datasets.stored_lineage import SourceRecord
 from exactring.ingest.distributions.histograms import allocate_histograms
 from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, normalize_name
-from exactring.ingest.tables.sources import Inputs
+from exactring.ingest.sources.listing import Inputs
 from exactring.job.arrays import Batch
 from exactring.scoring.evaluation import Evaluator
 from exactring.scoring.metrics import Evaluation, Segment

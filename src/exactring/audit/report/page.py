@@ -19,7 +19,7 @@ from exactring.audit.signatures import load_fingerprints
 from exactring.datasets.stored_lineage import SourceRecord
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from exactring.ingest.tables.sources import Inputs
+from exactring.ingest.sources.listing import Inputs
 from exactring.job.column_selection import list_selected_names
 from exactring.job.constraints import describe_constraints
 from exactring.job.layout import Layout

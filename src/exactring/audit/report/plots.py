@@ -11,9 +11,9 @@ from matplotlib.ticker import MaxNLocator
 
 from exactring.audit.report.facts import Event
 from exactring.audit.report.model_facts import ResponseCurve
-from exactring.ledger.entry import LedgerEntry
 from exactring.scoring.metrics import Curves
 from exactring.scoring.validation import VALIDATION_EVENT
+from exactring.storage.ledger.entry import LedgerEntry
 
 MAX_POINT_COUNT = 1000
 _WIDE, _SQUARE, _SMALL = (9.0, 2.8), (4.4, 3.6), (4.4, 2.2)

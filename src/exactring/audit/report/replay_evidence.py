@@ -8,25 +8,25 @@ from typing import NamedTuple
 from exactring.audit.replay import RESULT_NAME, read_replay_result
 from exactring.audit.replay_directory import format_replay_id
 from exactring.cluster.client import UnavailableError
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.run_directory import (
-    CLUSTER_FILE,
-    INTERVALS_FILE,
-    MACHINES_DIRECTORY,
-    STORE_FILE,
-)
-from exactring.cluster.record import CheckpointId, History
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.settings import RunSettings
 from exactring.errors import InputError, MismatchError
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
-from exactring.ledger.comparison import describe_differing_moments
-from exactring.ledger.entry import LedgerEntry
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
 from exactring.saved_state.sources import ClusterSource
 from exactring.saved_state.weights import check_masters, extract_master
+from exactring.storage.commit_record import CheckpointId, History
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.run_directory import (
+    CLUSTER_FILE,
+    INTERVALS_FILE,
+    MACHINES_DIRECTORY,
+    STORE_FILE,
+)
+from exactring.storage.ledger.comparison import describe_differing_moments
+from exactring.storage.ledger.entry import LedgerEntry
 
 
 class ReplayEvidence(NamedTuple):

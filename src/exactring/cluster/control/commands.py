@@ -10,7 +10,7 @@ from collections.abc import Collection
 from msgspec import Struct
 from msgspec.structs import replace
 
-from exactring.cluster.record import MachineId, Membership, RestoreMarker
+from exactring.storage.commit_record import MachineId, Membership, RestoreMarker
 
 
 class Commands(Struct, frozen=True, kw_only=True):

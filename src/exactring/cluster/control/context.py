@@ -7,9 +7,9 @@ from exactring.cluster.control.copies.external_checkpoints import ExternalCheckp
 from exactring.cluster.control.events import Action, Log, Send, Term
 from exactring.cluster.control.memory_checks import ValueChecksum
 from exactring.cluster.protocol import CoordinatorMessage, PlanContent
-from exactring.cluster.record import Failure
 from exactring.cluster.settings import ArchiveSchedule, RunSettings, build_archive_schedule
 from exactring.job.layout import Layout
+from exactring.storage.commit_record import Failure
 
 
 @dataclass

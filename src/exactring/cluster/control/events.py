@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.protocol import CoordinatorMessage, WorkerMessage
-from exactring.cluster.record import CommitRecord, History
+from exactring.storage.commit_record import CommitRecord, History
 
 TICK_INTERVAL_S = 0.05
 

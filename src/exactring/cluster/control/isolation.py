@@ -1,7 +1,7 @@
 """Whether a leader should give way when some workers reach only other coordinators."""
 
 from exactring.cluster.chunk_listing import count_listed_chunks
-from exactring.cluster.control.commit.quorum import find_missing_writers
+from exactring.cluster.consensus.quorum import find_missing_writers
 from exactring.cluster.control.reporting import describe_state
 from exactring.cluster.control.term_state import TermState
 from exactring.cluster.status import FINAL_STATES

@@ -28,19 +28,19 @@ from exactring.cluster.control.membership.recovery import Recovery
 from exactring.cluster.control.memory_checks import check_entry, check_files
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.control.term_state import TermState
-from exactring.cluster.record import (
-    CommitRecord,
-    History,
-    LostHead,
-    MachineId,
-    find_first_missing_step,
-)
 from exactring.cluster.run_checks import find_foreign_run_problem
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, State, Status
 from exactring.errors import InputError, MismatchError
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_job
+from exactring.storage.commit_record import (
+    CommitRecord,
+    History,
+    LostHead,
+    MachineId,
+    find_first_missing_step,
+)
 
 MAX_TICK_GAP_S = 4 * events.TICK_INTERVAL_S  # beyond it, the leader itself was not running
 ISOLATION_LIMIT = 3  # failure timeouts

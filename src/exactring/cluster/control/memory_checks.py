@@ -5,10 +5,10 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from exactring.cluster.record import hash_content
 from exactring.cluster.settings import RunSettings
 from exactring.errors import CorruptionError
-from exactring.ledger.entry import LedgerEntry, find_broken_link
+from exactring.storage.commit_record import hash_content
+from exactring.storage.ledger.entry import LedgerEntry, find_broken_link
 
 
 class ValueChecksum:

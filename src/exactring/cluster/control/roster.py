@@ -21,8 +21,8 @@ from exactring.cluster.protocol import (
     MachineState,
     TimeUsage,
 )
-from exactring.cluster.record import Blame, MachineId
-from exactring.ledger.entry import LedgerEntry, find_broken_link
+from exactring.storage.commit_record import Blame, MachineId
+from exactring.storage.ledger.entry import LedgerEntry, find_broken_link
 
 STALL_LIMIT = 3  # failure timeouts
 NAME_CONFLICT_IN_TIMEOUTS = 1  # several times the longest delay between a worker's attempts

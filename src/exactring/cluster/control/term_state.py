@@ -5,7 +5,7 @@ from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.membership.recovery import Recovery
 from exactring.cluster.control.roster import Roster
-from exactring.cluster.record import Failure, History, MachineId
+from exactring.storage.commit_record import Failure, History, MachineId
 
 
 class TermState:

@@ -8,33 +8,33 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from exactring import failpoints
-from exactring.background import start_daemon_call
 from exactring.cluster import protocol
-from exactring.cluster.backup.shards import (
-    ShardIndex,
-    find_missing_shards,
-    is_cancelled,
-    list_files,
-)
-from exactring.cluster.backup.store import BackupStore
-from exactring.cluster.backup.upload_owner import UploadOwner
 from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoint
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.checkpoint_upload import CheckpointUpload, SendToWorker
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.coordinator.store_probe import StoreProbe
-from exactring.cluster.disk.preprocessing_files import (
-    PREPROCESSING_DIRECTORY,
-    adopt_sidecars,
-    check_sidecars,
-)
-from exactring.cluster.record import CheckpointId, CommitRecord, History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.errors import ExactringError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.object_store import RequestRefusedError, StoreUnavailableError
+from exactring.storage.backups.shards import (
+    ShardIndex,
+    find_missing_shards,
+    is_cancelled,
+    list_files,
+)
+from exactring.storage.backups.store import BackupStore
+from exactring.storage.backups.upload_owner import UploadOwner
+from exactring.storage.commit_record import CheckpointId, CommitRecord, History
+from exactring.storage.directories.preprocessing_files import (
+    PREPROCESSING_DIRECTORY,
+    adopt_sidecars,
+    check_sidecars,
+)
+from exactring.system import failpoints
+from exactring.system.background import start_daemon_call
 
 OPERATION_TIMEOUT_S = 300.0  # a network file system can block a call for good
 CALL_RETRY_DELAYS_S = 0.1, 0.2, 0.4  # after an outage, boto3 has used up its own quota of retries

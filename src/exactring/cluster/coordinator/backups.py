@@ -9,22 +9,22 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from exactring.background import start_daemon_call
 from exactring.cluster import protocol
-from exactring.cluster.backup.store import BackupStore, describe_content
 from exactring.cluster.control.events import TICK_INTERVAL_S
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.backup_writer import BackupWriter
 from exactring.cluster.coordinator.checkpoint_upload import SendToWorker
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.storage import EventLog
-from exactring.cluster.record import CommitRecord
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
 from exactring.object_store import RequestRefusedError, StoreUnavailableError, parse_path
 from exactring.object_store.client import PreconditionError
-from exactring.transient_errors import is_transient_error
+from exactring.object_store.transient_errors import is_transient_error
+from exactring.storage.backups.store import BackupStore, describe_content
+from exactring.storage.commit_record import CommitRecord
+from exactring.system.background import start_daemon_call
 
 FIRST_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 15.0
 SAVE_GAP_MARGIN = 1.5  # the next save is expected within this many times the last gap

@@ -22,12 +22,12 @@ from exactring.cluster.coordinator.internal_errors import DamagedCodeHandler, In
 from exactring.cluster.coordinator.job_guard import JobGuard
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.waiting_workers import WaitingWorkers
-from exactring.cluster.record import CommitRecord, History
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import POLL_INTERVAL_S
 from exactring.errors import ExactringError
 from exactring.job.spec import Job
+from exactring.storage.commit_record import CommitRecord, History
 
 HAND_OVER_DELAY_S = 3 * POLL_INTERVAL_S  # after resigning, so that another candidate wins
 _DirectoryContent = tuple[History | None, dict[str, bytes], bytes]

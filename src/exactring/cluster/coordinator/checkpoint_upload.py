@@ -7,11 +7,11 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 
-from exactring.checkpoint.manifest import split_hashes
 from exactring.cluster.protocol import ChunksUploaded, CoordinatorMessage, EndUpload, UploadChunks
-from exactring.cluster.record import Shard
 from exactring.cluster.status import ChunkHolder
 from exactring.errors import ExactringError
+from exactring.storage.checkpoints.manifest import split_hashes
+from exactring.storage.commit_record import Shard
 
 SHARD_TIMEOUT_S = 30.0  # then other holders upload the chunks too, and the first copy counts
 

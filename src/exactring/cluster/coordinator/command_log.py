@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.coordinator.storage import CoordinatorStorage
-from exactring.cluster.disk.restore_markers import create_marker, delete_markers, is_restored
-from exactring.cluster.disk.run_directory import STORE_FILE
-from exactring.cluster.record import CommitRecord, MachineId, Membership
 from exactring.cluster.settings import CoordinatorSettings
+from exactring.storage.commit_record import CommitRecord, MachineId, Membership
+from exactring.storage.directories.restore_markers import create_marker, delete_markers, is_restored
+from exactring.storage.directories.run_directory import STORE_FILE
 
 MAX_CTIME_LAG_S = 2.0  # after a write; it allows for file systems with coarse timestamps
 

@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from exactring.cluster import protocol
 from exactring.cluster.control.events import TICK_INTERVAL_S
-from exactring.cluster.record import MachineId
+from exactring.storage.commit_record import MachineId
 
 # In failure timeouts. A worker that is silent for longer counts as lost.
 ACKNOWLEDGEMENT_TIMEOUT_FACTOR = 6

@@ -7,14 +7,14 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
-from exactring.cluster.disk.preprocessing_files import (
-    PREPROCESSING_DIRECTORY,
-    find_preprocessing_file,
-)
-from exactring.cluster.record import hash_content
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.datasets.bitmap_cache import BITMAP_PART_BYTES, read_bitmap_part
 from exactring.errors import InputError
+from exactring.storage.commit_record import hash_content
+from exactring.storage.directories.preprocessing_files import (
+    PREPROCESSING_DIRECTORY,
+    find_preprocessing_file,
+)
 
 LeaderHandler = Callable[[web.Request, LeaderDriver], Awaitable[web.StreamResponse]]
 _BITMAP_PATH = "/v1/bitmap/{hash:[0-9a-f]{64}}/{part:[0-9]{1,9}}"

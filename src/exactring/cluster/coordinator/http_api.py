@@ -25,19 +25,19 @@ from exactring.cluster.coordinator.file_routes import LeaderHandler, build_file_
 from exactring.cluster.coordinator.forwarding import FORWARDED_HEADER, Forwarder
 from exactring.cluster.coordinator.job_guard import REVISION_PATH, Revision
 from exactring.cluster.coordinator.storage import EventLog
-from exactring.cluster.disk.preprocessing_files import (
+from exactring.cluster.protocol import WAITING_HEADER, WORKER_PATH
+from exactring.cluster.settings import CoordinatorSettings
+from exactring.cluster.status import FINAL_STATES, CheckpointHolders, Status
+from exactring.cluster.store.backend import StoreError
+from exactring.storage.commit_record import History
+from exactring.storage.directories.preprocessing_files import (
     SIDECAR_NAMES,
     find_dataset_path,
     find_sidecar,
 )
-from exactring.cluster.disk.resolved_job import RESOLVED_JOB_KIND
-from exactring.cluster.protocol import WAITING_HEADER, WORKER_PATH
-from exactring.cluster.record import History
-from exactring.cluster.settings import CoordinatorSettings
-from exactring.cluster.status import FINAL_STATES, CheckpointHolders, Status
-from exactring.cluster.store.backend import StoreError
-from exactring.decoding import DECODE_ERRORS
-from exactring.ledger.entry import encode_entries
+from exactring.storage.directories.resolved_job import RESOLVED_JOB_KIND
+from exactring.storage.ledger.entry import encode_entries
+from exactring.system.decoding import DECODE_ERRORS
 
 JSON_LINES_TYPE = "application/x-ndjson"
 ENTRIES_PER_WRITE = 500  # about 5 ms of encoding, after which heartbeats get their turn

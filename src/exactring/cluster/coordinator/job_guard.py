@@ -9,19 +9,19 @@ import msgspec
 
 from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.storage import CoordinatorStorage
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.record import CommitRecord, hash_content
 from exactring.cluster.run_checks import find_foreign_run_problem
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import POLL_INTERVAL_S
 from exactring.datasets.lineage_revisions import find_removed_column
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
-from exactring.files import write_durably
 from exactring.job.revision import describe_refusal, find_revision_problem
 from exactring.job.spec import Job, hash_job
+from exactring.storage.commit_record import CommitRecord, hash_content
+from exactring.storage.directories.history import HistoryStore
+from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.files import write_durably
 
 REVISION_PATH = "/v1/revision"
 FOLLOWED_JOB_FILE = "followed-job.json"

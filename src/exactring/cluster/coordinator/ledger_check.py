@@ -6,9 +6,9 @@ from collections.abc import Callable
 
 import msgspec
 
-from exactring.cluster.record import History
 from exactring.job.spec import hash_job
-from exactring.ledger.entry import LedgerEntry, find_broken_link
+from exactring.storage.commit_record import History
+from exactring.storage.ledger.entry import LedgerEntry, find_broken_link
 
 PAGE_ENTRY_COUNT = 500  # about 5 ms of hashing, after which heartbeats get their turn
 

@@ -21,15 +21,6 @@ from exactring.cluster.coordinator.http_api import HttpApi
 from exactring.cluster.coordinator.job_guard import JobGuard, find_directory_problem
 from exactring.cluster.coordinator.liveness import monitor_liveness
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
-from exactring.cluster.disk.preprocessing_files import read_unhashed_files
-from exactring.cluster.disk.resolved_job import store_job_inputs
-from exactring.cluster.disk.run_directory import (
-    COORDINATOR_DIRECTORY,
-    STORE_FILE,
-    ClusterInfo,
-    ProcessInfo,
-    write_cluster_info,
-)
 from exactring.cluster.network.addresses import choose_advertised_host, format_url, open_listener
 from exactring.cluster.network.credentials import check_listen_host, load_http_server_context
 from exactring.cluster.processes import raise_open_file_limit
@@ -42,8 +33,17 @@ from exactring.cluster.store.election import ControlStore
 from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.cluster.store.store_url import open_backend
 from exactring.errors import InputError
-from exactring.locks import DirectoryLock, compute_directory_id
-from exactring.transient_errors import reclassify_disk_faults
+from exactring.object_store.transient_errors import reclassify_disk_faults
+from exactring.storage.directories.preprocessing_files import read_unhashed_files
+from exactring.storage.directories.resolved_job import store_job_inputs
+from exactring.storage.directories.run_directory import (
+    COORDINATOR_DIRECTORY,
+    STORE_FILE,
+    ClusterInfo,
+    ProcessInfo,
+    write_cluster_info,
+)
+from exactring.system.locks import DirectoryLock, compute_directory_id
 
 OUTCOME_ATTEMPT_COUNT = 3  # each lasts as long as the lease, so an outage ends the term first
 SHUTDOWN_TIMEOUT_S = 1.0

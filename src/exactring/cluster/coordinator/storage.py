@@ -13,19 +13,8 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from exactring import failpoints
-from exactring.cluster.checksummed_json import decode_value, encode_value
 from exactring.cluster.control.commands import Commands
-from exactring.cluster.disk.blobs import is_media_error
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.preprocessing_files import (
-    find_hashed_files,
-    find_lineage,
-    store_hashed_files,
-)
-from exactring.cluster.disk.run_directory import EVENTS_FILE, read_event_log
 from exactring.cluster.rate_limit import RateLimiter
-from exactring.cluster.record import CommitRecord, History, Natural, list_revision_files
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
@@ -38,11 +27,22 @@ from exactring.cluster.store.election import (
     RECORD_KEY,
     ControlStore,
 )
-from exactring.decoding import DECODE_ERRORS
-from exactring.files import open_output, sync_directory, sync_file
 from exactring.job.spec import hash_job
-from exactring.ledger.entry import find_broken_link
-from exactring.locks import DirectoryLock
+from exactring.storage.checksummed_json import decode_value, encode_value
+from exactring.storage.commit_record import CommitRecord, History, Natural, list_revision_files
+from exactring.storage.directories.blobs import is_media_error
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.preprocessing_files import (
+    find_hashed_files,
+    find_lineage,
+    store_hashed_files,
+)
+from exactring.storage.directories.run_directory import EVENTS_FILE, read_event_log
+from exactring.storage.ledger.entry import find_broken_link
+from exactring.system import failpoints
+from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.files import open_output, sync_directory, sync_file
+from exactring.system.locks import DirectoryLock
 
 RETRY_INTERVAL_S = 0.1
 # For each kind of event. A burst has room for two events of each of 1,000 machines.

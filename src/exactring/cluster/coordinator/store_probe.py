@@ -10,9 +10,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
-from exactring.background import start_daemon_call
-from exactring.cluster.backup.shards import MARKER_NAME
 from exactring.errors import ExactringError
+from exactring.storage.backups.shards import MARKER_NAME
+from exactring.system.background import start_daemon_call
 
 PROBE_TIMEOUT_FACTOR = 3  # failure timeouts
 MIN_PROBE_TIMEOUT_S = 15.0  # a request's first attempt may be lost

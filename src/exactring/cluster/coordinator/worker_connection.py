@@ -15,7 +15,7 @@ from exactring.cluster.protocol import (
     decode_worker_message,
     encode_message,
 )
-from exactring.decoding import DECODE_ERRORS
+from exactring.system.decoding import DECODE_ERRORS
 
 _PARTIAL_MESSAGE = LedgerPage([])  # only shows that the worker is alive: its heartbeats are queued
 _logger = logging.getLogger(__name__)

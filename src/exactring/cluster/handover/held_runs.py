@@ -6,12 +6,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from exactring.cluster.disk.blobs import DamagedHistoryError
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import is_run_exported, list_run_directories
-from exactring.cluster.disk.run_summary import read_run_summary
 from exactring.cluster.network.handover_messages import PeerListing, RunKey, RunListing
-from exactring.cluster.record import History
+from exactring.storage.commit_record import History
+from exactring.storage.directories.blobs import DamagedHistoryError
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.inactive_runs import is_run_exported, list_run_directories
+from exactring.storage.directories.run_summary import read_run_summary
 
 
 def map_run_directories(directory: Path) -> dict[Path, RunKey]:

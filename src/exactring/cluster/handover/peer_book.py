@@ -21,9 +21,9 @@ from exactring.cluster.handover.peer_client import PeerClient, send_value
 from exactring.cluster.network.handover_messages import PeerNotice
 from exactring.cluster.protocol import Peer, Peers
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S
-from exactring.decoding import DECODE_ERRORS
-from exactring.files import write_durably
-from exactring.locks import wait_for_lock
+from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.files import write_durably
+from exactring.system.locks import wait_for_lock
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import TlsContexts
 

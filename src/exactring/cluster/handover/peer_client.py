@@ -20,8 +20,8 @@ from exactring.cluster.network.handover_messages import (
     RunKey,
 )
 from exactring.cluster.protocol import Peer
-from exactring.cluster.record import History
-from exactring.decoding import DECODE_ERRORS
+from exactring.storage.commit_record import History
+from exactring.system.decoding import DECODE_ERRORS
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import TlsContexts, open_request_connection
 

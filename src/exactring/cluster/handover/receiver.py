@@ -9,14 +9,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from exactring.checkpoint.chunk_file import ChunkState
-from exactring.cluster.disk.history import HistoryDelta, HistoryStore
-from exactring.cluster.disk.inactive_runs import (
-    RUNS_DIRECTORY,
-    format_run_name,
-    read_deleted_runs,
-    store_run_summary,
-)
 from exactring.cluster.handover.held_runs import (
     find_run_directory,
     has_disk_id,
@@ -36,9 +28,17 @@ from exactring.cluster.network.handover_messages import (
     RunListing,
 )
 from exactring.cluster.protocol import Promise
-from exactring.cluster.record import History
 from exactring.job.spec import hash_job
-from exactring.ledger.entry import encode_entries, find_broken_link
+from exactring.storage.checkpoints.chunk_file import ChunkState
+from exactring.storage.commit_record import History
+from exactring.storage.directories.history import HistoryDelta, HistoryStore
+from exactring.storage.directories.inactive_runs import (
+    RUNS_DIRECTORY,
+    format_run_name,
+    read_deleted_runs,
+    store_run_summary,
+)
+from exactring.storage.ledger.entry import encode_entries, find_broken_link
 from exactring.transport.connection import Connection
 
 

@@ -15,7 +15,6 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.handover.held_runs import (
     is_former_peer,
     map_damaged_runs,
@@ -34,7 +33,8 @@ from exactring.cluster.network.handover_messages import (
     RunListing,
 )
 from exactring.cluster.protocol import Peer
-from exactring.cluster.record import MachineId
+from exactring.storage.commit_record import MachineId
+from exactring.storage.directories.history import HistoryStore
 from exactring.transport.endpoint import TlsContexts
 
 REQUIRED_COPY_COUNT = 2

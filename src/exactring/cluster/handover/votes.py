@@ -7,8 +7,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 from exactring.cluster.control.commit import vote_transfers
-from exactring.cluster.disk.blobs import DamagedHistoryError
-from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.handover.held_runs import (
     is_former_peer,
     list_intact_files,
@@ -18,8 +16,10 @@ from exactring.cluster.handover.held_runs import (
 )
 from exactring.cluster.handover.peer_client import HistoryWithFiles, PeerClient
 from exactring.cluster.network.handover_messages import HistoryOffer, RunKey, RunListing
-from exactring.cluster.record import MachineId, VoteTransfer
-from exactring.locks import wait_for_lock
+from exactring.storage.commit_record import MachineId, VoteTransfer
+from exactring.storage.directories.blobs import DamagedHistoryError
+from exactring.storage.directories.history import HistoryStore
+from exactring.system.locks import wait_for_lock
 
 _LOCK_FILE = "votes.lock"
 

@@ -15,9 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 import exactring.cluster.intervals.runner  # noqa: F401 (the forks share its kernels)
-from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.client import UnavailableError
-from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.intervals.client import IntervalClient
 from exactring.cluster.intervals.handover_service import HandoverService
 from exactring.cluster.intervals.messages import Assignment, MachineReport, Reply, Task, TaskReport
@@ -28,10 +26,12 @@ from exactring.cluster.intervals.runner_process import (
     run_assignment,
 )
 from exactring.cluster.processes import Child, ProcessGroup
-from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
 from exactring.errors import ExactringError, InputError
-from exactring.resources import read_available_memory_bytes
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.commit_record import MachineId
+from exactring.storage.directories.history import HistoryStore
+from exactring.system.resources import read_available_memory_bytes
 
 REPORT_TIMEOUT_S = 5.0
 RETRY_INTERVAL_S = 0.2

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from exactring.cluster.client import Body, CoordinatorClient, UnavailableError
 from exactring.cluster.intervals import messages
 from exactring.cluster.protocol import PROTOCOL_VERSION
-from exactring.decoding import DECODE_ERRORS
+from exactring.system.decoding import DECODE_ERRORS
 
 
 class IntervalClient(CoordinatorClient):

@@ -13,14 +13,11 @@ from contextlib import suppress
 from functools import partial
 
 from exactring.cluster import protocol
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import enter_directory
 from exactring.cluster.handover.final_attempts import RETRY_INTERVAL_S, finish_handover
 from exactring.cluster.intervals.client import IntervalClient
 from exactring.cluster.intervals.messages import PeerReply, PeerReport
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.processes import HANDED_OVER_EXIT_CODE, UNRELEASED_EXIT_CODE, Child
-from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.engine import delete_caches
 from exactring.cluster.worker.leader.departure import Departure
@@ -28,6 +25,9 @@ from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.training_thread import TrainingThread
 from exactring.errors import ExactringError, IncompleteCopyError
 from exactring.kernels.threads import ThreadPool
+from exactring.storage.commit_record import MachineId
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.inactive_runs import enter_directory
 
 PEER_REPORT_TIMEOUT_S = 2.0
 

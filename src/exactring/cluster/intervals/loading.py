@@ -8,20 +8,20 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
-from exactring.checkpoint.manifest import hash_chunk_state, hash_manifest, split_hashes
-from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.client import UnavailableError
 from exactring.cluster.intervals.client import IntervalClient
 from exactring.cluster.intervals.messages import CHUNKS_PER_REQUEST, TaskInput
-from exactring.cluster.record import CheckpointId
 from exactring.datasets.bitmaps import Bitmaps
 from exactring.datasets.source import RecordSource
 from exactring.errors import ExactringError, InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.kernels.threads import ThreadPool
 from exactring.object_store import parse_path
+from exactring.object_store.transient_errors import is_transient_error
 from exactring.step.local_trainer import LocalTrainer
-from exactring.transient_errors import is_transient_error
+from exactring.storage.checkpoints.manifest import hash_chunk_state, hash_manifest, split_hashes
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.commit_record import CheckpointId
 
 LOAD_THREAD_COUNT = 4
 RETRY_INTERVAL_S = 1.0

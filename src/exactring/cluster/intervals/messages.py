@@ -9,9 +9,9 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from exactring.cluster.protocol import Peer, Peers
-from exactring.cluster.record import CheckpointId, Hash, MachineId, Natural
 from exactring.job.spec import Job
-from exactring.ledger.entry import LedgerEntry
+from exactring.storage.commit_record import CheckpointId, Hash, MachineId, Natural
+from exactring.storage.ledger.entry import LedgerEntry
 
 REPORT_PATH = "/v1/intervals/report"
 INPUT_PATH = "/v1/intervals/input"

@@ -8,19 +8,19 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from exactring.checkpoint.chunk_file import ChunkState
-from exactring.checkpoint.manifest import hash_manifest, split_hashes
-from exactring.checkpoint.store import CheckpointStore
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.run_directory import INTERVALS_FILE, list_machine_directories
 from exactring.cluster.intervals.messages import Mismatch, Snapshot, Task
-from exactring.cluster.record import CheckpointId, CommitRecord, History, hash_content
 from exactring.cluster.settings import RunSettings
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
-from exactring.files import write_durably
 from exactring.job.spec import hash_job, hash_json
-from exactring.ledger.comparison import describe_differing_moments
+from exactring.storage.checkpoints.chunk_file import ChunkState
+from exactring.storage.checkpoints.manifest import hash_manifest, split_hashes
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.commit_record import CheckpointId, CommitRecord, History, hash_content
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.run_directory import INTERVALS_FILE, list_machine_directories
+from exactring.storage.ledger.comparison import describe_differing_moments
+from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.files import write_durably
 
 MAX_ATTEMPT_COUNT = 8  # of mismatches that all differ; they point to faulty hardware
 

@@ -12,8 +12,6 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from exactring import failpoints
-from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.intervals.client import IntervalClient
 from exactring.cluster.intervals.loading import Result, TrainerLoader, retry_while_unavailable
 from exactring.cluster.intervals.messages import Assignment, Mismatch, TaskInput, TaskReport
@@ -23,12 +21,14 @@ from exactring.datasets.bitmap_cache import BitmapCache
 from exactring.datasets.source import open_source
 from exactring.errors import InputError, OverflowRefusal
 from exactring.kernels.threads import ThreadPool
-from exactring.ledger.comparison import describe_mismatch
-from exactring.ledger.entry import LedgerEntry
 from exactring.numerics.step_summary import StepSummary
 from exactring.object_store import parse_path
 from exactring.step.ledger_entries import build_start_entry, build_step_entry
 from exactring.step.local_trainer import LocalTrainer
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.ledger.comparison import describe_mismatch
+from exactring.storage.ledger.entry import LedgerEntry
+from exactring.system import failpoints
 
 HEARTBEAT_INTERVAL_S = 0.1
 BLOCKED_TIMEOUT_COUNT = 60  # failure timeouts without processor time, after which a runner exits

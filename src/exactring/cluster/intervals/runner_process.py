@@ -12,13 +12,13 @@ from typing import Any, NoReturn
 
 import msgspec
 
-from exactring import failpoints
-from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.intervals.client import IntervalClient
 from exactring.cluster.intervals.messages import Assignment, TaskReport
 from exactring.cluster.settings import WorkerSettings
 from exactring.errors import InputError
 from exactring.object_store import parse_path
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.system import failpoints
 
 MAX_SILENT_TIME_S = 60.0  # of a runner's heartbeats
 IMPORT_HEARTBEAT_INTERVAL_S = 1.0

@@ -4,7 +4,6 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
-from exactring.checkpoint.manifest import hash_manifest
 from exactring.cluster.coordinator.done_delivery import ACKNOWLEDGEMENT_TIMEOUT_FACTOR
 from exactring.cluster.intervals import sizing
 from exactring.cluster.intervals.messages import (
@@ -15,10 +14,11 @@ from exactring.cluster.intervals.messages import (
     TaskReport,
 )
 from exactring.cluster.intervals.progress import MAX_ATTEMPT_COUNT, Interval, Progress
-from exactring.cluster.record import CheckpointId
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import State
 from exactring.errors import ExactringError, InputError, MismatchError
+from exactring.storage.checkpoints.manifest import hash_manifest
+from exactring.storage.commit_record import CheckpointId
 
 MIN_POLL_INTERVAL_S = 0.2
 POLL_INTERVAL_PER_MACHINE_S = 0.01  # so that all machines send 100 reports a second at most

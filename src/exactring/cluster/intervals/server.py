@@ -12,8 +12,6 @@ from typing import TypeVar
 import msgspec
 from aiohttp import hdrs, web
 
-from exactring.checkpoint.manifest import split_hashes
-from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.coordinator import metrics
 from exactring.cluster.coordinator.access import build_access_middleware
 from exactring.cluster.coordinator.file_routes import build_bitmap_route
@@ -25,7 +23,6 @@ from exactring.cluster.coordinator.http_api import (
 from exactring.cluster.coordinator.liveness import monitor_liveness
 from exactring.cluster.coordinator.server import SHUTDOWN_TIMEOUT_S, open_coordinator
 from exactring.cluster.coordinator.storage import EventLog
-from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.intervals import messages
 from exactring.cluster.intervals.peer_directory import PeerDirectory
 from exactring.cluster.intervals.progress import ProgressStore
@@ -34,12 +31,15 @@ from exactring.cluster.network.credentials import load_http_server_context
 from exactring.cluster.protocol import MAX_MESSAGE_BYTES, PROTOCOL_VERSION, WORKER_PATH
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
-from exactring.decoding import DECODE_ERRORS
 from exactring.errors import InputError
 from exactring.job.spec import hash_job
-from exactring.ledger.entry import encode_entries
 from exactring.object_store import StoreUnavailableError
-from exactring.transient_errors import is_transient_error
+from exactring.object_store.transient_errors import is_transient_error
+from exactring.storage.checkpoints.manifest import split_hashes
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.ledger.entry import encode_entries
+from exactring.system.decoding import DECODE_ERRORS
 
 TICK_INTERVAL_S = 0.02
 SPEED_WINDOW_S = 20.0

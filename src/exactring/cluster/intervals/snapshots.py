@@ -5,13 +5,13 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from exactring.checkpoint.chunk_file import ChunkState
-from exactring.checkpoint.manifest import hash_chunk_state
-from exactring.checkpoint.store import CheckpointStore
 from exactring.cluster.intervals.messages import Snapshot
 from exactring.errors import InputError
 from exactring.kernels.threads import ThreadPool
 from exactring.step.local_trainer import LocalTrainer
+from exactring.storage.checkpoints.chunk_file import ChunkState
+from exactring.storage.checkpoints.manifest import hash_chunk_state
+from exactring.storage.checkpoints.store import CheckpointStore
 
 MIN_INTERVAL_S = 2.0
 COPY_COST_FACTOR = 40  # copying and hashing stop the steps for about 1/40 of the time

@@ -18,8 +18,8 @@ from typing import TYPE_CHECKING
 
 import exactring
 from exactring.cluster.processes import exit_with_parent, start_module
-from exactring.locks import is_file_locked
-from exactring.resources import count_available_cores, read_available_memory_bytes
+from exactring.system.locks import is_file_locked
+from exactring.system.resources import count_available_cores, read_available_memory_bytes
 
 if TYPE_CHECKING:
     from exactring.kernels.jit import PendingKernel

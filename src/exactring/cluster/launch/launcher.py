@@ -15,12 +15,6 @@ from typing import IO
 import msgspec
 
 from exactring.cluster.client import CoordinatorClient, UnavailableError
-from exactring.cluster.disk.run_directory import (
-    CLUSTER_FILE,
-    LOG_FILE,
-    MACHINES_DIRECTORY,
-    read_cluster_info,
-)
 from exactring.cluster.launch.local_cluster import (
     LocalClusterSettings,
     check_settings,
@@ -31,8 +25,14 @@ from exactring.cluster.processes import start_module
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
-from exactring.files import create_directory, open_output
-from exactring.locks import DirectoryLock
+from exactring.storage.directories.run_directory import (
+    CLUSTER_FILE,
+    LOG_FILE,
+    MACHINES_DIRECTORY,
+    read_cluster_info,
+)
+from exactring.system.files import create_directory, open_output
+from exactring.system.locks import DirectoryLock
 
 POLL_INTERVAL_S = 0.25
 STATUS_TIMEOUT_S = 1.0

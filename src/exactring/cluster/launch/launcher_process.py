@@ -18,13 +18,6 @@ import msgspec
 
 from exactring.cluster.coordinator.internal_errors import DamagedProcessError
 from exactring.cluster.coordinator.server import run_coordinator
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.run_directory import (
-    COORDINATOR_DIRECTORY,
-    ClusterInfo,
-    ProcessInfo,
-    write_cluster_info,
-)
 from exactring.cluster.intervals.server import run_interval_coordinator
 from exactring.cluster.launch.local_cluster import (
     LocalClusterSettings,
@@ -46,8 +39,15 @@ from exactring.cluster.processes import Child, ProcessGroup, exit_with_parent
 from exactring.cluster.settings import CoordinatorSettings, WorkerSettings
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
-from exactring.locks import DirectoryLock
-from exactring.resources import count_available_cores
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.run_directory import (
+    COORDINATOR_DIRECTORY,
+    ClusterInfo,
+    ProcessInfo,
+    write_cluster_info,
+)
+from exactring.system.locks import DirectoryLock
+from exactring.system.resources import count_available_cores
 
 HOST = "127.0.0.1"
 PREDECESSOR_TIMEOUT_S = 30.0  # for a killed cluster of 1,000 processes to release its locks

@@ -5,12 +5,12 @@ from pathlib import Path
 
 import msgspec
 
-from exactring.cluster.disk.run_directory import MACHINES_DIRECTORY, list_machine_directories
 from exactring.cluster.run_checks import check_range, check_run_settings, encode_path
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, RunSettings, WorkerSettings
 from exactring.errors import InputError
 from exactring.object_store import parse_path
-from exactring.resources import (
+from exactring.storage.directories.run_directory import MACHINES_DIRECTORY, list_machine_directories
+from exactring.system.resources import (
     count_available_cores,
     read_address_space_limit,
     read_available_memory_bytes,

@@ -13,9 +13,6 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import is_switch_requested
-from exactring.cluster.disk.run_directory import COORDINATOR_DIRECTORY, MACHINES_DIRECTORY
 from exactring.cluster.handover.final_attempts import attempt_handover, finish_handover
 from exactring.cluster.handover.peer_book import is_job_running, read_peers
 from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
@@ -40,10 +37,13 @@ from exactring.cluster.processes import (
 )
 from exactring.cluster.settings import WorkerSettings
 from exactring.errors import ExactringError, InputError
-from exactring.files import TEMPORARY_SUFFIX
-from exactring.locks import LOCK_TIMEOUT_S, DirectoryLock
 from exactring.object_store import RequestRefusedError, StoreUnavailableError
-from exactring.transient_errors import reclassify_disk_faults
+from exactring.object_store.transient_errors import reclassify_disk_faults
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.inactive_runs import is_switch_requested
+from exactring.storage.directories.run_directory import COORDINATOR_DIRECTORY, MACHINES_DIRECTORY
+from exactring.system.files import TEMPORARY_SUFFIX
+from exactring.system.locks import LOCK_TIMEOUT_S, DirectoryLock
 
 STOP_TIMEOUT_S = 120.0
 DONE_TIMEOUT_FACTOR = 2  # failure timeouts; then the other workers have missed the end of the job

@@ -24,7 +24,7 @@ from exactring.cluster.network.credentials import (
 )
 from exactring.datasets.bundle_files import check_outside_bundles
 from exactring.errors import InputError
-from exactring.files import create_directory, sync_directory, sync_file
+from exactring.system.files import create_directory, sync_directory, sync_file
 
 VALIDITY = timedelta(days=3650)
 MAX_CLOCK_SKEW = timedelta(days=1)

@@ -6,11 +6,11 @@ from typing import Literal
 
 import msgspec
 
-from exactring.checkpoint.chunk_file import MAX_CHUNK_BYTES
-from exactring.checkpoint.manifest import HASH_SIZE, hash_chunk_state
 from exactring.cluster.network.handover_messages import HandoverRequest, PeerNotice
-from exactring.cluster.record import Natural
-from exactring.decoding import DECODE_ERRORS
+from exactring.storage.checkpoints.chunk_file import MAX_CHUNK_BYTES
+from exactring.storage.checkpoints.manifest import HASH_SIZE, hash_chunk_state
+from exactring.storage.commit_record import Natural
+from exactring.system.decoding import DECODE_ERRORS
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import TlsContexts, open_request_connection
 

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from exactring.cluster.protocol import Peer
-from exactring.cluster.record import Hash, Natural, Retention, VoteTransfer
+from exactring.storage.commit_record import Hash, Natural, Retention, VoteTransfer
 
 ChunkKey = tuple[Natural, bytes]  # chunk index and state hash
 MAX_FRAME_BYTES = 1 << 32  # a history has the whole ledger and every archive's manifest

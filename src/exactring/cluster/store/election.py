@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Struct
 
 from exactring.cluster.store.backend import Backend, StoreError
-from exactring.decoding import DECODE_ERRORS
+from exactring.system.decoding import DECODE_ERRORS
 
 LEASE_DURATION_S = 4.0
 POLL_INTERVAL_S = 0.5

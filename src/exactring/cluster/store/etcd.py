@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Struct
 
 from exactring.cluster.store.backend import StoreError
-from exactring.decoding import DECODE_ERRORS
+from exactring.system.decoding import DECODE_ERRORS
 
 # A request to a member whose leader is dying blocks for 7 s; another member answers sooner.
 REQUEST_TIMEOUT_S = 1.0

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from exactring.cluster.store.backend import StoreError
 from exactring.errors import ExactringError, InputError
-from exactring.files import create_directory, open_output
+from exactring.system.files import create_directory, open_output
 
 LOCK_TIMEOUT_S = 1.0
 # The statements here are constant, so SQLITE_ERROR means a damaged schema or header.

@@ -10,7 +10,6 @@ from typing import NoReturn
 
 import numpy as np
 
-from exactring.checkpoint.manifest import HASH_SIZE, hash_chunk_state
 from exactring.cluster.network.chunk_transfer import (
     PeerRequest,
     RecordRequest,
@@ -26,6 +25,7 @@ from exactring.errors import CorruptionError, ExactringError, InputError
 from exactring.job.arrays import Batch, Int64Array
 from exactring.object_store import S3Path
 from exactring.step.slice_pass import ReadRecords
+from exactring.storage.checkpoints.manifest import HASH_SIZE, hash_chunk_state
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import open_request_connection
 

@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactring import failpoints
 from exactring.cluster.client import CoordinatorClient, UnavailableError
 from exactring.cluster.protocol import Plan
 from exactring.cluster.settings import WorkerSettings
@@ -27,6 +26,7 @@ from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.object_store import S3Path, parse_path
 from exactring.step.slice_pass import ReadRecords
+from exactring.system import failpoints
 
 SHARD_DIRECTORY = "shards"
 # A slow disk is not a stuck one, so the watchdog sees progress at least this often.

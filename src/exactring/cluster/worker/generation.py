@@ -6,7 +6,6 @@ from collections.abc import Callable
 
 import numpy as np
 
-from exactring import failpoints
 from exactring.cluster.protocol import (
     FailureCause,
     GenerationFailed,
@@ -15,7 +14,6 @@ from exactring.cluster.protocol import (
     Start,
     decode_plan,
 )
-from exactring.cluster.record import Failure
 from exactring.cluster.worker.cancellation import Cancellation, CancelledError
 from exactring.cluster.worker.checked_records import CheckedRecords
 from exactring.cluster.worker.engine import Engine, get_dataset
@@ -32,14 +30,16 @@ from exactring.cluster.worker.state.prefetch import Prefetch
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.cluster.worker.state.saving import SaveFlags, Saver
 from exactring.cluster.worker.step_loop import StepLoop, UnconfirmedOverflowError
-from exactring.collective.plan import RingMember, RingPlan
 from exactring.errors import CorruptionError, ExactringError, MismatchError, OverflowRefusal
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_job
+from exactring.object_store.transient_errors import is_transient_error
+from exactring.step.collective.plan import RingMember, RingPlan
 from exactring.step.executor import StepExecutor
 from exactring.step.pipeline import SliceSource
 from exactring.step.recomputation import add_checking_holders
-from exactring.transient_errors import is_transient_error
+from exactring.storage.commit_record import Failure
+from exactring.system import failpoints
 from exactring.transport.endpoint import Endpoint
 from exactring.transport.errors import ChecksumError, LinkError, RingAborted, RingError
 from exactring.transport.relays import RELAY_TABLE

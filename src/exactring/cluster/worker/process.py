@@ -8,15 +8,7 @@ import signal
 import time
 from functools import partial
 
-from exactring import failpoints
 from exactring.cluster import protocol
-from exactring.cluster.disk.history import HistoryStore
-from exactring.cluster.disk.inactive_runs import (
-    enter_directory,
-    store_new_run_summary,
-    store_run_summary,
-)
-from exactring.cluster.disk.ledger_spool import LedgerSpool, encode_page
 from exactring.cluster.handover.peer_book import set_job_running
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.processes import (
@@ -25,7 +17,6 @@ from exactring.cluster.processes import (
     LEADER_LOST_EXIT_CODE,
     UNRELEASED_EXIT_CODE,
 )
-from exactring.cluster.record import MachineId
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.allocator import configure_allocator
 from exactring.cluster.worker.engine import delete_caches
@@ -50,7 +41,16 @@ from exactring.cluster.worker.threads import RESTART_EXIT_CODE, SerialThread
 from exactring.cluster.worker.training_thread import TrainingThread
 from exactring.errors import InputError
 from exactring.kernels.threads import ThreadPool
-from exactring.locks import compute_directory_id
+from exactring.storage.commit_record import MachineId
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.inactive_runs import (
+    enter_directory,
+    store_new_run_summary,
+    store_run_summary,
+)
+from exactring.storage.directories.ledger_spool import LedgerSpool, encode_page
+from exactring.system import failpoints
+from exactring.system.locks import compute_directory_id
 
 BLOCKED_RESTART_TIMEOUT_FACTOR = 60  # failure timeouts; only a new process ends a deadlock
 LISTING_CHECK_INTERVAL = 0.4  # failure timeouts

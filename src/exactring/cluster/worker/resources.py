@@ -5,12 +5,12 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from exactring.cluster.control.health.heartbeats import HEARTBEAT_INTERVAL
-from exactring.cluster.disk.history import HistoryStore
 from exactring.cluster.protocol import WorkerMessage
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, WorkerSettings
 from exactring.cluster.worker.threads import SerialThread
 from exactring.cluster.worker.watchdog import Watchdog
 from exactring.kernels.threads import ThreadPool
+from exactring.storage.directories.history import HistoryStore
 from exactring.transport.endpoint import TlsContexts
 
 # Sends on one particular connection, from any thread. It does nothing once that is closed, so an

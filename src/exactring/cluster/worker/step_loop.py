@@ -6,8 +6,6 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
-from exactring import failpoints
-from exactring.cluster.disk.inactive_runs import mark_run_resumed
 from exactring.cluster.protocol import (
     FirstStepCompleted,
     GenerationEnded,
@@ -21,12 +19,14 @@ from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.cluster.worker.state.saving import SaveFlags, Saver, is_save_due
 from exactring.errors import MismatchError
 from exactring.job.layout import Layout
-from exactring.ledger.comparison import describe_mismatch
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.step_summary import summarize_step
 from exactring.step.executor import StepExecutor
 from exactring.step.ledger_entries import build_start_entry, build_step_entry
 from exactring.step.pipeline import SliceSource, StepPipeline
+from exactring.storage.directories.inactive_runs import mark_run_resumed
+from exactring.storage.ledger.comparison import describe_mismatch
+from exactring.system import failpoints
 
 _STEP_TIME_DECAY = 0.75
 

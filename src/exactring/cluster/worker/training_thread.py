@@ -2,7 +2,6 @@
 
 from contextlib import suppress
 
-from exactring import failpoints
 from exactring.cluster import protocol
 from exactring.cluster.handover.peer_book import PeerBook
 from exactring.cluster.handover.receiver import CopyReceiver
@@ -33,8 +32,9 @@ from exactring.cluster.worker.state.prefetch import serve_deltas
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.cluster.worker.threads import SerialThread
 from exactring.datasets.dataset import DatasetSource
-from exactring.files import open_output
 from exactring.job.layout import Layout
+from exactring.system import failpoints
+from exactring.system.files import open_output
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import Endpoint
 

@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterable
 
 from exactring.datasets.manifest import NumericColumn
-from exactring.ingest.tables.arrow_types import SECONDS_PER_DAY
+from exactring.ingest.sources.arrow_types import SECONDS_PER_DAY
 
 _DAYS_PER_YEAR = 365.25
 _EARLIEST_YEAR, _LATEST_YEAR = 1900, 2100

@@ -34,10 +34,10 @@ from exactring.ingest.distributions.value_statistics import (
     measure_values,
 )
 from exactring.ingest.features import Features, Float32Array
-from exactring.ingest.fitting.checks.sentinels import find_outside_code
+from exactring.ingest.fit.checks.sentinels import find_outside_code
 from exactring.ingest.options import convert_to_builtin, normalize_name
-from exactring.ingest.tables.request import build_missing_column_error
-from exactring.ingest.tables.sources import Warn
+from exactring.ingest.sources.listing import Warn
+from exactring.ingest.sources.request import build_missing_column_error
 from exactring.ingest.training_profile import MAX_CHECKED_SHARE, TrainingProfile
 from exactring.job.arrays import MISSING_LEVEL, Batch, Int64Array
 

@@ -6,7 +6,7 @@ import numpy as np
 
 from exactring.ingest.distributions.drift import DriftCheck, DriftError
 from exactring.ingest.distributions.histograms import allocate_histograms
-from exactring.ingest.tables.sources import Warn
+from exactring.ingest.sources.listing import Warn
 from exactring.ingest.training_profile import TrainingProfile
 from exactring.job.arrays import Batch
 from exactring.numerics.sampling.excluded_records import ExcludedRecords

@@ -8,10 +8,10 @@ from decimal import Decimal
 import numpy as np
 from numpy.typing import NDArray
 
-from exactring.decimal_contexts import build_context
 from exactring.job.arrays import Int32Array, Int64Array
 from exactring.job.layout import ERROR_FRACTION
 from exactring.numerics.model.formats import LOGIT_FRACTION, LOGIT_LIMIT, LOSS_FRACTION
+from exactring.system.decimal_contexts import build_context
 
 _PROBABILITY_FRACTION = 40
 _CONTEXT = build_context(19)  # one machine word; a test compares the tables with 50 digits

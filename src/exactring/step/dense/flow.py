@@ -7,13 +7,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from exactring import failpoints
-from exactring.codec.packing import MalformedFrame, compute_packed_limit
-from exactring.collective.dataflow import Graph
-from exactring.collective.routes import NO_PEER, Hops, Mask, Phase
-from exactring.collective.topology import NO_TILE, Tiling
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
+from exactring.step.codec.packing import compute_packed_limit
+from exactring.step.collective.dataflow import Graph
+from exactring.step.collective.routes import NO_PEER, Hops, Mask, Phase
+from exactring.step.collective.topology import NO_TILE, Tiling
 from exactring.step.context import PEERS_READY, RingContext, get_layer_event
 from exactring.step.dense.frame_coalescer import FrameCoalescer
 from exactring.step.dense.pipeline import Action, ChunkBatch, Total, process_chunks
@@ -21,6 +20,8 @@ from exactring.step.dense.waves import assign_waves
 from exactring.step.factors.flow import FACTORS_READY, FactorFlow, create_group_flow
 from exactring.step.factors.replicas import create_replica_flow
 from exactring.step.factors.tiling import choose_factor_replicated_chunks, describe_cluster
+from exactring.system import failpoints
+from exactring.transport.errors import MalformedFrame
 from exactring.transport.frames import FrameKey, Kind
 from exactring.transport.link_io import URGENT
 

@@ -10,11 +10,11 @@ from typing import Any
 
 import numpy as np
 
-from exactring.codec.packing import MalformedFrame
-from exactring.codec.parts import SIZE_BYTES, join_frame, split_frame
-from exactring.collective.dataflow import Decoded, Graph
 from exactring.job.arrays import Bytes, Int64Array
+from exactring.step.codec.parts import SIZE_BYTES, join_frame, split_frame
+from exactring.step.collective.dataflow import Decoded, Graph
 from exactring.step.context import RingContext
+from exactring.transport.errors import MalformedFrame
 from exactring.transport.frames import FrameKey
 from exactring.transport.link_io import URGENT
 

@@ -9,14 +9,6 @@ from typing import Any, NamedTuple
 import numpy as np
 from numba import types
 
-from exactring.codec.checksums import checksum_bytes
-from exactring.codec.packing import (
-    add_packed,
-    checksum_sums,
-    compute_checksum_and_total,
-    pack_with_buffer,
-)
-from exactring.codec.parts import get_part, set_part
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
 from exactring.kernels.ir.clock import read_clock_ns
@@ -33,6 +25,14 @@ from exactring.numerics.model.gradients.weight_gradients import (
     compute_gradients,
 )
 from exactring.numerics.optimizer.update import STATE_ARRAYS_TYPE, StateArrays, update_chunks
+from exactring.step.codec.checksums import checksum_bytes
+from exactring.step.codec.packing import (
+    add_packed,
+    checksum_sums,
+    compute_checksum_and_total,
+    pack_with_buffer,
+)
+from exactring.step.codec.parts import get_part, set_part
 
 _DIFFERENCES_START = 8 * CHUNK_VALUE_COUNT  # in scratch memory, after the sums
 _BUFFER_START = _DIFFERENCES_START + 4 * CHUNK_VALUE_COUNT

@@ -9,11 +9,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactring.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling
 from exactring.job.layout import CHUNK_VALUE_COUNT, Layout
 from exactring.job.spec import Job
 from exactring.kernels.buffers import round_up
 from exactring.kernels.gemm import PANEL_WIDTH
+from exactring.step.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling
 from exactring.step.factors.tiling import ClusterShape
 
 # More waves overlap the wire with more computation, and fewer need fewer frames

@@ -7,10 +7,6 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from exactring import failpoints
-from exactring.codec.packing import MalformedFrame, compute_packed_limit
-from exactring.collective.factor_routes import FactorFrame, list_factor_frames, list_subgroups
-from exactring.collective.topology import NO_TILE, Tiling, Topology
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import TILE_SIZE, Layout
 from exactring.kernels.gemm import PANEL_WIDTH
@@ -20,9 +16,14 @@ from exactring.numerics.model.gradients.tile_operands import (
     find_first_columns,
 )
 from exactring.numerics.model.gradients.weight_gradients import GradientInputs
+from exactring.step.codec.packing import compute_packed_limit
+from exactring.step.collective.factor_routes import FactorFrame, list_factor_frames, list_subgroups
+from exactring.step.collective.topology import NO_TILE, Tiling, Topology
 from exactring.step.context import PEERS_READY, RingContext, get_layer_event
 from exactring.step.dense.frame_coalescer import FrameCoalescer
 from exactring.step.factors.strips import PANELS_PER_STRIP, Side, pack_strips, unpack_strips
+from exactring.system import failpoints
+from exactring.transport.errors import MalformedFrame
 from exactring.transport.frames import FrameKey, Kind
 
 FACTORS_READY = "factors ready"  # the event after which FactorFlow.gradients is valid

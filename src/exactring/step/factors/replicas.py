@@ -7,8 +7,8 @@ checksum of the replicas' totals then compares two computations (journal/one-hos
 
 import numpy as np
 
-from exactring.collective.factor_routes import FactorFrame
-from exactring.collective.routes import Mask
+from exactring.step.collective.factor_routes import FactorFrame
+from exactring.step.collective.routes import Mask
 from exactring.step.context import RingContext
 from exactring.step.dense.frame_coalescer import FrameCoalescer
 from exactring.step.factors.flow import FactorFlow

@@ -10,9 +10,6 @@ from typing import Any
 import numpy as np
 from numba import types
 
-from exactring.codec.checksums import checksum_bytes
-from exactring.codec.packing import add_packed, pack_values
-from exactring.codec.parts import get_part, set_part
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import TILE_SIZE
 from exactring.kernels.gemm import PANEL_WIDTH, QUAD_BYTES
@@ -25,6 +22,9 @@ from exactring.numerics.model.gradients.weight_gradients import (
     PackedOperands,
     plan_passes,
 )
+from exactring.step.codec.checksums import checksum_bytes
+from exactring.step.codec.packing import add_packed, pack_values
+from exactring.step.codec.parts import get_part, set_part
 
 PANELS_PER_STRIP = TILE_SIZE // PANEL_WIDTH
 _CHECKSUM, _MALFORMED_COUNT = range(2)

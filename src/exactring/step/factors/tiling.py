@@ -11,13 +11,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactring.collective.plan import RingPlan
-from exactring.collective.routes import Mask
-from exactring.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import TILE_SIZE, Layout
 from exactring.job.spec import Job
 from exactring.numerics.model.gradients.keep_probability import estimate_backward_share
+from exactring.step.collective.plan import RingPlan
+from exactring.step.collective.routes import Mask
+from exactring.step.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling
 from exactring.step.factors.traffic import (
     PACKED_FACTOR_BYTES,
     PACKED_SUM_BYTES,

@@ -10,11 +10,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactring.collective.factor_routes import count_subgroups
-from exactring.collective.offset_trees import RING_SIZE, build_offset_trees
-from exactring.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling, count_max_parts
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout
+from exactring.step.collective.factor_routes import count_subgroups
+from exactring.step.collective.offset_trees import RING_SIZE, build_offset_trees
+from exactring.step.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling, count_max_parts
 
 PACKED_SUM_BYTES = 2.1
 PACKED_FACTOR_BYTES = 0.65  # about half of the values are zero, and cost one bit of a mask

@@ -6,13 +6,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from exactring.codec import packing
-from exactring.codec.packing import MalformedFrame
 from exactring.job.arrays import Bytes, Int64Array, SparseRows
 from exactring.job.layout import Layout
 from exactring.kernels.jit import compile_kernel, inline_kernel
 from exactring.kernels.random import draw_bits
+from exactring.step.codec import packing
 from exactring.step.rows.routes import Mask
+from exactring.transport.errors import MalformedFrame
 
 _PREFIX = struct.Struct("<QQ")  # row count, bytes of the packed row gaps
 _VALUE_TYPES = ("int64", "uint8")

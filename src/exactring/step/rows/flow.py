@@ -11,20 +11,19 @@ from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
-from exactring import failpoints
-from exactring.codec.packing import MalformedFrame
-from exactring.collective.dataflow import Graph
 from exactring.errors import CorruptionError
 from exactring.job.arrays import Bytes, SparseRows
 from exactring.kernels.random import MASK_64
 from exactring.numerics.model.gradients.embedding_gradients import NO_ROWS
+from exactring.step.collective.dataflow import Graph
 from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
 from exactring.step.rows import requests as row_requests
 from exactring.step.rows.codec import RowCodec
 from exactring.step.rows.requests import RowRequest
 from exactring.step.rows.routes import Mask, RowDelivery, compute_sparse_routes
 from exactring.step.summary import Summary, SummaryTree
-from exactring.transport.errors import ChecksumError, LinkError
+from exactring.system import failpoints
+from exactring.transport.errors import ChecksumError, LinkError, MalformedFrame
 from exactring.transport.frames import FrameKey, Kind
 
 _FORWARD_PRIORITY, _UPDATE_PRIORITY, _LAST_PRIORITY = (0,), (1,), (3,)

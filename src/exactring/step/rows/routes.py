@@ -15,9 +15,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from exactring.collective.plan import RingPlan
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout
+from exactring.step.collective.plan import RingPlan
 
 MAX_PART_COUNT = 3
 # A worker reads the whole slice whose rows it requests, and keeps three slices in memory.

@@ -6,11 +6,11 @@ job revision, a new run begins from the copy (journal/bug-new-stale-voter-revive
 
 from collections.abc import Iterable
 
-from exactring.cluster.control.commit.quorum import count_write_quorum
+from exactring.cluster.consensus.quorum import count_write_quorum
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Roster
 from exactring.cluster.protocol import DeletedRun, MachineState
-from exactring.cluster.record import CommitRecord, Membership
+from exactring.storage.commit_record import CommitRecord, Membership
 
 
 class DeletedRuns:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
-from exactring.cluster.control.commit import quorum
+from exactring.cluster.consensus import quorum
 from exactring.cluster.control.commit.vote_transfers import merge_transfers
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import RecordEpoch, Resign
@@ -14,7 +14,9 @@ from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.membership.foreign_runs import ForeignRuns
 from exactring.cluster.control.roster import STALL_LIMIT, Machine, Roster, Worker
 from exactring.cluster.protocol import MachineState
-from exactring.cluster.record import (
+from exactring.job.revision import find_revision_problem
+from exactring.job.spec import hash_job
+from exactring.storage.commit_record import (
     CommitRecord,
     History,
     LostHead,
@@ -22,9 +24,7 @@ from exactring.cluster.record import (
     VoteTransfer,
     continues_record,
 )
-from exactring.job.revision import find_revision_problem
-from exactring.job.spec import hash_job
-from exactring.ledger.entry import find_broken_link
+from exactring.storage.ledger.entry import find_broken_link
 
 # Durations, as multiples of the failure timeout.
 NEW_RUN_QUIET_PERIOD = 0.2

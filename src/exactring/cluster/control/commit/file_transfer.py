@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Machine, Roster
-from exactring.cluster.record import History, MachineId, hash_content, list_revision_files
+from exactring.storage.commit_record import History, MachineId, hash_content, list_revision_files
 
 
 def build_store_request(

@@ -9,7 +9,7 @@ from weakref import WeakKeyDictionary
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Machine, Roster
-from exactring.cluster.record import CommitRecord
+from exactring.storage.commit_record import CommitRecord
 
 FAN_OUT = 8
 HEARTBEATS_PER_COPY = 10  # a copy costs every machine several fsyncs, so frequent saves share one

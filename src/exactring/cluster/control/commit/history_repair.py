@@ -1,6 +1,5 @@
 """Finding damage in the leader's copy of the history, and fetching the manifests that it lacks."""
 
-from exactring.checkpoint.manifest import HASH_SIZE, hash_manifest
 from exactring.cluster import protocol
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.context import Context
@@ -8,8 +7,9 @@ from exactring.cluster.control.events import TICK_INTERVAL_S
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.memory_checks import check_entry
 from exactring.cluster.control.roster import Machine, Roster
-from exactring.cluster.record import History
 from exactring.errors import CorruptionError
+from exactring.storage.checkpoints.manifest import HASH_SIZE, hash_manifest
+from exactring.storage.commit_record import History
 
 MAX_REQUESTED_BYTES = 16 << 20
 

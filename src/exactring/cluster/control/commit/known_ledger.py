@@ -3,10 +3,10 @@
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.memory_checks import check_entry
 from exactring.cluster.protocol import MemoryState
-from exactring.cluster.record import History
 from exactring.errors import MismatchError
-from exactring.ledger.comparison import describe_mismatch
-from exactring.ledger.entry import LedgerEntry, find_broken_link
+from exactring.storage.commit_record import History
+from exactring.storage.ledger.comparison import describe_mismatch
+from exactring.storage.ledger.entry import LedgerEntry, find_broken_link
 
 
 class KnownLedger:

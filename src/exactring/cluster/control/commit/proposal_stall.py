@@ -7,8 +7,8 @@ from collections.abc import Sequence
 
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import STALL_LIMIT, Machine
-from exactring.cluster.record import CommitRecord
 from exactring.errors import CorruptionError
+from exactring.storage.commit_record import CommitRecord
 
 # An answer corrects the leader's view of the machine, so an intact leader's next write succeeds.
 MAX_IGNORED_WRITE_COUNT = 10

@@ -7,23 +7,26 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from exactring.checkpoint.manifest import hash_manifest
 from exactring.cluster import protocol
-from exactring.cluster.control.commit.discovery import Head
-from exactring.cluster.control.commit.file_transfer import build_store_request
-from exactring.cluster.control.commit.proposal_stall import ProposalStall
-from exactring.cluster.control.commit.quorum import (
+from exactring.cluster.consensus.quorum import (
     count_required_members,
     find_missing_writers,
     list_predecessors,
 )
+from exactring.cluster.control.commit.discovery import Head
+from exactring.cluster.control.commit.file_transfer import build_store_request
+from exactring.cluster.control.commit.proposal_stall import ProposalStall
 from exactring.cluster.control.commit.voters import SlowVoters, choose_voters, list_zone_members
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.pinned_saves import PinnedSaves
 from exactring.cluster.control.events import Record
 from exactring.cluster.control.memory_checks import ValueChecksum, check_entry
 from exactring.cluster.control.roster import Machine, Roster
-from exactring.cluster.record import (
+from exactring.cluster.settings import Origin
+from exactring.errors import CorruptionError, MismatchError
+from exactring.job.spec import hash_job
+from exactring.storage.checkpoints.manifest import hash_manifest
+from exactring.storage.commit_record import (
     CheckpointId,
     CommitRecord,
     History,
@@ -33,10 +36,7 @@ from exactring.cluster.record import (
     find_first_missing_step,
     hash_content,
 )
-from exactring.cluster.settings import Origin
-from exactring.errors import CorruptionError, MismatchError
-from exactring.job.spec import hash_job
-from exactring.ledger.entry import LedgerEntry
+from exactring.storage.ledger.entry import LedgerEntry
 
 MAX_RECORDED_ABSENT_COUNT = 32  # bounds the record; the leader itself remembers all
 

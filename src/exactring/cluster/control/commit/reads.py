@@ -5,11 +5,11 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from exactring.cluster import protocol
-from exactring.cluster.control.commit.quorum import is_confirmation_quorum
+from exactring.cluster.consensus.quorum import is_confirmation_quorum
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import AnswerRead, RecordEpoch, Resign
 from exactring.cluster.control.roster import Roster, Worker
-from exactring.cluster.record import MachineId, Membership
+from exactring.storage.commit_record import MachineId, Membership
 
 # An unconfirmed read is answered without the head after the longer of these.
 MIN_READ_TIMEOUT_S = 0.7

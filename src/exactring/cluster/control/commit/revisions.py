@@ -7,12 +7,12 @@ from msgspec import UNSET, msgpack
 from msgspec.structs import replace
 
 from exactring.cluster.control.context import Context
-from exactring.cluster.record import EMPTY_HASH, History, hash_content, list_revision_files
 from exactring.datasets.lineage_revisions import find_removed_column, merge_lineages
 from exactring.errors import InputError, MismatchError
 from exactring.job.revision import describe_refusal, find_revision_problem
 from exactring.job.spec import Job, hash_job
-from exactring.ledger.entry import LedgerEntry, hash_job_input
+from exactring.storage.commit_record import EMPTY_HASH, History, hash_content, list_revision_files
+from exactring.storage.ledger.entry import LedgerEntry, hash_job_input
 
 _exclusion_hashes: dict[str, str] = {}  # by the hash of the packed form
 

@@ -12,7 +12,6 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from exactring.checkpoint.manifest import HASH_SIZE, hash_manifest, split_hashes
 from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import encode_listing
 from exactring.cluster.control.commit.known_ledger import KnownLedger
@@ -22,11 +21,12 @@ from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.copies.zones import Domain, has_shared_domain, map_failure_domains
 from exactring.cluster.control.roster import Worker
 from exactring.cluster.protocol import Saved
-from exactring.cluster.record import Failure, History, MachineId
 from exactring.cluster.settings import ReplayedBundle
 from exactring.errors import MismatchError, OverflowRefusal
-from exactring.ledger.comparison import describe_differing_moments
 from exactring.numerics.majority import find_outvoted_ranks
+from exactring.storage.checkpoints.manifest import HASH_SIZE, hash_manifest, split_hashes
+from exactring.storage.commit_record import Failure, History, MachineId
+from exactring.storage.ledger.comparison import describe_differing_moments
 
 # Durations, as multiples of the failure timeout, from when each chunk is in two failure domains.
 SLOW_HOLDER_TIMEOUT_FACTOR = 3  # an archive and the last save wait that long for the other holders

@@ -6,7 +6,7 @@ holder also learns of the next one, and no two leaders count one vote on differe
 
 from collections.abc import Collection, Iterable
 
-from exactring.cluster.record import CommitRecord, MachineId, Membership, VoteTransfer
+from exactring.storage.commit_record import CommitRecord, MachineId, Membership, VoteTransfer
 
 
 def merge_transfers(

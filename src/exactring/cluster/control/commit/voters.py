@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Collection, Sequence
 
-from exactring.cluster.control.commit.quorum import (
+from exactring.cluster.consensus.quorum import (
     ROLLBACK_TOLERANT_MEMBER_COUNT,
     count_read_quorum,
     count_write_quorum,
@@ -16,7 +16,7 @@ from exactring.cluster.control.copies.zones import (
     map_failure_domains,
 )
 from exactring.cluster.control.roster import Machine, is_copying_ledger
-from exactring.cluster.record import MachineId, Membership
+from exactring.storage.commit_record import MachineId, Membership
 
 MIN_VOTER_COUNT = 3
 MAX_VOTER_COUNT = 15

@@ -4,10 +4,10 @@ import math
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from exactring.checkpoint.manifest import hash_manifest
-from exactring.cluster.record import CheckpointId, History
 from exactring.cluster.settings import RunSettings
-from exactring.ledger.entry import LedgerEntry
+from exactring.storage.checkpoints.manifest import hash_manifest
+from exactring.storage.commit_record import CheckpointId, History
+from exactring.storage.ledger.entry import LedgerEntry
 
 # In failure timeouts. The delay doubles with each failed load.
 FIRST_RETRY_DELAY = 0.5

@@ -3,7 +3,7 @@
 from exactring.cluster.chunk_listing import count_listed_chunks
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Roster
-from exactring.cluster.record import CheckpointId, History
+from exactring.storage.commit_record import CheckpointId, History
 
 # In failure timeouts. External copies count as lost if no archive gains a chunk for this long.
 RESTORE_TIMEOUT = 16

@@ -1,6 +1,6 @@
 """Saves that stay on the disks while a reader, for which the run saves too often, copies them."""
 
-from exactring.cluster.record import CheckpointId, CommitRecord
+from exactring.storage.commit_record import CheckpointId, CommitRecord
 
 PIN_DURATION_S = 60.0  # after the last renewal
 MAX_PINNED_SAVE_COUNT = 2  # each takes the disk space of one save

@@ -24,9 +24,9 @@ from exactring.cluster.control.copies.zones import (
 )
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
-from exactring.collective.routes import MACHINE_GROUP_SIZE, NO_PEER
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import CHUNK_VALUE_COUNT, STATE_BYTES_PER_VALUE, Layout
+from exactring.step.collective.routes import MACHINE_GROUP_SIZE, NO_PEER
 
 MIN_HOLDER_COUNT = 2  # a save needs every chunk in two failure domains
 

@@ -19,7 +19,7 @@ from exactring.cluster.control.membership.restore import (
     list_disk_chunks,
 )
 from exactring.cluster.control.roster import Machine, Roster, Worker
-from exactring.cluster.record import CheckpointId, CommitRecord, History
+from exactring.storage.commit_record import CheckpointId, CommitRecord, History
 
 PROMPT_ROUND_COUNT = 3  # after a change of machines; later rounds follow at RETRY_INTERVAL
 RETRY_INTERVAL = 12  # failure timeouts

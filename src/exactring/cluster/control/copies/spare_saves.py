@@ -12,9 +12,9 @@ from typing import NamedTuple
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Machine, Worker
-from exactring.cluster.record import CheckpointId, CommitRecord
 from exactring.cluster.settings import RunOptions
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
+from exactring.storage.commit_record import CheckpointId, CommitRecord
 
 # A tenth of such a cluster is less than a machine, so by default it has one spare copy.
 MAX_SMALL_CLUSTER_SIZE = 5

@@ -13,7 +13,7 @@ from exactring.cluster.control.copies.disk_space import count_reserved_bytes
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.copies.zones import map_failure_domains
 from exactring.cluster.control.roster import Machine, Roster, Worker
-from exactring.cluster.record import CheckpointId, History
+from exactring.storage.commit_record import CheckpointId, History
 
 # Durations, as multiples of the failure timeout.
 ROUND_INTERVAL = 0.4

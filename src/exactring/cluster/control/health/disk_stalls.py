@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.health.findings import Finding
-from exactring.cluster.record import MachineId
+from exactring.storage.commit_record import MachineId
 
 # The operations of a shared hang start, end and are reported at slightly different times.
 MAX_STALL_SKEW = 1  # failure timeouts

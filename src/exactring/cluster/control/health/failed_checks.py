@@ -6,7 +6,7 @@ from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.roster import Roster, Worker
-from exactring.cluster.record import MachineId
+from exactring.storage.commit_record import MachineId
 
 RECOMPUTED_STEP_COUNT = 16  # after a failed check, so that a faulty core shows again soon
 # Only a recomputed step can blame a core. If the fault recurs later, the range grows to reach it.

@@ -7,8 +7,8 @@ from collections.abc import Callable
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.roster import Machine, Roster, Worker, count_computing_workers
-from exactring.cluster.record import Failure, MachineId
 from exactring.errors import InputError
+from exactring.storage.commit_record import Failure, MachineId
 
 MAX_ERRORS_WITHOUT_PROGRESS = 8
 

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from exactring.cluster.record import FindingKind, MachineId
+from exactring.storage.commit_record import FindingKind, MachineId
 
 
 class Finding(NamedTuple):

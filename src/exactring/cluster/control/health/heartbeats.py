@@ -9,7 +9,7 @@ from collections.abc import Collection
 
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
-from exactring.cluster.record import MachineId
+from exactring.storage.commit_record import MachineId
 
 # Durations, as multiples of the failure timeout.
 HEARTBEAT_INTERVAL = 0.2

@@ -6,7 +6,7 @@ from exactring.cluster.control.context import Context
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.membership.generation import Generation
 from exactring.cluster.control.roster import Roster, Worker
-from exactring.cluster.record import MachineId
+from exactring.storage.commit_record import MachineId
 
 # The least blame for a loss before the first step. The third in a row exceeds the tolerance.
 EARLY_LOSS_WEIGHT = 0.6

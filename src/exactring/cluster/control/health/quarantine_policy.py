@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.health.findings import Finding
-from exactring.cluster.record import Blame, FindingKind, MachineId
+from exactring.storage.commit_record import Blame, FindingKind, MachineId
 
 REPEAT_WINDOW_IN_TIMEOUTS = 64  # after a quarantine, or its duration if that is longer
 RECENT_CHANGE_COUNT = 3

@@ -3,8 +3,8 @@
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Machine, Roster
-from exactring.cluster.record import CommitRecord, MachineId
 from exactring.job.spec import hash_job
+from exactring.storage.commit_record import CommitRecord, MachineId
 
 
 class ForeignRuns:

@@ -23,10 +23,10 @@ from exactring.cluster.control.membership.restore import FetchPlanner, RestorePo
 from exactring.cluster.control.memory_checks import check_entry
 from exactring.cluster.control.roster import Worker
 from exactring.cluster.protocol import Member, Saved
-from exactring.cluster.record import Retention
-from exactring.collective.routes import NO_PEER
 from exactring.job.arrays import Int32Array
 from exactring.job.spec import Job
+from exactring.step.collective.routes import NO_PEER
+from exactring.storage.commit_record import Retention
 
 # The bytes, per second of the failure timeout, that a machine may send or receive before a
 # generation's first step. Larger moves of embedding chunks happen while the generation trains, at

@@ -8,14 +8,14 @@ import itertools
 from dataclasses import dataclass, field
 
 from exactring.cluster import protocol
+from exactring.cluster.consensus.quorum import count_write_quorum
 from exactring.cluster.control.commit.publisher import Publisher
-from exactring.cluster.control.commit.quorum import count_write_quorum
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.membership.generation import Generation
 from exactring.cluster.control.membership.peer_lists import PeerLists, describe_peer
 from exactring.cluster.control.roster import Machine, Worker
 from exactring.cluster.control.term_state import TermState
-from exactring.cluster.record import MachineId, Membership
+from exactring.storage.commit_record import MachineId, Membership
 
 BATCH_WAIT_IN_TIMEOUTS = 0.1  # for the notices of a machine's other workers, and of other machines
 RECONNECT_WAIT_IN_TIMEOUTS = 1  # after a join or a loss, before too few machines are taken to stay

@@ -29,10 +29,10 @@ from exactring.cluster.control.membership.restore import RestorePoint, choose_re
 from exactring.cluster.control.membership.survey import Survey
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.protocol import GenerationFailed, MemoryState
-from exactring.cluster.record import Failure, MachineId
 from exactring.errors import InputError, MismatchError, OverflowRefusal
 from exactring.job.spec import hash_job
 from exactring.numerics.optimizer.coefficients import check_min_codes
+from exactring.storage.commit_record import Failure, MachineId
 
 # Each generation that trains without publishing leaves a save that only a publication deletes.
 MAX_ABANDONED_SAVES = 2

@@ -6,12 +6,12 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Literal
 
-from exactring.checkpoint.manifest import HASH_SIZE
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoint
 from exactring.cluster.control.roster import Machine
 from exactring.cluster.protocol import Fetch, MemoryState
-from exactring.cluster.record import CheckpointId, History
+from exactring.storage.checkpoints.manifest import HASH_SIZE
+from exactring.storage.commit_record import CheckpointId, History
 
 MemoryAction = Literal["keep", "commit", "discard"]
 SourceKind = Literal["memory", "disk", "origin", "initial"]

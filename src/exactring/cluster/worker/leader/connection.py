@@ -23,7 +23,7 @@ from exactring.cluster.network.connector import UserCheckingConnector
 from exactring.cluster.network.fragments import SUBPROTOCOL, MessageFraming
 from exactring.cluster.processes import INTERVAL_REPLAY_EXIT_CODE
 from exactring.cluster.worker.resources import Resources, Send
-from exactring.decoding import DECODE_ERRORS
+from exactring.system.decoding import DECODE_ERRORS
 
 # Durations, as multiples of the failure timeout.
 RETRY_INTERVAL = 0.03  # doubles after each round of attempts, up to the limit of _draw_delay_s

@@ -24,11 +24,11 @@ from exactring.cluster.handover.peer_book import (
 from exactring.cluster.handover.peer_client import PeerClient
 from exactring.cluster.handover.sender import CopySender
 from exactring.cluster.handover.votes import balance_votes
-from exactring.cluster.record import MachineId
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.saving import SaveFlags
 from exactring.cluster.worker.threads import SerialThread
 from exactring.cluster.worker.training_thread import TrainingThread
+from exactring.storage.commit_record import MachineId
 
 SAVE_TIMEOUT_IN_TIMEOUTS = 4
 SUCCESSOR_WAIT_IN_TIMEOUTS = 0.4  # for another coordinator, after the leader's planned exit

@@ -5,13 +5,13 @@ import random
 import time
 from contextlib import closing, suppress
 
-from exactring.background import start_daemon_call
 from exactring.cluster.control.health.heartbeats import INTERVALS_PER_LEADER_TIMEOUT
 from exactring.cluster.handover.peer_book import read_peers
 from exactring.cluster.handover.peer_client import receive_value, send_value
 from exactring.cluster.network.chunk_transfer import JobEndRequest, send_request
 from exactring.cluster.protocol import Peer
 from exactring.cluster.worker.resources import Resources
+from exactring.system.background import start_daemon_call
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import open_request_connection
 

@@ -8,10 +8,12 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from exactring import failpoints
 from exactring.cluster import protocol
-from exactring.cluster.disk.blobs import DamagedHistoryError
-from exactring.cluster.disk.inactive_runs import (
+from exactring.cluster.worker.engine import delete_caches
+from exactring.cluster.worker.resources import Resources, Send
+from exactring.cluster.worker.threads import RESTART_EXIT_CODE
+from exactring.storage.directories.blobs import DamagedHistoryError
+from exactring.storage.directories.inactive_runs import (
     describe_runs,
     free_exported_runs,
     is_switch_requested,
@@ -19,10 +21,8 @@ from exactring.cluster.disk.inactive_runs import (
     request_switch,
     retry_on_full_disk,
 )
-from exactring.cluster.disk.ledger_spool import LedgerSpool
-from exactring.cluster.worker.engine import delete_caches
-from exactring.cluster.worker.resources import Resources, Send
-from exactring.cluster.worker.threads import RESTART_EXIT_CODE
+from exactring.storage.directories.ledger_spool import LedgerSpool
+from exactring.system import failpoints
 
 _logger = logging.getLogger(__name__)
 

@@ -3,7 +3,6 @@
 import logging
 from collections.abc import Callable
 
-from exactring import failpoints
 from exactring.cluster.protocol import Plan, Prepare, Prepared
 from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.leader.probation import ProbationError, probe_addresses, run_probation
@@ -11,6 +10,7 @@ from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.prefetch import Prefetch
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.job.layout import Layout
+from exactring.system import failpoints
 
 _logger = logging.getLogger(__name__)
 

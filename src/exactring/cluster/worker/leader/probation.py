@@ -9,17 +9,17 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from exactring import failpoints
 from exactring.cluster.protocol import Plan, Probation
-from exactring.cluster.record import Retention
 from exactring.cluster.worker.engine import Engine, load_bitmaps
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.errors import ExactringError
-from exactring.files import write_durably
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.kernels.backend import run_known_answer_test
+from exactring.storage.commit_record import Retention
+from exactring.system import failpoints
+from exactring.system.files import write_durably
 from exactring.transport.endpoint import open_request_connection
 
 _SAMPLED_RECORD_COUNT = 16

@@ -10,7 +10,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-from exactring.background import start_daemon_call
 from exactring.cluster.network.chunk_transfer import DatasetRequest, PageRequest
 from exactring.cluster.worker.cancellation import CancelledError
 from exactring.cluster.worker.pages.page_exchange import PageExchange, Peers
@@ -29,6 +28,7 @@ from exactring.errors import ExactringError
 from exactring.job.spec import Job
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import StoreUnavailableError
+from exactring.system.background import start_daemon_call
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import TlsContexts
 

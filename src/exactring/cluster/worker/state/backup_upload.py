@@ -8,21 +8,21 @@ import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 
-from exactring import failpoints
-from exactring.checkpoint.chunk_file import ChunkLocation
-from exactring.checkpoint.manifest import hash_chunk_state
-from exactring.checkpoint.store import CheckpointStore
-from exactring.cluster.backup.shards import (
+from exactring.cluster.protocol import ChunksUploaded, UploadChunks
+from exactring.cluster.worker.resources import Send
+from exactring.errors import ExactringError
+from exactring.object_store import parse_path
+from exactring.storage.backups.shards import (
     CHECKPOINTS_NAME,
     ShardStore,
     is_backup,
     write_file,
 )
-from exactring.cluster.protocol import ChunksUploaded, UploadChunks
-from exactring.cluster.record import Shard
-from exactring.cluster.worker.resources import Send
-from exactring.errors import ExactringError
-from exactring.object_store import parse_path
+from exactring.storage.checkpoints.chunk_file import ChunkLocation
+from exactring.storage.checkpoints.manifest import hash_chunk_state
+from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.commit_record import Shard
+from exactring.system import failpoints
 
 MAX_SHARD_BYTES = 16 << 20
 

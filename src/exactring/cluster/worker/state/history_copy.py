@@ -7,12 +7,12 @@ from contextlib import closing
 import msgspec
 
 from exactring.cluster import protocol
-from exactring.cluster.disk.blobs import DamagedHistoryError
-from exactring.cluster.disk.history import HistoryDelta
 from exactring.cluster.network.chunk_transfer import HistoryRequest, send_request
 from exactring.cluster.network.fragments import append_checksum, remove_checksum
 from exactring.cluster.worker.resources import Resources, Send
-from exactring.decoding import DECODE_ERRORS
+from exactring.storage.directories.blobs import DamagedHistoryError
+from exactring.storage.directories.history import HistoryDelta
+from exactring.system.decoding import DECODE_ERRORS
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import open_request_connection
 

@@ -6,12 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
-from exactring import failpoints
-from exactring.checkpoint.chunk_file import ChunkState
-from exactring.checkpoint.manifest import split_hashes
-from exactring.checkpoint.model_file import group_by_band
-from exactring.checkpoint.parent_model import ParentModel
-from exactring.cluster.backup.shards import open_checkpoints
 from exactring.cluster.network.chunk_transfer import (
     DiskRequest,
     MemoryRequest,
@@ -26,6 +20,12 @@ from exactring.errors import ExactringError, InputError
 from exactring.job.layout import Layout
 from exactring.numerics.held_state import HeldState
 from exactring.object_store import parse_path
+from exactring.storage.backups.shards import open_checkpoints
+from exactring.storage.checkpoints.chunk_file import ChunkState
+from exactring.storage.checkpoints.manifest import split_hashes
+from exactring.storage.checkpoints.model_file import group_by_band
+from exactring.storage.checkpoints.parent_model import ParentModel
+from exactring.system import failpoints
 from exactring.transport.endpoint import open_request_connection
 from exactring.transport.errors import LinkError, is_resource_error
 

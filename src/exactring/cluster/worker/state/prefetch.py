@@ -12,16 +12,16 @@ import time
 from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from exactring import failpoints
-from exactring.checkpoint.chunk_file import MAX_CHUNK_BYTES
 from exactring.cluster.network.chunk_transfer import DeltaRequest, receive_request, send_request
 from exactring.cluster.protocol import Fetch
 from exactring.cluster.worker.cancellation import Cancellation
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
-from exactring.codec.block_deltas import DeltaDecoder, DeltaEncoder, compute_delta_limit
 from exactring.job.arrays import Bytes
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
+from exactring.step.codec.block_deltas import DeltaDecoder, DeltaEncoder, compute_delta_limit
+from exactring.storage.checkpoints.chunk_file import MAX_CHUNK_BYTES
+from exactring.system import failpoints
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import open_request_connection
 

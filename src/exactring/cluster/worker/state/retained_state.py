@@ -5,13 +5,13 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
-from exactring import failpoints
 from exactring.cluster.protocol import MemoryState, Plan, Start
 from exactring.job.arrays import Bytes
 from exactring.job.layout import Layout
 from exactring.job.spec import Job, hash_job
-from exactring.ledger.entry import LedgerEntry
 from exactring.numerics.held_state import HeldState
+from exactring.storage.ledger.entry import LedgerEntry
+from exactring.system import failpoints
 
 
 class RetainedTrainingState:

@@ -13,13 +13,13 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from exactring import failpoints
-from exactring.checkpoint.chunk_file import ChunkState
-from exactring.checkpoint.manifest import hash_chunk_state
 from exactring.cluster.protocol import DiskFailed, Published, Saved
 from exactring.cluster.worker.cancellation import Cancellation, CancelledError
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.numerics.held_state import HeldState
+from exactring.storage.checkpoints.chunk_file import ChunkState
+from exactring.storage.checkpoints.manifest import hash_chunk_state
+from exactring.system import failpoints
 
 MIN_INTERVAL_S = 0.25
 MAX_INTERVAL_S = 30.0

@@ -4,10 +4,10 @@ import contextlib
 import shutil
 from collections import defaultdict
 
-from exactring.checkpoint.chunk_file import ChunkLocation
 from exactring.cluster import protocol
 from exactring.cluster.network.chunk_transfer import fetch_disk_chunks
 from exactring.cluster.worker.resources import Resources
+from exactring.storage.checkpoints.chunk_file import ChunkLocation
 
 _Addresses = dict[int, list[tuple[str, int]]]  # of the machines that keep each chunk
 

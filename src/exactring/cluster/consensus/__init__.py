@@ -1,0 +1,1 @@
+"""Commit records, quorums, and the discovery of the head."""

@@ -1,0 +1,1 @@
+"""What earlier releases stored: their frozen readers, and migrations."""

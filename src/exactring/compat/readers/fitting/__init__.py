@@ -1,0 +1,1 @@
+"""The passes of `prepare` in reader versions 1 to 4."""

@@ -1,0 +1,1 @@
+"""Key columns, and the exclusions that select records by them."""

@@ -1,0 +1,39 @@
+"""The Parquet types that a reader converts, but that a copy of their column must keep."""
+
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+
+import pyarrow as pa
+
+from exactring.ingest.options import normalize_name
+from exactring.ingest.sources.arrow_reader import read_parquet_schema
+from exactring.ingest.sources.arrow_types import is_byte_type
+from exactring.ingest.sources.listing import Source
+from exactring.ingest.values.periods import get_period_frequency
+
+
+def find_stored_fields(sources: Sequence[Source], names: Collection[str]) -> dict[str, pa.Field]:
+    """Return the field of each of the normalized names that has one such type in all sources."""
+    if not names or any(source.format != "parquet" for source in sources):
+        return {}
+    fields = defaultdict[str, list[pa.Field]](list)
+    for schema in filter(None, map(read_parquet_schema, sources)):
+        by_name = {normalize_name(field.name): field for field in schema}
+        for name in names:
+            field = by_name.get(name, pa.field(name, pa.string()))  # a partition value is text
+            if pa.types.is_dictionary(field.type):
+                field = field.with_type(field.type.value_type)
+            if not pa.types.is_null(field.type):
+                fields[name].append(field.with_nullable(True))
+    merged = {name: _merge_fields(items) for name, items in fields.items()}
+    return {name: field for name, field in merged.items() if field is not None}
+
+
+def _merge_fields(fields: Sequence[pa.Field]) -> pa.Field | None:
+    first, frequency = fields[0], get_period_frequency(fields[0])
+    are_equal = all(x.type == first.type and get_period_frequency(x) == frequency for x in fields)
+    if all(is_byte_type(field.type) for field in fields):
+        is_writable = are_equal and first.type != pa.binary_view()
+        return first if is_writable else first.with_type(pa.large_binary())
+    is_converted = isinstance(first.type, pa.BaseExtensionType | pa.DurationType) or frequency
+    return first if are_equal and is_converted else None

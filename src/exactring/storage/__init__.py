@@ -1,0 +1,1 @@
+"""What a run stores: checkpoints, the ledger, directories and backups."""

@@ -1,0 +1,116 @@
+"""model.safetensors: the int32 master weights, with the same bytes for every run of a job.
+
+The header is encoded here, because the safetensors library needs all tensors in memory and
+does not specify its key order or padding.
+"""
+
+import itertools
+import json
+import struct
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import numpy as np
+
+from exactring.datasets.bundle_files import HashingReader
+from exactring.errors import InputError, MismatchError
+from exactring.job.arrays import Int32Array
+from exactring.job.layout import MASTER_FRACTION, Layout
+from exactring.object_store import S3Path
+from exactring.system.files import replace_durably
+
+MODEL_FILE_NAME = "model.safetensors"
+MODEL_FORMAT_VERSION = 1
+_MASTER_TYPE = np.dtype("<i4")
+
+
+def write_model_file(directory: Path, layout: Layout, masters: Iterable[Int32Array]) -> None:
+    """Write the master weights of all chunks, given in chunk order."""
+    tiles = zip(layout.chunks, masters, strict=True)
+    with replace_durably(directory / MODEL_FILE_NAME) as file:
+        file.write(_encode_header(layout))
+        for _, band in itertools.groupby(tiles, lambda t: (t[0].tensor_index, t[0].row_start)):
+            rows = np.hstack([master.reshape(chunk.row_count, -1) for chunk, master in band])
+            file.write(rows.astype(_MASTER_TYPE, copy=False).data)
+
+
+class ModelFile:
+    """Random access to the chunks of a model file whose tensors are exactly those of layout.
+
+    If stream is given, it is that file, and all chunks must be read once and in order.
+    """
+
+    def __init__(
+        self, directory: Path, layout: Layout, stream: HashingReader | None = None
+    ) -> None:
+        self._path = directory / MODEL_FILE_NAME
+        self._layout, self._stream = layout, stream
+        header = _encode_header(layout)
+        self._offsets = [len(header) + offset for offset in _compute_offsets(layout)]
+        try:
+            if stream is None and isinstance(self._path, S3Path):
+                self._path = self._path.pin_version()
+            byte_count = stream.byte_count if stream else self._path.stat().st_size
+            actual = self._read_bytes(0, len(header)), byte_count
+        except OSError as error:
+            raise InputError(f"cannot read the model file: {error}") from error
+        if actual != (header, self._offsets[-1]):
+            raise InputError(f"{self._path} does not have the tensor shapes of the job")
+
+    def read_chunks(self, chunk_indices: Iterable[int]) -> Iterator[Int32Array]:
+        """Yield each chunk's master weights, flat and row-major. The caller checks their hash.
+
+        Consecutive chunks of one band share a read. Thread-safe.
+        """
+        for band in group_by_band(self._layout, chunk_indices):
+            first = self._layout.chunks[band[0]]
+            rows = self.read_rows(first.tensor_index, first.row_start, first.row_count)
+            for index in band:
+                yield np.array(rows[:, self._layout.chunks[index].slices[1]], np.int32).reshape(-1)
+
+    def read_rows(self, tensor_index: int, row_start: int, row_count: int) -> Int32Array:
+        """Return whole rows of one tensor, read-only."""
+        width = self._layout.tensors[tensor_index].column_count
+        row_bytes = width * _MASTER_TYPE.itemsize
+        offset = self._offsets[tensor_index] + row_start * row_bytes
+        content = self._read_bytes(offset, row_count * row_bytes)
+        if len(content) != row_count * row_bytes:
+            raise MismatchError(f"{self._path} was truncated while it was being read")
+        return np.frombuffer(content, _MASTER_TYPE).reshape(row_count, width)
+
+    def _read_bytes(self, offset: int, byte_count: int) -> bytes:
+        if self._stream is not None:
+            return self._stream.read(byte_count)
+        with self._path.open("rb", buffering=0) as file:
+            file.seek(offset)
+            return file.read(byte_count)
+
+
+def group_by_band(layout: Layout, chunk_indices: Iterable[int]) -> list[list[int]]:
+    """Split chunk_indices into runs of chunks that cover the same rows of one tensor."""
+
+    def get_band(chunk_index: int) -> tuple[int, int]:
+        return layout.chunks[chunk_index].tensor_index, layout.chunks[chunk_index].row_start
+
+    return [list(band) for _, band in itertools.groupby(chunk_indices, get_band)]
+
+
+def _compute_offsets(layout: Layout) -> list[int]:
+    sizes = (t.row_count * t.column_count * _MASTER_TYPE.itemsize for t in layout.tensors)
+    return [0, *itertools.accumulate(sizes)]
+
+
+def _encode_header(layout: Layout) -> bytes:
+    header: dict[str, object] = {
+        "__metadata__": {
+            "format_version": str(MODEL_FORMAT_VERSION),
+            "fraction_bits": str(MASTER_FRACTION),
+        }
+    }
+    extents = itertools.pairwise(_compute_offsets(layout))
+    for tensor, extent in zip(layout.tensors, extents, strict=True):
+        shape = tensor.row_count, tensor.column_count
+        header[tensor.name] = {"dtype": "I32", "shape": shape, "data_offsets": extent}
+    text = json.dumps(header, separators=(",", ":")).encode()
+    text += b" " * (-len(text) % 8)
+    return struct.pack("<Q", len(text)) + text

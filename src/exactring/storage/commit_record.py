@@ -1,0 +1,198 @@
+"""The commit record: what the machines of a run have agreed is saved."""
+
+import hashlib
+from collections.abc import Sequence
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from exactring.job.spec import Job
+from exactring.storage.ledger.entry import LedgerEntry
+
+Hash = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+Natural = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+EMPTY_HASH = hashlib.sha256().hexdigest()
+
+
+class MachineId(Struct, frozen=True, order=True):
+    name: str
+    disk_id: str
+
+
+Membership = tuple[MachineId, ...]
+
+
+class VoteTransfer(Struct, frozen=True):
+    """holder votes for a machine that left while the run was inactive, and so had no leader."""
+
+    voter_disk_id: str
+    epoch: Natural  # the voter's promise when it left; records of later epochs are not affected
+    number: Natural  # counts the transfers of this vote
+    holder: MachineId
+
+
+class RestoreMarker(Struct, frozen=True):
+    """A file of disk/restore_markers.py."""
+
+    name: str
+    ctime_ns: int
+
+
+class CheckpointId(Struct, frozen=True):
+    step: Natural
+    manifest_hash: Hash
+
+
+class Shard(Struct, frozen=True):
+    """A file of a backup, with the states of some chunks of one step."""
+
+    name: Annotated[str, Meta(pattern=r"\A[0-9a-f-]+\.shard\Z")]
+    chunks: list[tuple[Natural, Natural]]  # chunk index and byte count, in the file's order
+
+    @property
+    def byte_count(self) -> int:
+        return sum(byte_count for _, byte_count in self.chunks)
+
+
+class LostHead(Struct, frozen=True):
+    """A published step whose ledger entries were lost with all voters, and are being recomputed."""
+
+    step: Natural
+    chain_hash: Hash
+
+
+class Failure(Struct, frozen=True):
+    exit_code: int
+    message: str
+
+
+FindingKind = Literal[
+    "unusable",  # it cannot work now: its disk, its history, its data or its probation has failed
+    "hung",  # the same, and reported again at least once per failure timeout while that holds
+    "error",  # an unexpected exception
+    "broken_links",
+    "late_sender",  # the suspect of a generation in which all workers waited
+    "flapping",  # it was lost as a member or in its probation
+    "slow",
+    "wrong_result",  # an integrity check has shown its values to be wrong
+]
+
+
+class Blame(Struct, frozen=True, kw_only=True):
+    """A machine's history in the quarantine policy, as of its last stored finding."""
+
+    machine: MachineId
+    kind: FindingKind
+    reason: str
+    blame: float
+    at_unix_s: float
+    quarantine_s: float  # 0 if the finding started none
+
+
+class Retention(Struct, frozen=True):
+    """The checkpoints that a machine keeps: every step from first_step on, and steps."""
+
+    first_step: Natural
+    steps: tuple[Natural, ...]  # those that the record names
+
+
+class CommitRecord(Struct, frozen=True, kw_only=True):
+    run_id: str
+    epoch: Natural
+    sequence: Natural  # counts the records of one epoch
+    members: Membership  # the voters; all of them store the record before it is published
+    machine_count: Natural = 0  # of the usable machines at the last save, voters or not
+    is_first: bool = False  # written before anything of the run was known to be published
+    # Memberships that this record replaces. They matter until it is known to be published.
+    predecessors: tuple[Membership, ...] = ()
+    absent: Membership = ()  # some lost machines, which the status goes on naming until retired
+    # If zones leave fewer than five voters: some machines of each zone, its voters first.
+    zone_members: tuple[Membership, ...] = ()
+    retired_disk_ids: tuple[str, ...] = ()
+    blames: tuple[Blame, ...] = ()
+    settings_hash: Hash
+    job_hashes: Annotated[
+        tuple[Hash, ...], Meta(min_length=1)
+    ]  # every revision, the current one last
+    # The SHA-256 of two files of the current revision, which every voter stores with its bitmaps.
+    lineage_hash: Hash | None = None  # None in the records of earlier releases
+    values_hash: Hash = EMPTY_HASH  # of the job file's exclusions by value
+    is_resumed: bool | None = None  # the run began from a bundle or backup; None if unknown
+    resumed_step: Natural | None = None  # the step of that bundle or backup
+    step: Natural
+    data_cursor: Natural
+    chain_hash: Hash
+    # The last two saves and the head's, in step order.
+    recent_saves: Annotated[tuple[CheckpointId, ...], Meta(min_length=1)]
+    archives: tuple[CheckpointId, ...] = ()
+    # At most two recent saves that also have copies on non-holders, in the order of their choice.
+    spare_saves: tuple[CheckpointId, ...] = ()
+    pinned_saves: tuple[CheckpointId, ...] = ()  # readers are copying them
+    lost_head: LostHead | None = None  # readers get no head until step has reached it
+    resumed_run_id: str | None = None  # set when a run resumes on outdated disks
+    exported_step: Natural | None = None  # if it equals step, a bundle has all of the ended run
+    stopped_at_unix_s: float | None = None  # set by `stop`; a coordinator started later resumes
+    failure: Failure | None = None  # an overflow, which every rerun would repeat
+
+    @property
+    def public_run_id(self) -> str:
+        """The run_id that readers see. Data directories know the run by run_id."""
+        return self.resumed_run_id or self.run_id
+
+    @property
+    def order(self) -> tuple[int, int]:
+        return self.epoch, self.sequence
+
+    @property
+    def file_hashes(self) -> tuple[str, ...]:
+        """The hashes of the lineage and of the excluded values, unless those are empty."""
+        return tuple(h for h in (self.lineage_hash, self.values_hash) if h and h != EMPTY_HASH)
+
+    @property
+    def head_step(self) -> int:
+        """The step below which no reader may be answered once this record is published."""
+        return self.lost_head.step if self.lost_head else self.step
+
+    @property
+    def checkpoints(self) -> list[CheckpointId]:
+        """The retained checkpoints up to step, in step order."""
+        kept = (item for item in self.spare_saves + self.pinned_saves if item.step <= self.step)
+        return sorted({*self.archives, *kept, *self.recent_saves}, key=lambda c: c.step)
+
+    @property
+    def retention(self) -> Retention:
+        first_step = min(item.step for item in self.recent_saves)
+        return Retention(first_step, tuple(item.step for item in self.checkpoints))
+
+
+class History(Struct, frozen=True):
+    """A record with everything that it refers to, except chunks."""
+
+    record: CommitRecord
+    job: Job
+    entries: list[LedgerEntry]  # steps 0 to record.step
+    manifests: dict[str, bytes]  # by manifest hash
+
+
+def hash_content(content: bytes) -> str:
+    return hashlib.sha256(content).hexdigest()
+
+
+def list_revision_files(record: CommitRecord | None, job: Job) -> list[str]:
+    """Return the hashes of the non-empty files that record and the exclusions of job name."""
+    hashes = {item.bitmap_hash for item in job.exclusions}
+    return sorted(filter(None, hashes.union(record.file_hashes if record else ())))
+
+
+def find_first_missing_step(stored: CommitRecord | None, entries: Sequence[LedgerEntry]) -> int:
+    """Return the first of entries, which start at step 0, that the holder of stored lacks."""
+    if stored is None or stored.step >= len(entries):
+        return 0
+    return stored.step + 1 if entries[stored.step].chain_hash == stored.chain_hash else 0
+
+
+def continues_record(history: History, record: CommitRecord) -> bool:
+    """Return whether history includes record's job revision and its ledger."""
+    has_revision = record.job_hashes[-1] in history.record.job_hashes
+    is_recomputing = history.record.step < record.step <= history.record.head_step
+    return has_revision and (is_recomputing or find_first_missing_step(record, history.entries) > 0)

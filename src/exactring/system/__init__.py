@@ -1,0 +1,1 @@
+"""Files, locks, threads, forks and the resources of this host."""

@@ -1,1 +1,0 @@
-"""Open regressions against earlier releases. Each test asserts the earlier behaviour."""

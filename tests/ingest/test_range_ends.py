@@ -1,0 +1,84 @@
+"""A range of codes or of large floats selects the records between its ends, on every route."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from exactring.compat.readers.exclusions.key_columns import find_matching_records
+from exactring.errors import InputError
+from exactring.ingest.options import ColumnFilter
+
+LARGE_FLOATS = np.float32(1e8) + 8 * np.arange(60, dtype=np.float32)
+
+
+def build_table(keys):
+    rows = np.arange(len(keys))
+    return pa.table({"k": keys, "x": rows % 17, "default": rows % 2})
+
+
+def build_range(minimum, maximum):
+    return ColumnFilter(column="k", minimum=str(minimum), maximum=str(maximum))
+
+
+def count_excluded(preparer, keys, /, **options):
+    return len(keys) - preparer.prepare_inputs(build_table(keys), **options).manifest.included_count
+
+
+@pytest.mark.parametrize("suffixes", [["A"], ["A", ""], ["", "A", "B", "AB"]])
+def test_range_of_codes_with_equal_digit_counts_is_accepted(preparer, suffixes):
+    keys = [f"{number}{suffix}" for number in range(100, 400) for suffix in suffixes]
+    expected, bounds = sum("100A" <= key <= "120A" for key in keys), build_range("100A", "120A")
+    preparer.prepare_inputs(build_table(keys), keys=["k"])
+    assert find_matching_records(preparer.output, bounds, print).count == expected
+    assert count_excluded(preparer, keys, keys=["k"], excluded_filters=[bounds]) == expected
+    assert count_excluded(preparer, keys, preprocessing=preparer.output) == expected
+
+
+@pytest.mark.parametrize(
+    ("last_key", "minimum", "maximum"),
+    [("11A", "100A", "120A"), ("1100", "100A", "120A"), ("400", "100k", "120k")],
+)
+def test_range_whose_text_order_differs_from_that_of_numbers_is_refused(
+    preparer, last_key, minimum, maximum
+):
+    keys, bounds = [*map(str, range(100, 400)), last_key], build_range(minimum, maximum)
+    with pytest.raises(InputError, match="plain numbers"):
+        count_excluded(preparer, keys, keys=["k"], excluded_filters=[bounds])
+
+
+@pytest.mark.parametrize("start", range(5))
+@pytest.mark.parametrize("format_end", [int, np.format_float_positional])
+def test_range_includes_the_float32_values_at_its_ends(preparer, start, format_end):
+    bounds = build_range(*map(format_end, LARGE_FLOATS[[start, start + 2]]))
+    assert count_excluded(preparer, LARGE_FLOATS, excluded_filters=[bounds]) == 3
+    assert count_excluded(preparer, LARGE_FLOATS, preprocessing=preparer.output) == 3
+
+
+@pytest.mark.parametrize("ends", [(100_000_000, 100_000_020), (1e12, 2e12)])
+def test_job_selects_a_float32_key_by_its_shortest_digits_and_refuses_others(preparer, ends):
+    keys = np.float32([99_999_992, *ends, 4e12])
+    preparer.prepare_inputs(build_table(keys), keys=["k"])
+    texts = [str(int(end)) for end in ends]
+    for column_filter in (build_range(*texts), ColumnFilter(column="k", values=texts)):
+        selected = find_matching_records(preparer.output, column_filter, print)
+        assert selected.list_ranges().tolist() == [[1, 3]]
+    exact = [str(int(key)) for key in keys[1:3]]
+    for column_filter in (build_range(*exact), ColumnFilter(column="k", values=exact)):
+        with pytest.raises(InputError, match="the same float32"):
+            find_matching_records(preparer.output, column_filter, print)
+
+
+def test_job_compares_an_integer_key_beside_a_float32_exactly(preparer):
+    preparer.prepare_inputs(build_table([100_000_001, 100_000_020]), keys=["k"])
+    bounds = build_range(100_000_000, 100_000_016)
+    assert find_matching_records(preparer.output, bounds, print).count == 1
+
+
+def test_large_float32_key_has_one_hash_as_csv_and_as_a_table(preparer):
+    table = build_table(np.float32([1000, *LARGE_FLOATS]))
+    path = preparer.write_file(table.to_pandas().to_csv(index=False))
+    filters = [ColumnFilter(column="k", values=["1000"])]
+    options = {"keys": ["k"], "numeric": ["k"], "excluded_filters": filters}
+    expected = preparer.prepare_inputs(table, **options).dataset_hash
+    assert preparer.prepare_inputs(path, **options).dataset_hash == expected
+    assert preparer.prepare_inputs(table, preprocessing=preparer.output).dataset_hash == expected

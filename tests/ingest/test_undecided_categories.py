@@ -1,0 +1,183 @@
+"""Categories like 2.000 and 2,0 in files whose numbers show no decimal mark."""
+
+import itertools
+
+import pyarrow as pa
+import pytest
+
+from exactring.datasets.manifest import OTHER_CATEGORY
+from exactring.errors import InputError
+from exactring.ingest.options import Dialect
+from tests.ingest.test_exact_exclusions import format_table, select_rows
+from tests.support.tables import assert_batches_equal
+
+RELEASED = Dialect(reader_version=3)
+
+
+def encode_first_row(preparer, cell, other_age="21", separator=";", **options):
+    text = f"id;age;default\n{cell};20;0\nA;{other_age};1\n".replace(";", separator)
+    return preparer.encode_inputs(preparer.write_file(text), **options).categories[0, 0]
+
+
+@pytest.mark.parametrize(
+    ("cell", "readings"),
+    [("1.234", ["1.2340", "1234"]), ("2.000", ["2", "2000"]), ("-2.500", ["-2.5", "-2500"])],
+)
+def test_row_without_a_mark_has_its_category_of_every_file_or_is_refused(preparer, cell, readings):
+    for count in range(3):
+        for known in itertools.combinations(readings, count):
+            select_rows(preparer, [*known, "A", "B"] * 2, categorical=["id"])
+            expected = [encode_first_row(preparer, item) for item in readings]
+            assert [encode_first_row(preparer, cell, f"21{mark}5") for mark in ".,"] == expected
+            for mark, category in zip(".,", expected, strict=True):
+                dialect = Dialect(decimal_mark=mark)
+                assert encode_first_row(preparer, cell, dialect=dialect) == category
+            for separator in ",;\t":
+                if readings[1] in known:
+                    with pytest.raises(InputError, match="could be decimal or group thousands"):
+                        encode_first_row(preparer, cell, separator=separator)
+                else:
+                    assert encode_first_row(preparer, cell, separator=separator) == expected[0]
+
+
+def encode_cells(preparer, cells, ages, separator, **options):
+    """Return the categories of cells, each of which has one of ages."""
+    rows = [f'"{cell}"{separator}"{age}"\n' for cell, age in zip(cells, ages, strict=True)]
+    source = preparer.write_file(f"id{separator}age\n{''.join(rows)}")
+    return preparer.encode_inputs(source, with_labels=False, **options).categories[:, 0].tolist()
+
+
+def prepare_keys(preparer, keys, training_mark, **options):
+    """Return the category of each of keys, which are typed, so that training has no shape."""
+    ages = [f"2{index}{training_mark}5" if training_mark else "21" for index in range(len(keys))]
+    table = pa.table({"id": keys * 2, "age": ages * 2, "default": [0, 1] * len(keys)})
+    preparer.prepare_inputs(table, categorical=["id"], **options)
+    return preparer.read_records().categories[: len(keys), 0].tolist()
+
+
+@pytest.mark.parametrize("training_mark", [None, ".", ","])
+@pytest.mark.parametrize("keys", [[1.125, 7], [1125, 7], [1.125, 1125], [2, 2000], [2000, 7]])
+def test_known_category_scores_alike_in_every_batch_or_is_refused(preparer, keys, training_mark):
+    categories = prepare_keys(preparer, keys, training_mark)
+    for (key, category), mark, separator in itertools.product(
+        zip(keys, categories, strict=True), ".,", ",;\t"
+    ):
+        is_grouped = key > 999 and mark == ","
+        cell = str(key) if key > 999 else f"{key:.3f}".replace(".", mark)
+        cell = f"{key:,}".replace(",", ".") if is_grouped else cell
+        assert encode_cells(preparer, [cell] * 2, ["20", f"21{mark}5"], separator) == [category] * 2
+        try:
+            assert encode_cells(preparer, [cell], ["20"], separator) == [category]
+        except InputError as error:
+            assert "could be decimal or group thousands" in str(error)
+            assert mark != (training_mark or ".") or keys in ([1.125, 1125], [2, 2000])
+
+
+@pytest.mark.xfail(strict=True, reason="alone, the row has the bytes of the known key 2")
+def test_unknown_category_whose_other_reading_is_known_scores_alike_in_every_batch(preparer):
+    prepare_keys(preparer, [2, 7], None)
+    expected = encode_cells(preparer, ["2.000", "7"], ["20", "21,5"], ";")[:1]
+    assert encode_cells(preparer, ["2.000"], ["20"], ";") == expected
+
+
+@pytest.mark.parametrize("separator", ",;\t|")
+@pytest.mark.parametrize("pattern", ["{:g}", "{:.3f}"])
+@pytest.mark.parametrize("keys", [[1.125, 2.25, 2.0], [0.5, 1.125, 1125.0]])
+def test_float_categories_need_no_mark_in_any_export(preparer, separator, pattern, keys):
+    expected = prepare_keys(preparer, keys, None)
+    cells = list(map(pattern.format, keys))
+    assert encode_cells(preparer, cells, ["21"] * 3, separator) == expected
+    select_rows(preparer, cells * 2, separator=separator, preprocessing=preparer.output)
+    assert preparer.read_records().categories[:3, 0].tolist() == expected
+
+
+@pytest.mark.parametrize("training_mark", [None, "."])
+def test_released_model_reads_grouped_categories_with_decimal_commas(preparer, training_mark):
+    keys, cells = [2, 2000, 1234, 2500, 1234567], ["2", "2.000", "1.234", "2.500", "1.234.567"]
+    expected = prepare_keys(preparer, keys, training_mark, dialect=RELEASED)
+    for dialect in Dialect(decimal_mark=","), Dialect(column_decimal_marks={"ID": ","}):
+        assert encode_cells(preparer, cells, ["21,5"] * 5, ";", dialect=dialect) == expected
+    actual = encode_cells(preparer, cells, ["21,5"] * 5, ";")
+    assert actual == [expected[0], expected[1 if training_mark else 0], *expected[2:]]
+    assert any("--decimal-mark id=," in text for text in preparer.warnings) == (not training_mark)
+    for age, separator in itertools.product(["21.5", "21"], ",;"):  # as the release read them
+        actual = encode_cells(preparer, cells, [age] * 5, separator)
+        assert actual == [expected[0]] * 2 + [OTHER_CATEGORY] * 3
+
+
+def test_released_model_keeps_the_categories_of_its_training_file(preparer):
+    cells = ["2.000", "2000", "1.234", "1234", "3.000", "2.500", "2500"] * 2
+    source = preparer.write_file(format_table(cells, ";", rate=["1,5", "2,5"] * 7))
+    preparer.prepare_inputs(source, categorical=["id"], dialect=RELEASED)
+    assert_batches_equal(preparer.encode_inputs(source), preparer.read_records())
+
+
+def test_released_model_keeps_the_categories_of_training_files_with_both_marks(preparer):
+    sources = [
+        preparer.write_file(format_table([cell, "500"] * 2, separator, rate=[rate] * 4))
+        for cell, separator, rate in [("2000", ",", "1.5"), ("2.000", ";", "1,5")]
+    ]
+    preparer.prepare_inputs(sources, categorical=["id"], dialect=RELEASED)
+    assert_batches_equal(preparer.encode_inputs(sources), preparer.read_records())
+
+
+def test_released_model_keeps_a_known_code_beside_decimal_commas(preparer):
+    cells = ["100.000", "100.010", "A10"]
+    expected = prepare_keys(preparer, cells, ".", dialect=RELEASED)
+    assert encode_cells(preparer, cells, ["21,5"] * 3, ";") == expected
+
+
+@pytest.mark.xfail(strict=True, reason="the known key 2 may be that of the code 2.000")
+def test_released_model_reads_an_unknown_grouped_category_as_unknown(preparer):
+    prepare_keys(preparer, [2, 7], ".", dialect=RELEASED)
+    assert encode_cells(preparer, ["2.000"], ["21,5"], ";") == [OTHER_CATEGORY]
+
+
+@pytest.mark.xfail(strict=True, reason="training stored one key for 2.000 and 2")
+def test_released_training_with_decimal_commas_keeps_2000_apart_from_2(preparer):
+    source = preparer.write_file(format_table(["2.000", "2"] * 2, ";", rate=["1,5", "2,5"] * 2))
+    preparer.prepare_inputs(source, categorical=["id"], dialect=RELEASED)
+    assert len(set(preparer.encode_inputs(source).categories[:, 0])) == 2
+
+
+def test_shape_of_training_needs_no_mark(preparer):
+    cells = ["2.000", "2000", "A"] * 2
+    select_rows(preparer, cells, separator=";", categorical=["id"])
+    assert encode_first_row(preparer, "2.000") == preparer.read_records().categories[0, 0]
+    select_rows(preparer, cells, separator=";", preprocessing=preparer.output)
+
+
+def test_next_dataset_refuses_an_undecided_known_category(preparer):
+    select_rows(preparer, ["2", "2000"] * 2, categorical=["id"])
+    expected = preparer.read_records().categories.tolist()
+    cells, options = ["2", "2.000"] * 2, {"separator": ";", "preprocessing": preparer.output}
+    with pytest.raises(InputError, match="could be decimal or group thousands"):
+        select_rows(preparer, cells, **options)
+    select_rows(preparer, cells, dialect=Dialect(decimal_mark=","), **options)
+    assert preparer.read_records().categories.tolist() == expected
+
+
+@pytest.mark.parametrize("separators", [",;", ";,"])
+def test_zero_fraction_has_one_key_in_files_with_different_separators(preparer, separators):
+    paths = [preparer.write_file(format_table(["2,0", "A"] * 2, item)) for item in separators]
+    paths[1].write_text(paths[1].read_text().replace(";20;", ";30;"))
+    result = preparer.prepare_inputs(paths, categorical=["id"])
+    assert result.manifest.preprocessing.categorical_columns[0].cardinality == 4
+
+
+def test_released_model_applies_a_decimal_comma_to_categories(preparer):
+    select_rows(preparer, ["2", "3"] * 2, categorical=["id"], dialect=RELEASED)
+    source = preparer.write_file(format_table(["2,0", "3,0"] * 2, ";"))
+    actual = preparer.encode_inputs(source, dialect=Dialect(decimal_mark=","))
+    assert_batches_equal(actual, preparer.read_records())
+
+
+def test_released_model_keeps_known_comma_keys_and_lists_of_codes(preparer):
+    cells = ["2,0", "2", "1.1", "3"] * 2
+    select_rows(preparer, cells, categorical=["id"], dialect=RELEASED)
+    known, unknown = preparer.read_records().categories[:4, 0], encode_first_row(preparer, "B")
+    assert encode_first_row(preparer, "1,10", "21.5") == unknown
+    assert encode_first_row(preparer, "1,10") == unknown
+    source = preparer.write_file(format_table(["2,0", "2", "1,10", "3,0", "3"] * 2, ";"))
+    actual = preparer.encode_inputs(source, dialect=Dialect(decimal_mark=",")).categories[:5, 0]
+    assert actual.tolist() == [*known, known[3]]

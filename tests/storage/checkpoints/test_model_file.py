@@ -1,0 +1,38 @@
+import numpy as np
+import pytest
+from safetensors.numpy import load_file
+
+from exactring.errors import InputError
+from exactring.job.layout import Layout
+from exactring.storage.checkpoints.model_file import ModelFile, write_model_file
+from tests.support.jobs import build_job
+
+
+def write_random_model(directory, layout):
+    generator = np.random.default_rng(1)
+    tensors = [
+        generator.integers(-(2**31), 2**31, (tensor.row_count, tensor.column_count), np.int32)
+        for tensor in layout.tensors
+    ]
+    masters = [tensors[chunk.tensor_index][chunk.slices].ravel() for chunk in layout.chunks]
+    write_model_file(directory, layout, masters)
+    return tensors, masters
+
+
+@pytest.mark.parametrize("hidden_sizes", [(1,), (300, 513), (70_000,), (1, 257, 1)])
+def test_the_library_and_the_chunk_reader_return_the_written_values(tmp_path, hidden_sizes):
+    layout = Layout(build_job(hidden_sizes=hidden_sizes))
+    tensors, masters = write_random_model(tmp_path, layout)
+    loaded = load_file(tmp_path / "model.safetensors")
+    assert len(loaded) == len(tensors)
+    for tensor, expected in zip(layout.tensors, tensors, strict=True):
+        np.testing.assert_array_equal(loaded[tensor.name], expected)
+    for chunk_index, expected in enumerate(masters):
+        (actual,) = ModelFile(tmp_path, layout).read_chunks([chunk_index])
+        np.testing.assert_array_equal(actual, expected)
+
+
+def test_a_model_with_other_shapes_is_refused(tmp_path):
+    write_random_model(tmp_path, Layout(build_job(hidden_sizes=(8, 9))))
+    with pytest.raises(InputError, match="tensor shapes"):
+        ModelFile(tmp_path, Layout(build_job(hidden_sizes=(9, 8))))
